@@ -1,0 +1,1 @@
+//! Load generator, fault runner and benchmarks.

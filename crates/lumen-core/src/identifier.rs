@@ -1,0 +1,128 @@
+//! Fixed-size identifiers and their hexadecimal text form.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Address;
+
+/// The text is not the hexadecimal form of an identifier.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected {digit_count} hexadecimal digits")]
+pub struct ParseIdentifierError {
+    digit_count: usize,
+}
+
+/// Defines a byte array that is hexadecimal in text formats and raw in binary formats.
+macro_rules! define_identifier {
+    ($(#[$attribute:meta])* $name:ident, $length:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{self:.12}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIdentifierError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $length];
+                hex::decode_to_slice(text, &mut bytes)
+                    .map_err(|_| ParseIdentifierError { digit_count: 2 * $length })?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    Deserialize::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+define_identifier!(
+    /// The BLAKE3 hash of a whole record.
+    RecordId,
+    32
+);
+define_identifier!(
+    /// The first 16 bytes of a [`RecordId`], which identify a record in the index.
+    IdPrefix,
+    16
+);
+define_identifier!(
+    /// An Ed25519 public key.
+    PublicKey,
+    32
+);
+define_identifier!(
+    /// The Ed25519 public key of a peer, which also authenticates its connections.
+    PeerId,
+    32
+);
+
+fn read_address<const LENGTH: usize>(bytes: &[u8; LENGTH]) -> Address {
+    Address::from_be_bytes([bytes[0], bytes[1], bytes[2], bytes[3]])
+}
+
+impl RecordId {
+    /// Hashes the bytes of a whole record.
+    pub fn from_record_bytes(record_bytes: &[u8]) -> Self {
+        Self(*blake3::hash(record_bytes).as_bytes())
+    }
+
+    /// The record's address on the ring.
+    pub fn address(&self) -> Address {
+        read_address(&self.0)
+    }
+
+    /// The first 16 bytes.
+    pub fn prefix(&self) -> IdPrefix {
+        IdPrefix(std::array::from_fn(|index| self.0[index]))
+    }
+}
+
+impl IdPrefix {
+    /// The record's address on the ring.
+    pub fn address(&self) -> Address {
+        read_address(&self.0)
+    }
+}
+
+impl PeerId {
+    /// The address from which the peer's slice runs clockwise.
+    pub fn position(&self) -> Address {
+        read_address(blake3::hash(&self.0).as_bytes())
+    }
+
+    /// The key that verifies the peer's signatures.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0)
+    }
+}

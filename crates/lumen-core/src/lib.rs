@@ -1,0 +1,21 @@
+//! Records, identifiers and address ranges of the lumen store. This crate performs no I/O.
+
+mod address;
+mod identifier;
+mod key;
+mod record;
+mod record_stream;
+mod slice;
+mod timestamp;
+mod verification;
+
+pub use address::{Address, AddressRange, RING_LENGTH};
+pub use identifier::{IdPrefix, ParseIdentifierError, PeerId, PublicKey, RecordId};
+pub use key::{SecretKey, Signature};
+pub use record::{
+    MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RECORD_VERSION, Record, RecordError,
+};
+pub use record_stream::{RecordStreamError, append_to_record_stream, split_record_stream};
+pub use slice::{Chunk, ChunkState, Slice};
+pub use timestamp::{MAX_FUTURE_OFFSET, Timestamp};
+pub use verification::{VerifiedRecord, verify_batch};

@@ -1,0 +1,167 @@
+//! The record format, version 1: version, author, timestamp, payload, signature.
+
+use bytes::Bytes;
+
+use crate::{Address, PublicKey, RecordId, SecretKey, Signature, Timestamp};
+
+/// The first byte of every record.
+pub const RECORD_VERSION: u8 = 1;
+/// The largest payload.
+pub const MAX_PAYLOAD_BYTES: usize = 65_536;
+/// The size of a record with an empty payload.
+pub const MIN_RECORD_BYTES: usize = PAYLOAD_OFFSET + SIGNATURE_BYTES;
+/// The size of a record with the largest payload.
+pub const MAX_RECORD_BYTES: usize = MIN_RECORD_BYTES + MAX_PAYLOAD_BYTES;
+
+pub(crate) const SIGNATURE_CONTEXT: &[u8] = b"lumen-record-v1";
+const AUTHOR_OFFSET: usize = 1;
+const TIMESTAMP_OFFSET: usize = 33;
+const PAYLOAD_OFFSET: usize = 41;
+const SIGNATURE_BYTES: usize = 64;
+
+/// Why a record is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    /// The record has this many bytes, too few for its fixed fields.
+    #[error("the record has {0} bytes, but the minimum is {MIN_RECORD_BYTES}")]
+    Truncated(usize),
+    /// The first byte is not [`RECORD_VERSION`].
+    #[error("the record has version {0}, but only version {RECORD_VERSION} is supported")]
+    UnknownVersion(u8),
+    /// The payload has this many bytes, more than [`MAX_PAYLOAD_BYTES`].
+    #[error("the payload has {0} bytes, but the maximum is {MAX_PAYLOAD_BYTES}")]
+    PayloadTooLarge(usize),
+    /// The signature does not verify, or the author key has small order.
+    #[error("the signature is not valid for the record's author and content")]
+    InvalidSignature,
+    /// The timestamp lies beyond the admission limit.
+    #[error(
+        "timestamp_us {} is after the limit {}, which is network time plus 5 minutes",
+        timestamp.0, admission_limit.0
+    )]
+    FutureTimestamp {
+        /// The record's timestamp.
+        timestamp: Timestamp,
+        /// The latest admissible timestamp.
+        admission_limit: Timestamp,
+    },
+}
+
+impl RecordError {
+    /// The error code of the public interface.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Truncated(_) | Self::UnknownVersion(_) => "malformed_record",
+            Self::PayloadTooLarge(_) => "record_too_large",
+            Self::InvalidSignature => "invalid_signature",
+            Self::FutureTimestamp { .. } => "future_timestamp",
+        }
+    }
+}
+
+/// A well-formed record with its computed ID. Its signature is unchecked; see
+/// [`VerifiedRecord`](crate::VerifiedRecord). Cloning shares the bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    id: RecordId,
+    bytes: Bytes,
+}
+
+impl Record {
+    /// Checks the length and version of `bytes` and computes the ID.
+    pub fn decode(bytes: Bytes) -> Result<Self, RecordError> {
+        let payload_length = bytes
+            .len()
+            .checked_sub(MIN_RECORD_BYTES)
+            .ok_or(RecordError::Truncated(bytes.len()))?;
+        check_payload_length(payload_length)?;
+        if bytes[0] != RECORD_VERSION {
+            return Err(RecordError::UnknownVersion(bytes[0]));
+        }
+        Ok(Self {
+            id: RecordId::from_record_bytes(&bytes),
+            bytes,
+        })
+    }
+
+    pub(crate) fn sign(
+        key: &SecretKey,
+        timestamp: Timestamp,
+        payload: &[u8],
+    ) -> Result<Self, RecordError> {
+        check_payload_length(payload.len())?;
+        let mut bytes = Vec::with_capacity(MIN_RECORD_BYTES + payload.len());
+        bytes.push(RECORD_VERSION);
+        bytes.extend_from_slice(&key.public_key().0);
+        bytes.extend_from_slice(&timestamp.0.to_be_bytes());
+        bytes.extend_from_slice(payload);
+        let signature = key.sign_message(SIGNATURE_CONTEXT, &bytes);
+        bytes.extend_from_slice(signature.0.as_flattened());
+        Self::decode(bytes.into())
+    }
+
+    /// The hash of the whole record.
+    pub fn id(&self) -> RecordId {
+        self.id
+    }
+
+    /// The record's address on the ring.
+    pub fn address(&self) -> Address {
+        self.id.address()
+    }
+
+    /// The whole record.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The author's public key.
+    pub fn author(&self) -> PublicKey {
+        PublicKey(self.read_array(AUTHOR_OFFSET))
+    }
+
+    /// The timestamp that the author signed.
+    pub fn timestamp(&self) -> Timestamp {
+        Timestamp(i64::from_be_bytes(self.read_array(TIMESTAMP_OFFSET)))
+    }
+
+    /// The opaque payload.
+    pub fn payload(&self) -> &[u8] {
+        &self.signed_bytes()[PAYLOAD_OFFSET..]
+    }
+
+    /// The author's signature.
+    pub fn signature(&self) -> Signature {
+        let offset = self.signed_bytes().len();
+        Signature([self.read_array(offset), self.read_array(offset + 32)])
+    }
+
+    /// Refuses the record if its timestamp is after `admission_limit`.
+    pub fn check_admission(&self, admission_limit: Timestamp) -> Result<(), RecordError> {
+        let timestamp = self.timestamp();
+        if timestamp > admission_limit {
+            return Err(RecordError::FutureTimestamp {
+                timestamp,
+                admission_limit,
+            });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn signed_bytes(&self) -> &[u8] {
+        &self.bytes[..self.bytes.len() - SIGNATURE_BYTES]
+    }
+
+    fn read_array<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
+        *self.bytes[offset..]
+            .first_chunk()
+            .expect("decode checked the record length")
+    }
+}
+
+fn check_payload_length(payload_length: usize) -> Result<(), RecordError> {
+    if payload_length > MAX_PAYLOAD_BYTES {
+        return Err(RecordError::PayloadTooLarge(payload_length));
+    }
+    Ok(())
+}

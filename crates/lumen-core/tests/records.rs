@@ -1,0 +1,115 @@
+//! The record format against its test vectors, and agreement of batch and single verification.
+
+use bytes::Bytes;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use lumen_core::*;
+use serde_json::Value;
+
+fn load_vectors(group: &str) -> Vec<Value> {
+    let vectors: Value = serde_json::from_str(include_str!("record_vectors.json")).unwrap();
+    vectors[group].as_array().unwrap().clone()
+}
+
+fn decode_field(vector: &Value, field: &str) -> Bytes {
+    hex::decode(vector[field].as_str().unwrap()).unwrap().into()
+}
+
+#[test]
+fn valid_vectors_are_reproduced_and_verified() {
+    for vector in load_vectors("valid") {
+        let key =
+            SecretKey::from_bytes(decode_field(&vector, "secret_key")[..].try_into().unwrap());
+        let timestamp = Timestamp(vector["timestamp_us"].as_i64().unwrap());
+        let payload = decode_field(&vector, "payload");
+        let record = VerifiedRecord::verify(decode_field(&vector, "record")).unwrap();
+        assert_eq!(
+            record,
+            VerifiedRecord::sign(&key, timestamp, &payload).unwrap()
+        );
+        assert_eq!(record.id().to_string(), vector["id"]);
+        assert_eq!(record.address(), vector["address"]);
+        assert_eq!(
+            (record.timestamp(), record.payload()),
+            (timestamp, &payload[..])
+        );
+    }
+}
+
+#[test]
+fn invalid_vectors_get_their_error_code_alone_and_in_a_batch() {
+    let valid = decode_field(&load_vectors("valid")[0], "record");
+    for vector in load_vectors("invalid") {
+        let invalid = decode_field(&vector, "record");
+        assert_eq!(
+            VerifiedRecord::verify(invalid.clone()).unwrap_err().code(),
+            vector["error"]
+        );
+        let batch = [valid.clone(), invalid, valid.clone()];
+        assert_eq!(
+            verify_batch(batch.clone()),
+            batch.map(VerifiedRecord::verify)
+        );
+    }
+}
+
+#[test]
+fn every_flipped_bit_is_refused_in_a_batch() {
+    let valid = decode_field(&load_vectors("valid")[2], "record");
+    for bit_index in 0..valid.len() * 8 {
+        let mut altered = valid.to_vec();
+        altered[bit_index / 8] ^= 1 << (bit_index % 8);
+        let results = verify_batch([valid.clone(), altered.into()]);
+        assert!(
+            results[0].is_ok() && results[1].is_err(),
+            "bit_index = {bit_index}"
+        );
+    }
+}
+
+#[test]
+fn small_order_check_matches_point_decompression() {
+    let near_modulus = (0..=255)
+        .map(|low_byte| std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff }));
+    for mut encoding in EIGHT_TORSION
+        .iter()
+        .map(|point| point.compress().0)
+        .chain(near_modulus)
+    {
+        for _ in 0..2 {
+            encoding[31] ^= 0x80;
+            let expected = CompressedEdwardsY(encoding)
+                .decompress()
+                .is_some_and(|point| point.is_small_order());
+            assert_eq!(PublicKey(encoding).has_small_order(), expected);
+        }
+    }
+}
+
+#[test]
+fn payload_and_admission_limits_are_exact() {
+    let key = SecretKey::from_bytes([7; 32]);
+    let record = VerifiedRecord::sign(&key, Timestamp(10), &[0; MAX_PAYLOAD_BYTES]).unwrap();
+    assert_eq!(record.check_admission(Timestamp(10)), Ok(()));
+    assert_eq!(
+        record.check_admission(Timestamp(9)).unwrap_err().code(),
+        "future_timestamp"
+    );
+    let error = VerifiedRecord::sign(&key, Timestamp(10), &[0; MAX_PAYLOAD_BYTES + 1]).unwrap_err();
+    assert_eq!(error.code(), "record_too_large");
+}
+
+#[test]
+fn truncated_record_stream_names_the_record_index() {
+    let mut stream = Vec::new();
+    append_to_record_stream(&mut stream, b"first");
+    append_to_record_stream(&mut stream, b"second");
+    assert_eq!(
+        split_record_stream(stream.clone().into()).unwrap(),
+        ["first", "second"]
+    );
+    for length in 10..stream.len() {
+        let result = split_record_stream(stream[..length].to_vec().into());
+        assert_eq!(result, Err(RecordStreamError { record_index: 1 }));
+    }
+}

@@ -1,0 +1,75 @@
+//! The transport interface, implemented over iroh and by the simulator.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use lumen_core::PeerId;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::NetError;
+
+/// Everything needed to dial a peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerAddress {
+    /// The key that the remote side must prove in the handshake.
+    pub peer_id: PeerId,
+    /// UDP addresses for a direct connection.
+    pub socket_addresses: Vec<SocketAddr>,
+    /// Relays through which the peer is reachable.
+    pub relay_urls: Vec<String>,
+}
+
+/// Transport bytes (UDP payload), handshakes included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Bytes sent.
+    pub bytes_sent: u64,
+    /// Bytes received.
+    pub bytes_received: u64,
+}
+
+/// The two halves of a reliable, ordered, flow-controlled byte stream. Dropping the writer ends
+/// the stream after the bytes already written; dropping the reader fails the remote writer.
+pub type ByteStream = (
+    Box<dyn AsyncWrite + Send + Unpin>,
+    Box<dyn AsyncRead + Send + Unpin>,
+);
+
+/// An endpoint that makes encrypted connections between authenticated peer IDs.
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// The current address of this endpoint.
+    fn get_local_address(&self) -> PeerAddress;
+    /// Dials a peer. The caller applies the timeout.
+    async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError>;
+    /// Waits for an established incoming connection; `None` after [`Transport::close`].
+    async fn accept(&self) -> Option<Arc<dyn Connection>>;
+    /// The traffic of all connections since the endpoint was created.
+    fn get_traffic(&self) -> Traffic;
+    /// Offers relays learned from a ticket or from other peers.
+    async fn add_relays(&self, relay_urls: &[String]);
+    /// Renews sockets and relay connections, after a suspend or while no peer is reachable.
+    async fn rebind(&self);
+    /// Closes every connection and the endpoint.
+    async fn close(&self);
+}
+
+/// A connection that multiplexes streams.
+#[async_trait]
+pub trait Connection: Send + Sync + 'static {
+    /// The authenticated key of the remote side.
+    fn remote_id(&self) -> PeerId;
+    /// Opens a stream without a round trip. The remote side sees it with its first bytes.
+    async fn open_stream(&self) -> Result<ByteStream, NetError>;
+    /// Waits for a stream from the remote side; fails once the connection is closed or timed out.
+    async fn accept_stream(&self) -> Result<ByteStream, NetError>;
+    /// The traffic of this connection.
+    fn get_traffic(&self) -> Traffic;
+    /// The current estimate of the round-trip time.
+    fn get_round_trip_time(&self) -> Duration;
+    /// Closes the connection at once, discarding unsent data.
+    fn close(&self);
+}

@@ -1,0 +1,99 @@
+//! The persisted keys of a peer and the network that it belongs to.
+
+use lumen_core::SecretKey;
+use lumen_net::NetworkSecret;
+use lumen_store::{StateFiles, StoreError};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use crate::{Environment, NetworkChoice, PeerError};
+
+const FORMAT_VERSION: u16 = 1;
+const PEER_KEY_FILE: &str = "peer-key";
+const AUTHOR_KEY_FILE: &str = "author-key";
+const NETWORK_FILE: &str = "network";
+
+/// The two keys of a peer.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// Authenticates connections and determines the ring position.
+    pub peer_key: SecretKey,
+    /// Signs the payloads that clients submit unsigned.
+    pub author_key: SecretKey,
+}
+
+impl Identity {
+    /// Reads the keys from the data directory, generating those that are absent. Blocks.
+    pub fn load_or_create(environment: &Environment) -> Result<Self, StoreError> {
+        let files = StateFiles::new(environment.file_system.clone());
+        let load_key = |name: &str| -> Result<SecretKey, StoreError> {
+            if let Some(seed) = files.read_value(name, FORMAT_VERSION)? {
+                return Ok(SecretKey::from_bytes(seed));
+            }
+            let seed: [u8; 32] = environment.with_rng(|rng| rng.random());
+            files.write_value(name, FORMAT_VERSION, &seed)?;
+            Ok(SecretKey::from_bytes(seed))
+        };
+        Ok(Self {
+            peer_key: load_key(PEER_KEY_FILE)?,
+            author_key: load_key(AUTHOR_KEY_FILE)?,
+        })
+    }
+
+    /// Replaces the stored keys. Blocks.
+    pub fn write_keys(&self, files: &StateFiles) -> Result<(), StoreError> {
+        files.write_value(PEER_KEY_FILE, FORMAT_VERSION, &self.peer_key.to_bytes())?;
+        files.write_value(AUTHOR_KEY_FILE, FORMAT_VERSION, &self.author_key.to_bytes())
+    }
+}
+
+/// The parameters that all peers of a network share.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct NetworkParameters {
+    pub secret: NetworkSecret,
+    pub replication: u8,
+}
+
+impl NetworkParameters {
+    /// Returns the parameters, and whether this call founded the network. Blocks.
+    pub fn load_or_create(
+        environment: &Environment,
+        choice: &NetworkChoice,
+    ) -> Result<(Self, bool), PeerError> {
+        let files = StateFiles::new(environment.file_system.clone());
+        let stored: Option<Self> = files.read_value(NETWORK_FILE, FORMAT_VERSION)?;
+        let mut parameters = stored;
+        match choice {
+            NetworkChoice::Stored => {}
+            &NetworkChoice::New { replication } => {
+                let secret = NetworkSecret(environment.with_rng(|rng| rng.random()));
+                parameters.get_or_insert(Self {
+                    secret,
+                    replication,
+                });
+            }
+            NetworkChoice::Join(tickets) => {
+                for ticket in tickets {
+                    let offered = Self {
+                        secret: ticket.secret,
+                        replication: ticket.replication,
+                    };
+                    if *parameters.get_or_insert(offered) != offered {
+                        return Err(PeerError::DifferentNetwork);
+                    }
+                }
+            }
+        }
+        let parameters = parameters.ok_or(PeerError::NoNetwork)?;
+        if parameters.replication < NetworkChoice::MIN_REPLICATION {
+            return Err(PeerError::ReplicationTooLow(parameters.replication));
+        }
+        if stored.is_none() {
+            files.write_value(NETWORK_FILE, FORMAT_VERSION, &parameters)?;
+        }
+        Ok((
+            parameters,
+            stored.is_none() && matches!(choice, NetworkChoice::New { .. }),
+        ))
+    }
+}

@@ -1,0 +1,216 @@
+//! The public handle of a running peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{PeerId, Record, RecordId, Timestamp};
+use lumen_net::{Network, Ticket, Transport};
+use lumen_store::{ScrubReport, Store, StoreError};
+
+use crate::identity::NetworkParameters;
+use crate::membership::{Membership, MembershipConfig, PeerRecord};
+use crate::node::{self, Node};
+use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
+use crate::replication::{self, SyncError, SyncReport};
+use crate::slice::{self, LeaveProgress, SliceManager};
+use crate::writes::{self, WriteError, WriteResult};
+use crate::{
+    Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
+};
+
+/// Why a peer cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    /// The data directory cannot be read or written.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The first run named no network.
+    #[error("the data directory belongs to no network yet: pass --new-network or --join TICKET")]
+    NoNetwork,
+    /// A ticket contradicts the data directory or another ticket.
+    #[error("the ticket is for a different network than the data directory or another ticket")]
+    DifferentNetwork,
+    /// The replication parameter is below the minimum.
+    #[error("replication is {0}, but the minimum is {minimum}", minimum = NetworkChoice::MIN_REPLICATION)]
+    ReplicationTooLow(u8),
+    /// The machine ID has this many bytes, which is out of range.
+    #[error("the machine ID has {0} bytes, but must have 1 to {maximum}", maximum = PeerConfig::MAX_MACHINE_ID_BYTES)]
+    InvalidMachineId(usize),
+}
+
+/// A running peer. Clones share it. Its tasks end when its executor stops.
+#[derive(Clone)]
+pub struct Peer {
+    node: Arc<Node>,
+}
+
+impl Peer {
+    /// Opens the store while dialling the remembered peers, then starts every background task.
+    /// `transport` must authenticate as `identity.peer_key`.
+    pub async fn start(
+        config: PeerConfig,
+        environment: Arc<Environment>,
+        identity: Identity,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Self, PeerError> {
+        if !(1..=PeerConfig::MAX_MACHINE_ID_BYTES).contains(&config.machine_id.len()) {
+            return Err(PeerError::InvalidMachineId(config.machine_id.len()));
+        }
+        let executor = environment.executor.clone();
+        let (parameters, is_founder) = {
+            let (environment, choice) = (environment.clone(), config.network.clone());
+            executor
+                .run_disk_job(move || NetworkParameters::load_or_create(&environment, &choice))
+                .await?
+        };
+        let opening_store = {
+            let (file_system, options) = (environment.file_system.clone(), config.store.clone());
+            executor.run_disk_job(move || Store::open(file_system, options))
+        };
+        let network = Network::start(
+            transport,
+            executor.clone(),
+            parameters.secret,
+            config.limits.clone(),
+        );
+        let membership_config = MembershipConfig {
+            peer_key: identity.peer_key.clone(),
+            machine_id: config.machine_id.clone(),
+            secret: parameters.secret,
+            replication: parameters.replication,
+            is_founder,
+            tickets: match &config.network {
+                NetworkChoice::Join(tickets) => tickets.clone(),
+                _ => Vec::new(),
+            },
+        };
+        let membership =
+            Membership::start(membership_config, environment.clone(), network.clone()).await?;
+        let store = Arc::new(opening_store.await?);
+        let slice =
+            SliceManager::load(&environment, store.clone(), membership.clone(), is_founder).await?;
+        let node = Arc::new(Node {
+            config,
+            environment,
+            identity,
+            store,
+            network,
+            membership,
+            slice,
+            ingest: Default::default(),
+            replication: Default::default(),
+            writes: Default::default(),
+            reads: Default::default(),
+        });
+        slice::start_tasks(&node);
+        replication::start_tasks(&node);
+        writes::start_tasks(&node);
+        executor.spawn_detached(store_maintenance::run_maintenance_loop(node.clone()));
+        executor.spawn_detached(store_maintenance::run_scrub_loop(node.clone()));
+        executor.spawn_detached(node::serve_streams(node.clone()));
+        Ok(Self { node })
+    }
+
+    /// Signs `payload` with the author key and saves it. `timestamp` defaults to network time.
+    pub async fn write_payload(
+        &self,
+        payload: Bytes,
+        timestamp: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<WriteResult, WriteError> {
+        writes::write_payload(&self.node, payload, timestamp, timeout).await
+    }
+
+    /// Saves signed records and returns one result for each, in order. Records that are not saved
+    /// within `timeout` stay in the outbox and are reported as pending.
+    pub async fn write_records(
+        &self,
+        records: Vec<Bytes>,
+        timeout: Duration,
+    ) -> Result<Vec<WriteResult>, WriteError> {
+        writes::write_records(&self.node, records, timeout).await
+    }
+
+    /// The current result of an earlier write; `None` if this peer never took the record.
+    pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
+        writes::get_write_result(&self.node, id).await
+    }
+
+    /// Reads a record from this peer or from its holders.
+    pub async fn read_record(&self, id: RecordId) -> Result<Record, ReadError> {
+        reads::read_record(&self.node, id).await
+    }
+
+    /// Reads a record from this peer's disk only.
+    pub async fn read_local_record(&self, id: RecordId) -> Result<Option<Record>, StoreError> {
+        self.node
+            .run_store_job(move |store| store.read_record(&id))
+            .await
+    }
+
+    /// Returns one page of the network's records, in ID order.
+    pub async fn list_records(&self, query: ListQuery) -> Result<RecordPage, ReadError> {
+        reads::list_records(&self.node, query).await
+    }
+
+    /// Walks the ring and counts the holders of every address.
+    pub async fn measure_coverage(&self) -> Vec<CoverageRange> {
+        reads::measure_coverage(&self.node).await
+    }
+
+    /// Runs one round that leaves nothing out, with `peer_id` or else a random neighbor.
+    pub async fn sync_with_peer(&self, peer_id: Option<PeerId>) -> Result<SyncReport, SyncError> {
+        replication::sync_with_peer(&self.node, peer_id).await
+    }
+
+    /// Verifies the whole store now. Damaged records are fetched again in the background.
+    pub async fn scrub_store(&self) -> Result<ScrubReport, StoreError> {
+        store_maintenance::scrub_store(&self.node, Duration::ZERO).await
+    }
+
+    /// Describes the peer without waiting for I/O.
+    pub fn get_status(&self) -> PeerStatus {
+        status::get_status(&self.node)
+    }
+
+    /// The online neighbors.
+    pub fn get_neighbors(&self) -> Vec<Arc<PeerRecord>> {
+        self.node.membership.get_neighborhood().neighbors.clone()
+    }
+
+    /// A ticket with which another peer can join.
+    pub fn create_ticket(&self) -> Ticket {
+        self.node.membership.create_ticket()
+    }
+
+    /// The store, for read-only listings of local records.
+    pub fn store(&self) -> &Arc<Store> {
+        &self.node.store
+    }
+
+    /// Stops or resumes all network traffic. A resumed peer catches up as after a restart.
+    pub fn set_paused(&self, is_paused: bool) {
+        if self.node.network.is_paused() != is_paused {
+            self.node.network.set_paused(is_paused);
+            self.node.membership.restart_discovery();
+        }
+    }
+
+    /// Withdraws the whole slice and waits up to `timeout` until every write is saved and every
+    /// replica is handed off. If that does not finish, the peer takes its slice again.
+    pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
+        slice::leave_network(&self.node, timeout).await
+    }
+
+    /// Tells the neighbors, closes the network and writes an index snapshot. Skipping this call
+    /// loses nothing.
+    pub async fn shut_down(&self) {
+        self.node.membership.announce_departure().await;
+        let snapshot = self.node.run_store_job(|store| store.write_snapshot());
+        self.node.network.close().await;
+        if let Err(error) = snapshot.await {
+            tracing::warn!(%error, "the final index snapshot failed");
+        }
+    }
+}

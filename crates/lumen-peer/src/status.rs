@@ -1,0 +1,189 @@
+//! A peer's account of itself.
+
+use std::sync::Arc;
+
+use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, PublicKey};
+use lumen_store::StoreStatistics;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::replication::ReplicationStatus;
+
+/// The machines that a saved write needs: the author's and 3 replicas.
+const REQUIRED_MACHINE_COUNT: usize = 4;
+/// A clock offset beyond this is reported as a problem.
+const MAX_UNREPORTED_CLOCK_OFFSET_SECONDS: i64 = 60;
+
+/// The state of a peer. It serializes to the body of `GET /v1/status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The peer's key.
+    pub peer_id: PeerId,
+    /// The machine on which the peer runs.
+    pub machine_id: Arc<str>,
+    /// The key that signs submitted payloads.
+    pub author: PublicKey,
+    /// The least advanced chunk state; `syncing` until the neighborhood is known.
+    pub state: ChunkState,
+    /// The addresses that the peer covers, in any state.
+    pub slice: AddressRange,
+    /// The parts of the slice by state.
+    pub chunks: Vec<Chunk>,
+    /// The number of durable records.
+    pub record_count: u64,
+    /// The number of own records that are not yet saved.
+    pub pending_write_count: u64,
+    /// The number of online neighbors.
+    pub neighbor_count: usize,
+    /// Transport bytes sent since the start.
+    pub bytes_sent: u64,
+    /// Transport bytes received since the start.
+    pub bytes_received: u64,
+    /// The median clock of this peer and its contacts.
+    pub network_time_us: i64,
+    /// The local clock minus network time.
+    pub clock_offset_us: i64,
+    /// Whether network traffic is paused.
+    pub is_paused: bool,
+    /// The limit on the size of the data directory.
+    pub disk_quota_bytes: u64,
+    /// Sizes and counts of the store.
+    pub store: StoreStatistics,
+    /// Progress and cost of catch-up and gossip.
+    pub sync: ReplicationStatus,
+    /// What the operator should know or correct.
+    pub problems: Vec<Problem>,
+}
+
+/// A condition that needs the operator's attention.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// A stable name for scripts.
+    pub code: String,
+    /// What is wrong and what to do.
+    pub message: String,
+}
+
+pub(crate) fn get_status(node: &Node) -> PeerStatus {
+    let slice = node.slice.get_slice();
+    let store = node.store.get_statistics();
+    let traffic = node.network.transport().get_traffic();
+    let network_time = node.membership.get_network_time();
+    let mut status = PeerStatus {
+        peer_id: node.identity.peer_key.peer_id(),
+        machine_id: node.config.machine_id.clone(),
+        author: node.identity.author_key.public_key(),
+        state: slice
+            .get_lowest_state(slice.range())
+            .unwrap_or(ChunkState::Syncing),
+        slice: slice.range(),
+        chunks: slice.chunks().to_vec(),
+        record_count: store.record_count,
+        pending_write_count: store.pending_write_count,
+        neighbor_count: node.membership.get_neighborhood().neighbors.len(),
+        bytes_sent: traffic.bytes_sent,
+        bytes_received: traffic.bytes_received,
+        network_time_us: network_time.0,
+        clock_offset_us: node
+            .environment
+            .clock
+            .get_time()
+            .0
+            .saturating_sub(network_time.0),
+        is_paused: node.network.is_paused(),
+        disk_quota_bytes: node.config.store.quota_bytes,
+        store,
+        sync: node.replication.get_status(),
+        problems: Vec::new(),
+    };
+    status.problems = find_problems(node, &status);
+    status
+}
+
+fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    let mut report = |code: &str, message: String| {
+        problems.push(Problem {
+            code: code.into(),
+            message,
+        })
+    };
+    let neighborhood = node.membership.get_neighborhood();
+    let machine_ids = neighborhood
+        .neighbors
+        .iter()
+        .map(|neighbor| &neighbor.machine_id);
+    let machine_count = machine_ids
+        .chain([&status.machine_id])
+        .collect::<std::collections::BTreeSet<_>>()
+        .len();
+    if status.is_paused {
+        report(
+            "paused",
+            "Network traffic is paused, so writes stay pending. Run `lumen resume`.".into(),
+        );
+    } else if status.neighbor_count == 0 {
+        report("no_contacts", "No other peer is reachable, so writes stay pending. Check the network connection, \
+            restart with `--join` and a new ticket, or give the ticket from `lumen invite` to others.".into());
+    } else if machine_count < REQUIRED_MACHINE_COUNT {
+        report(
+            "too_few_machines",
+            format!(
+                "Saving a write needs {REQUIRED_MACHINE_COUNT} machines, but the online \
+            peers run on {machine_count}. Writes stay pending until more machines join: run `lumen invite`."
+            ),
+        );
+    }
+    if neighborhood.is_partition_suspected {
+        report(
+            "partition_suspected",
+            "Many neighbors became unreachable at once. Until they return, or for an hour, \
+            a missing record is reported as unavailable. Check the network connection."
+                .into(),
+        );
+    }
+    let offset_seconds = status.clock_offset_us / 1_000_000;
+    if offset_seconds.abs() > MAX_UNREPORTED_CLOCK_OFFSET_SECONDS {
+        let direction = if offset_seconds > 0 {
+            "ahead of"
+        } else {
+            "behind"
+        };
+        report(
+            "wrong_clock",
+            format!(
+                "The system clock is {} s {direction} network time. The peer uses network \
+            time, but clients that sign their own records do not. Enable automatic time synchronization.",
+                offset_seconds.abs()
+            ),
+        );
+    }
+    if let Some(error) = &status.store.append_error {
+        report(
+            "disk_write_failed",
+            format!(
+                "Records cannot be stored: {error}. Free disk space, raise \
+            `--disk-quota` or check the disk."
+            ),
+        );
+    }
+    if status.store.damaged_record_count > 0 {
+        report(
+            "damaged_records",
+            format!(
+                "{} records were damaged on disk. The peer fetches them again; check \
+            the disk if the number grows.",
+                status.store.damaged_record_count
+            ),
+        );
+    }
+    if node.slice.has_possible_loss() {
+        report(
+            "possible_loss",
+            "No holder of the earlier records of part of this slice was online for 24 hours. \
+            Those records are missing until one returns; tell the archive's coordinator."
+                .into(),
+        );
+    }
+    problems
+}

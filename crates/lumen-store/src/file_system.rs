@@ -1,0 +1,36 @@
+//! The file system interface under the store.
+
+use std::io;
+use std::sync::Arc;
+
+/// One flat directory. Every call blocks. Creation, renaming and removal are durable only after
+/// [`FileSystem::sync_directory`], and file content only after [`File::sync_data`].
+pub trait FileSystem: Send + Sync + 'static {
+    /// Creates an empty file that only its owner can read, replacing any file of that name.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Lists the names of the regular files in ascending order.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Renames a file atomically, replacing any file named `new_name`.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Removes a file. Open handles stay readable.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+}
+
+/// An open file with positioned reads and writes.
+pub trait File: Send + Sync {
+    /// Fills `buffer` from `offset`, or fails.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes `data` at `offset`. After an error, any prefix of `data` may have been written.
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Truncates the file, or extends it with zeros.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Makes the content and length durable. After an error, unsynced data may be lost even if a
+    /// later call succeeds.
+    fn sync_data(&self) -> io::Result<()>;
+}

@@ -1,0 +1,1 @@
+//! Peer-to-peer store for signed field observations.
