@@ -1,12 +1,33 @@
 //! The one path by which records enter the store: decode, verify, admit, append, index.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use bytes::Bytes;
-use lumen_core::{RecordError, VerifiedRecord};
-use lumen_store::StoreError;
+use futures::future::join_all;
+use lumen_core::{IdPrefix, RecordError, VerifiedRecord, verify_batch};
+use lumen_store::{Origin, StoreError};
 use lumen_sync::RecentArrivals;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 
 use crate::node::Node;
 
+/// Arrivals up to this age are proposed for exclusion from a round.
+const PROPOSED_ARRIVAL_AGE: Duration = Duration::from_secs(3);
+/// Arrivals up to this age are matched against the other side's proposals.
+const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(10);
+const MAX_ARRIVAL_COUNT: usize = 1 << 16;
+/// How long after the start admission waits for the neighbors' clocks.
+const NETWORK_TIME_TIMEOUT: Duration = Duration::from_secs(3);
+/// Up to this many records are verified without a switch to a compute thread.
+const MAX_INLINE_RECORD_COUNT: usize = 4;
+/// Smaller batch equations cost more per record.
+const MIN_JOB_RECORD_COUNT: usize = 512;
+/// Larger batch equations gain nothing, and one forged record makes its whole job slow.
+const MAX_JOB_RECORD_COUNT: usize = 4096;
+
+/// Where records come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IngestSource {
     /// Stored as an own record, and a recent arrival.
@@ -17,19 +38,89 @@ pub(crate) enum IngestSource {
     Sync,
 }
 
+/// A record that is durable and indexed.
 #[derive(Clone, Debug)]
 pub(crate) struct IngestedRecord {
     pub record: VerifiedRecord,
+    /// False if the store already had the record.
     pub is_new: bool,
 }
 
-#[derive(Default)]
-pub(crate) struct Ingest {}
+/// The state of the ingest path.
+pub(crate) struct Ingest {
+    started_at: Instant,
+    /// New records from clients and pushes, oldest first.
+    arrivals: Mutex<VecDeque<(Instant, IdPrefix)>>,
+}
+
+impl Default for Ingest {
+    fn default() -> Self {
+        Self {
+            started_at: Instant::now(),
+            arrivals: Mutex::default(),
+        }
+    }
+}
 
 impl Ingest {
+    /// The records that may still be in flight to other holders. A record is listed before it is
+    /// indexed, so call this after taking the index snapshot.
     pub fn get_recent_arrivals(&self) -> RecentArrivals {
-        todo!()
+        let mut arrivals = self.arrivals.lock();
+        let now = Instant::now();
+        remove_expired_arrivals(&mut arrivals, now);
+        let split = arrivals.partition_point(|(time, _)| now - *time > PROPOSED_ARRIVAL_AGE);
+        RecentArrivals {
+            proposed: arrivals.range(split..).map(|(_, id)| *id).collect(),
+            earlier: arrivals.range(..split).map(|(_, id)| *id).collect(),
+        }
     }
+
+    fn add_arrivals(&self, ids: Vec<IdPrefix>) {
+        let mut arrivals = self.arrivals.lock();
+        let now = Instant::now();
+        arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| (now, id)));
+        remove_expired_arrivals(&mut arrivals, now);
+    }
+}
+
+fn remove_expired_arrivals(arrivals: &mut VecDeque<(Instant, IdPrefix)>, now: Instant) {
+    let expired_count = arrivals.partition_point(|(time, _)| now - *time > MAX_ARRIVAL_AGE);
+    let excess_count = arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT);
+    arrivals.drain(..expired_count.max(excess_count));
+    if arrivals.len() < arrivals.capacity() / 8 {
+        arrivals.shrink_to_fit();
+    }
+}
+
+/// Waits, during the first seconds of the process only, until the neighborhood is known. Before
+/// that, network time is the own clock, which may be wrong.
+pub(crate) async fn wait_for_network_time(node: &Node) {
+    let deadline = node.ingest.started_at + NETWORK_TIME_TIMEOUT;
+    if Instant::now() < deadline {
+        let mut neighborhood = node.membership.watch_neighborhood();
+        let _ = timeout_at(deadline, neighborhood.wait_for(|current| current.is_known)).await;
+    }
+}
+
+/// Decodes and verifies `records`, on all cores if they are many. Returns one result per input.
+pub(crate) async fn verify_records(
+    node: &Node,
+    records: Vec<Bytes>,
+) -> Vec<Result<VerifiedRecord, RecordError>> {
+    if records.len() <= MAX_INLINE_RECORD_COUNT {
+        return verify_batch(records);
+    }
+    let job_count = (records.len() / MIN_JOB_RECORD_COUNT)
+        .min(node.executor().compute_thread_count())
+        .max(records.len().div_ceil(MAX_JOB_RECORD_COUNT));
+    let job_record_count = records.len().div_ceil(job_count);
+    let mut records = records.into_iter();
+    let jobs = (0..job_count).map(|_| {
+        let part: Vec<Bytes> = records.by_ref().take(job_record_count).collect();
+        node.executor().run_compute_job(move || verify_batch(part))
+    });
+    join_all(jobs).await.into_iter().flatten().collect()
 }
 
 /// Returns one result per input, in order; each `Ok` record is durable and indexed. Large inputs
@@ -39,5 +130,77 @@ pub(crate) async fn ingest_records(
     records: Vec<Bytes>,
     source: IngestSource,
 ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
-    todo!()
+    let verified = verify_records(node, records).await;
+    // A round is already bounded by the other side's admission limit, and catch-up must not wait.
+    if source != IngestSource::Sync {
+        wait_for_network_time(node).await;
+    }
+    let admission_limit = node.membership.get_admission_limit();
+    let admit = |record: VerifiedRecord| record.check_admission(admission_limit).map(|()| record);
+    let results: Vec<_> = verified
+        .into_iter()
+        .map(|result| result.and_then(admit))
+        .collect();
+    let admitted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
+    let mut new_flags = append_records(node, admitted, source).await?.into_iter();
+    let mut add_flag = |record| IngestedRecord {
+        record,
+        is_new: new_flags.next() == Some(true),
+    };
+    Ok(results
+        .into_iter()
+        .map(|result| result.map(&mut add_flag))
+        .collect())
+}
+
+async fn append_records(
+    node: &Node,
+    records: Vec<VerifiedRecord>,
+    source: IngestSource,
+) -> Result<Vec<bool>, StoreError> {
+    if records.is_empty() {
+        return Ok(Vec::new());
+    }
+    if source != IngestSource::Sync {
+        let ids = records.iter().map(|record| record.id().prefix());
+        let new_ids = ids.filter(|id| !node.store.contains_record(id));
+        node.ingest.add_arrivals(new_ids.collect());
+    }
+    let origin = match source {
+        IngestSource::Client => Origin::Own,
+        IngestSource::Push | IngestSource::Sync => Origin::Replica,
+    };
+    node.run_store_job(move |store| store.append_records(&records, origin))
+        .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_id(number: usize) -> IdPrefix {
+        IdPrefix((number as u128).to_be_bytes())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn arrivals_are_classified_by_age() {
+        let ingest = Ingest::default();
+        for (number, seconds) in [(0, 6), (1, 4), (2, 1)] {
+            ingest.add_arrivals(vec![create_id(number)]);
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+        }
+        let arrivals = ingest.get_recent_arrivals();
+        assert_eq!(arrivals.proposed, [create_id(2)]);
+        assert_eq!(arrivals.earlier, [create_id(1)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn arrival_count_is_bounded() {
+        let ingest = Ingest::default();
+        ingest.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect());
+        ingest.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)]);
+        let proposed = ingest.get_recent_arrivals().proposed;
+        assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
+        assert_eq!(proposed[0], create_id(1));
+    }
 }
