@@ -19,7 +19,7 @@ const PROPOSED_ARRIVAL_AGE: Duration = Duration::from_secs(3);
 const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(10);
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 /// How long after the start admission waits for the neighbors' clocks.
-const NETWORK_TIME_TIMEOUT: Duration = Duration::from_secs(3);
+const FIRST_NEIGHBORHOOD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Up to this many records are verified without a switch to a compute thread.
 const MAX_INLINE_RECORD_COUNT: usize = 4;
 /// Smaller batch equations cost more per record.
@@ -94,9 +94,9 @@ fn remove_expired_arrivals(arrivals: &mut VecDeque<(Instant, IdPrefix)>, now: In
 }
 
 /// Waits, during the first seconds of the process only, until the neighborhood is known. Before
-/// that, network time is the own clock, which may be wrong.
-pub(crate) async fn wait_for_network_time(node: &Node) {
-    let deadline = node.ingest.started_at + NETWORK_TIME_TIMEOUT;
+/// that, network time is the own clock, which may be wrong, and look-ups fail.
+pub(crate) async fn wait_for_first_neighborhood(node: &Node) {
+    let deadline = node.ingest.started_at + FIRST_NEIGHBORHOOD_TIMEOUT;
     if Instant::now() < deadline {
         let mut neighborhood = node.membership.watch_neighborhood();
         let _ = timeout_at(deadline, neighborhood.wait_for(|current| current.is_known)).await;
@@ -130,10 +130,18 @@ pub(crate) async fn ingest_records(
     records: Vec<Bytes>,
     source: IngestSource,
 ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
-    let verified = verify_records(node, records).await;
+    admit_records(node, verify_records(node, records).await, source).await
+}
+
+/// The steps of [`ingest_records`] after [`verify_records`], for callers that act in between.
+pub(crate) async fn admit_records(
+    node: &Node,
+    verified: Vec<Result<VerifiedRecord, RecordError>>,
+    source: IngestSource,
+) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
     // A round is already bounded by the other side's admission limit, and catch-up must not wait.
     if source != IngestSource::Sync {
-        wait_for_network_time(node).await;
+        wait_for_first_neighborhood(node).await;
     }
     let admission_limit = node.membership.get_admission_limit();
     let admit = |record: VerifiedRecord| record.check_admission(admission_limit).map(|()| record);

@@ -4,8 +4,10 @@
 //! this code unchanged. [`Peer`] is the entry point.
 #![allow(dead_code, unused_variables, missing_docs)]
 
+mod byte_budget;
 mod config;
 mod environment;
+mod holder_selection;
 mod identity;
 mod ingest;
 pub mod membership;

@@ -1,69 +1,99 @@
 //! Verified reads, the network-wide listing and the coverage walk.
 
-use std::sync::Arc;
+mod absence;
+mod coverage;
+mod hedging;
+mod listing;
+mod message;
+mod record;
+mod scan;
+mod server;
 
-use lumen_core::{AddressRange, IdPrefix, PublicKey, Record, RecordId, Timestamp, VerifiedRecord};
-use lumen_net::{NetError, Stream};
+use lumen_core::{Address, AddressRange, IdPrefix, PublicKey, Timestamp, VerifiedRecord};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
-use crate::node::Node;
+pub(crate) use self::coverage::measure_coverage;
+pub(crate) use self::listing::list_records;
+pub(crate) use self::record::read_record;
+pub(crate) use self::server::handle_stream;
+use crate::byte_budget::ByteBudget;
 
+/// The most client reads in progress.
+const MAX_READ_COUNT: usize = 2048;
+/// The most listing pages in progress for clients.
+const MAX_LISTING_COUNT: usize = 64;
+
+/// Why a read returned no record.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
+    /// Enough complete holders confirmed the absence.
     #[error("the record does not exist")]
     NotFound,
+    /// The record may exist.
     #[error("no reachable holder has the record, and too few can confirm its absence")]
     Unavailable,
+    /// The request was refused without an attempt.
     #[error("too many reads are in progress; retry later")]
     Overloaded,
 }
 
+/// Selects one page of the network's records.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListQuery {
-    /// Inclusive.
+    /// The earliest timestamp, inclusive.
     pub since: Option<Timestamp>,
-    /// Exclusive.
+    /// The latest timestamp, exclusive.
     pub until: Option<Timestamp>,
+    /// The only author to list.
     pub author: Option<PublicKey>,
     /// The lowest ID of the page: all zeros, or the previous page's `next_cursor`.
     pub cursor: IdPrefix,
     /// The highest address to list, so that a client can walk parts of the ring in parallel.
-    pub last_address: lumen_core::Address,
+    pub last_address: Address,
+    /// The most records in the page; 0 counts as 1.
     pub max_record_count: usize,
 }
 
+/// One page of a listing.
 #[derive(Clone, Debug)]
 pub struct RecordPage {
+    /// Distinct records in ID order.
     pub records: Vec<VerifiedRecord>,
-    /// Ranges passed by this page for which no complete holder answered.
+    /// Ranges passed by this page for which no complete holder answered. `records` may still have
+    /// some of their records.
     pub uncovered_ranges: Vec<AddressRange>,
     /// `None` after the last page. A page can be empty and still have a cursor.
     pub next_cursor: Option<IdPrefix>,
 }
 
+/// A range whose addresses all have the same numbers of online holders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoverageRange {
+    /// The addresses.
     pub range: AddressRange,
+    /// The holders in any state; 0 also where the look-up failed.
     pub holder_count: usize,
+    /// The holders in state `complete`.
     pub complete_holder_count: usize,
+    /// The distinct machines of the complete holders.
     pub complete_machine_count: usize,
 }
 
-#[derive(Default)]
-pub(crate) struct Reads {}
+/// The limits on reads in progress.
+pub(crate) struct Reads {
+    read_permits: Semaphore,
+    listing_permits: Semaphore,
+    /// The responses being prepared or sent for other peers.
+    response_budget: ByteBudget<{ 32 << 20 }, { 96 << 20 }>,
+}
 
-pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
-    todo!()
-}
-pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record, ReadError> {
-    todo!()
-}
-pub(crate) async fn list_records(
-    node: &Arc<Node>,
-    query: ListQuery,
-) -> Result<RecordPage, ReadError> {
-    todo!()
-}
-pub(crate) async fn measure_coverage(node: &Arc<Node>) -> Vec<CoverageRange> {
-    todo!()
+impl Default for Reads {
+    fn default() -> Self {
+        Self {
+            read_permits: Semaphore::new(MAX_READ_COUNT),
+            listing_permits: Semaphore::new(MAX_LISTING_COUNT),
+            response_budget: ByteBudget::default(),
+        }
+    }
 }

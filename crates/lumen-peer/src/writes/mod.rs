@@ -1,67 +1,146 @@
 //! Writes: the outbox, replication to 3 other machines, push and the author's recheck.
+//!
+//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping` and
+//! `attempt`, which sends it to one holder, the coordinator. There `replica` stores it, forwards it
+//! as `forwarding` plans, and returns the signed acknowledgements, which `tally` counts.
+
+mod attempt;
+mod dispatch;
+mod forwarding;
+mod grouping;
+mod message;
+mod queue;
+mod recheck;
+mod replica;
+mod submission;
+mod tally;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use lumen_core::{RecordError, RecordId, Timestamp};
-use lumen_net::{NetError, Stream};
+use lumen_core::{RecordError, RecordId};
 use lumen_store::{Replica, StoreError};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
 
+use self::queue::SendQueue;
+use self::recheck::RecheckSchedule;
+pub(crate) use self::replica::handle_stream;
+pub(crate) use self::submission::{get_write_result, write_payload, write_records};
+use crate::byte_budget::ByteBudget;
 use crate::node::Node;
 
+/// The machines, other than the author's, that must acknowledge a record before it is saved.
+const QUORUM_MACHINE_COUNT: usize = 3;
+/// The machines, other than the author's, that must acknowledge a record to end its rechecks.
+const TARGET_MACHINE_COUNT: usize = 7;
+/// The memory of all client requests in progress; further ones are refused as overloaded.
+const MAX_SUBMITTED_BYTES: usize = 128 << 20;
+/// The most attempts that wait for a quorum at once.
+const MAX_ATTEMPT_COUNT: usize = 96;
+
+/// The state of one write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteStatus {
+    /// On disk here and at holders on 3 other machines.
     Saved,
+    /// On disk here, and retried until saved.
     Pending,
+    /// Invalid, and not stored.
     Refused(RecordError),
 }
 
+/// The result of writing one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteResult {
     /// The hash of the submitted bytes, also for a refused record.
     pub id: RecordId,
+    /// Whether the record is saved.
     pub status: WriteStatus,
-    /// The acknowledging peers other than this one.
+    /// The 3 other peers whose acknowledgements saved the record; empty until then.
     pub replicas: Vec<Replica>,
+}
+
+impl WriteResult {
+    fn new(id: RecordId, status: WriteStatus) -> Self {
+        Self {
+            id,
+            status,
+            replicas: Vec::new(),
+        }
+    }
+
+    fn set_saved(&mut self, replicas: Vec<Replica>) {
+        self.status = WriteStatus::Saved;
+        self.replicas = replicas;
+    }
 }
 
 /// A whole request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
+    /// The request was refused and nothing was stored.
     #[error("too many writes are in progress; retry later")]
     Overloaded,
+    /// The own store failed.
     #[error(transparent)]
     Store(#[from] StoreError),
 }
 
-#[derive(Default)]
-pub(crate) struct Writes {}
+/// The state of the write path, as author and as holder.
+pub(crate) struct Writes {
+    /// One permit per byte of client requests.
+    submission_permits: Semaphore,
+    attempt_permits: Semaphore,
+    queue: Mutex<SendQueue>,
+    queue_changed: Notify,
+    /// Signals that the outbox may hold records that are neither queued nor in flight.
+    retry_needed: Notify,
+    recheck_schedule: Mutex<RecheckSchedule>,
+    /// Uncompressed records from other peers, until they are stored.
+    incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
+    /// Compressed records for other holders, until they are acknowledged.
+    forwarding_budget: ByteBudget<{ 4 << 20 }, { 64 << 20 }>,
+}
+
+impl Default for Writes {
+    fn default() -> Self {
+        Self {
+            submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
+            attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
+            queue: Mutex::default(),
+            queue_changed: Notify::new(),
+            retry_needed: Notify::new(),
+            recheck_schedule: Mutex::default(),
+            incoming_budget: ByteBudget::default(),
+            forwarding_budget: ByteBudget::default(),
+        }
+    }
+}
+
+impl Writes {
+    fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {
+        update(&mut self.queue.lock());
+        self.queue_changed.notify_waiters();
+    }
+
+    /// Calls `poll` now and after each change of the queue, until it returns a value.
+    async fn wait_for_queue<T>(&self, mut poll: impl FnMut(&mut SendQueue) -> Option<T>) -> T {
+        loop {
+            let changed = self.queue_changed.notified();
+            if let Some(value) = poll(&mut self.queue.lock()) {
+                return value;
+            }
+            changed.await;
+        }
+    }
+}
 
 pub(crate) fn start_tasks(node: &Arc<Node>) {
-    todo!()
-}
-pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
-    todo!()
-}
-pub(crate) async fn write_payload(
-    node: &Arc<Node>,
-    payload: Bytes,
-    timestamp: Option<Timestamp>,
-    timeout: Duration,
-) -> Result<WriteResult, WriteError> {
-    todo!()
-}
-pub(crate) async fn write_records(
-    node: &Arc<Node>,
-    records: Vec<Bytes>,
-    timeout: Duration,
-) -> Result<Vec<WriteResult>, WriteError> {
-    todo!()
-}
-pub(crate) async fn get_write_result(
-    node: &Arc<Node>,
-    id: RecordId,
-) -> Result<Option<WriteResult>, WriteError> {
-    todo!()
+    let executor = node.executor();
+    executor.spawn_detached(dispatch::run_dispatch_loop(node.clone()));
+    executor.spawn_detached(dispatch::run_retry_loop(node.clone()));
+    // A recheck pushes records beyond the quorum.
+    if node.config.is_push_enabled {
+        executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
+    }
 }

@@ -1,0 +1,42 @@
+//! The order in which writes and reads try holders, and when they try the next.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use lumen_net::NetError;
+use rand::seq::SliceRandom;
+
+use crate::membership::{Holders, PeerRecord};
+use crate::node::Node;
+
+/// The hedge delay for a peer that must be dialed: 5 round trips of a home link.
+const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Added to two round trips on an open connection, for scheduling and a disk read.
+const HEDGE_MARGIN: Duration = Duration::from_millis(150);
+
+/// The holders other than this peer: connected ones first, otherwise in random order.
+pub(crate) fn rank_holders(node: &Node, holders: &Holders) -> Vec<Arc<PeerRecord>> {
+    let own_id = node.identity.peer_key.peer_id();
+    let mut ranked = holders.peers.clone();
+    ranked.retain(|peer| peer.peer_id() != own_id);
+    node.environment.with_rng(|rng| ranked.shuffle(rng));
+    let connected = BTreeSet::from_iter(node.network.get_connected_peers());
+    ranked.sort_by_cached_key(|peer| !connected.contains(&peer.peer_id()));
+    ranked
+}
+
+/// How long to wait for a peer's first response before also asking another.
+pub(crate) fn get_hedge_delay(node: &Node, peer_id: PeerId) -> Duration {
+    let round_trip_time = node.network.get_round_trip_time(&peer_id);
+    round_trip_time.map_or(DIAL_HEDGE_DELAY, |time| 2 * time + HEDGE_MARGIN)
+}
+
+/// Logs a failed request, and tells membership if the peer may be offline.
+pub(crate) fn report_failure(node: &Node, peer_id: PeerId, error: &NetError) {
+    tracing::debug!(?peer_id, %error, "request to a holder failed");
+    if matches!(error, NetError::Unreachable(_) | NetError::Timeout) {
+        node.membership.report_unreachable(peer_id);
+    }
+}

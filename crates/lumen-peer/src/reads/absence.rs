@@ -1,0 +1,100 @@
+//! Decides whether the holders' answers prove that a record does not exist.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lumen_core::PeerId;
+
+use super::message::Absence;
+
+/// The machines that must confirm an absence, unless the recorded holder set is smaller.
+const CONFIRMING_MACHINE_COUNT: usize = 3;
+
+/// The holders of one address, each with its machine ID and its answer so far.
+#[derive(Default)]
+pub(super) struct AbsenceTally(BTreeMap<PeerId, (Arc<str>, Option<Absence>)>);
+
+impl AbsenceTally {
+    /// `absence` is `None` for a holder that has not answered.
+    pub fn set_answer(&mut self, peer_id: PeerId, machine_id: &Arc<str>, absence: Option<Absence>) {
+        self.0.insert(peer_id, (machine_id.clone(), absence));
+    }
+
+    /// Besides the confirmations, at most a third of the holders may be silent or suspect a
+    /// partition: they could be the side of a partition on which the record was saved.
+    pub fn is_absence_proven(&self) -> bool {
+        let mut confirming_machines = BTreeSet::new();
+        let mut recorded_machine_count = 1;
+        let mut inconclusive_count = 0;
+        for (machine_id, absence) in self.0.values() {
+            match absence {
+                Some(Absence::Confirmed(authority)) => {
+                    confirming_machines.insert(machine_id);
+                    recorded_machine_count =
+                        authority.recorded_machine_count.max(recorded_machine_count);
+                }
+                Some(Absence::Unconfirmed) => {}
+                Some(Absence::PartitionSuspected) | None => inconclusive_count += 1,
+            }
+        }
+        confirming_machines.len() >= recorded_machine_count.min(CONFIRMING_MACHINE_COUNT)
+            && 3 * inconclusive_count <= self.0.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::slice::AbsenceAuthority;
+
+    fn confirm_absence(recorded_machine_count: usize) -> Option<Absence> {
+        Some(Absence::Confirmed(AbsenceAuthority {
+            recorded_machine_count,
+        }))
+    }
+
+    /// Each character of a string is one holder's machine ID.
+    fn is_proven(answers: &[(&str, Option<Absence>)]) -> bool {
+        let mut tally = AbsenceTally::default();
+        for (machine_ids, absence) in answers {
+            for machine_id in machine_ids.chars() {
+                tally.set_answer(
+                    PeerId([tally.0.len() as u8; 32]),
+                    &machine_id.to_string().into(),
+                    *absence,
+                );
+            }
+        }
+        tally.is_absence_proven()
+    }
+
+    #[test]
+    fn absence_needs_three_distinct_machines() {
+        assert!(is_proven(&[("abc", confirm_absence(12))]));
+        assert!(!is_proven(&[
+            ("aabb", confirm_absence(12)),
+            ("cde", Some(Absence::Unconfirmed))
+        ]));
+        assert!(!is_proven(&[]));
+    }
+
+    #[test]
+    fn largest_recorded_holder_set_applies() {
+        assert!(is_proven(&[("a", confirm_absence(1))]));
+        assert!(is_proven(&[("ab", confirm_absence(2))]));
+        assert!(!is_proven(&[
+            ("a", confirm_absence(1)),
+            ("b", confirm_absence(3))
+        ]));
+    }
+
+    #[test]
+    fn many_inconclusive_holders_prevent_the_proof() {
+        assert!(is_proven(&[("abc", confirm_absence(5)), ("d", None)]));
+        assert!(!is_proven(&[
+            ("abc", confirm_absence(5)),
+            ("d", None),
+            ("e", Some(Absence::PartitionSuspected))
+        ]));
+    }
+}

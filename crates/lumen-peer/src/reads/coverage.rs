@@ -1,0 +1,109 @@
+//! Walks the ring and counts the advertised holders of every address.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
+
+use super::CoverageRange;
+use super::scan::{get_inclusive_range, get_last_address};
+use crate::ingest::wait_for_first_neighborhood;
+use crate::membership::{Freshness, PeerRecord};
+use crate::node::Node;
+
+/// The number of equal segments of the ring that are walked concurrently.
+const SEGMENT_COUNT: u64 = 32;
+/// The fewest addresses that a walk skips after a failed look-up, which bounds its duration.
+const MIN_SKIPPED_LENGTH: u64 = RING_LENGTH / 1024;
+
+/// Returns adjacent ranges from address 0 to the end of the ring.
+pub(crate) async fn measure_coverage(node: &Arc<Node>) -> Vec<CoverageRange> {
+    wait_for_first_neighborhood(node).await;
+    let length = RING_LENGTH / SEGMENT_COUNT;
+    let walks = (0..SEGMENT_COUNT).map(|index| {
+        walk_segment(
+            node,
+            (index * length) as Address,
+            ((index + 1) * length - 1) as Address,
+        )
+    });
+    let mut ranges = join_all(walks).await.concat();
+    ranges.dedup_by(|next, previous| {
+        let has_equal_counts = *next
+            == CoverageRange {
+                range: next.range,
+                ..*previous
+            };
+        if has_equal_counts {
+            previous.range = AddressRange::new(
+                previous.range.start(),
+                previous.range.length() + next.range.length(),
+            );
+        }
+        has_equal_counts
+    });
+    ranges
+}
+
+/// The last address that a walk skips after the look-up of `address` failed: about the range of
+/// one look-up, or the rest of the ring while this peer is offline.
+pub(super) fn get_last_unknown_address(node: &Node, address: Address) -> Address {
+    let neighborhood = node.membership.get_neighborhood();
+    if !neighborhood.is_known {
+        return Address::MAX;
+    }
+    address
+        .saturating_add((neighborhood.known_range.length() / 8).max(MIN_SKIPPED_LENGTH) as Address)
+}
+
+async fn walk_segment(
+    node: &Node,
+    mut address: Address,
+    last_address: Address,
+) -> Vec<CoverageRange> {
+    let mut ranges = Vec::new();
+    loop {
+        let holders = node
+            .membership
+            .find_holders(address, Freshness::Fresh)
+            .await
+            .ok();
+        let (step_end, peers) = holders
+            .as_ref()
+            .and_then(|holders| Some((get_last_address(holders.range, address)?, &*holders.peers)))
+            .unwrap_or_else(|| (get_last_unknown_address(node, address), &[]));
+        ranges.extend(count_holders(peers, address, step_end.min(last_address)));
+        if step_end >= last_address {
+            return ranges;
+        }
+        address = step_end + 1;
+    }
+}
+
+/// Splits the addresses from `first` to `last` at every chunk boundary of `peers`.
+fn count_holders(peers: &[Arc<PeerRecord>], first: Address, last: Address) -> Vec<CoverageRange> {
+    let chunks = peers.iter().flat_map(|peer| peer.slice.chunks());
+    let boundaries = chunks.flat_map(|chunk| [chunk.range.start(), chunk.range.end()]);
+    let starts: BTreeSet<Address> = boundaries
+        .filter(|address| (first..=last).contains(address))
+        .chain([first])
+        .collect();
+    let ends = starts.iter().skip(1).map(|start| start - 1).chain([last]);
+    let count_range = |(&start, end)| {
+        let states = peers
+            .iter()
+            .filter_map(|peer| Some((peer, peer.slice.get_state_at(start)?)));
+        let complete = states
+            .clone()
+            .filter(|(_, state)| *state == ChunkState::Complete);
+        CoverageRange {
+            range: get_inclusive_range(start, end),
+            holder_count: states.count(),
+            complete_holder_count: complete.clone().count(),
+            complete_machine_count: BTreeSet::from_iter(complete.map(|(peer, _)| &peer.machine_id))
+                .len(),
+        }
+    };
+    starts.iter().zip(ends).map(count_range).collect()
+}

@@ -1,0 +1,150 @@
+//! Reads one record: from the own store, then from one holder, then from all of them.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lumen_core::{Record, RecordId, VerifiedRecord};
+use lumen_net::NetError;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::ReadError;
+use super::absence::AbsenceTally;
+use super::hedging::ask_hedged;
+use super::message::{Absence, GetResponse, Request, send_request};
+use super::server::read_local_record;
+use crate::holder_selection::{rank_holders, report_failure};
+use crate::ingest::wait_for_first_neighborhood;
+use crate::membership::{Freshness, PeerRecord};
+use crate::node::Node;
+
+/// After this time a read is `Unavailable`.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long cached holders are tried before a fresh look-up.
+const CACHED_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long silent holders are awaited even if the others prove the absence.
+const SILENT_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the first copy of the record that verifies.
+pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record, ReadError> {
+    let _permit = node
+        .reads
+        .read_permits
+        .try_acquire()
+        .map_err(|_| ReadError::Overloaded)?;
+    let reading = async {
+        if let Some(Ok(record)) = read_local_record(node, id).await {
+            return Ok(record);
+        }
+        wait_for_first_neighborhood(node).await;
+        match timeout(CACHED_HOLDER_TIMEOUT, ask_one_holder(node, id)).await {
+            Ok(Some(record)) => Ok(record),
+            _ => ask_all_holders(node, id).await,
+        }
+    };
+    timeout(READ_TIMEOUT, reading)
+        .await
+        .unwrap_or(Err(ReadError::Unavailable))
+}
+
+/// The other holders of `id`, those in the most advanced state first.
+async fn find_ranked_holders(
+    node: &Node,
+    id: RecordId,
+    freshness: Freshness,
+) -> Option<Vec<Arc<PeerRecord>>> {
+    let holders = node
+        .membership
+        .find_holders(id.address(), freshness)
+        .await
+        .ok()?;
+    let mut ranked = rank_holders(node, &holders);
+    ranked.retain(|holder| holder.slice.range().contains(id.address()));
+    ranked.sort_by_key(|holder| Reverse(holder.slice.get_state_at(id.address())));
+    Some(ranked)
+}
+
+async fn ask_one_holder(node: &Node, id: RecordId) -> Option<Record> {
+    let holders = find_ranked_holders(node, id, Freshness::Cached).await?;
+    let (_, answer) = ask_hedged(node, &holders, Duration::ZERO, |holder| {
+        ask_holder(node, holder, id)
+    })
+    .await?;
+    answer.ok()
+}
+
+/// Asks every holder, because after a healed partition 3 complete holders from one side can lack
+/// an old record of the other side.
+async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError> {
+    let initial_neighborhood = node.membership.get_neighborhood();
+    let holders = find_ranked_holders(node, id, Freshness::Fresh)
+        .await
+        .ok_or(ReadError::Unavailable)?;
+    let mut tally = AbsenceTally::default();
+    if node.slice.get_slice().range().contains(id.address()) {
+        let absence = match read_local_record(node, id).await {
+            Some(Ok(record)) => return Ok(record),
+            answer => answer.and_then(Result::err),
+        };
+        tally.set_answer(
+            node.identity.peer_key.peer_id(),
+            &node.config.machine_id,
+            absence,
+        );
+    }
+    let mut requests = FuturesUnordered::new();
+    for holder in &holders {
+        tally.set_answer(holder.peer_id(), &holder.machine_id, None);
+        requests.push(async move { (holder, ask_holder(node, holder, id).await) });
+    }
+    let is_not_found = |tally: &AbsenceTally| {
+        let neighborhood = node.membership.get_neighborhood();
+        initial_neighborhood.is_known
+            && neighborhood.is_known
+            && neighborhood.epoch == initial_neighborhood.epoch
+            && !neighborhood.is_partition_suspected
+            && tally.is_absence_proven()
+    };
+    let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT;
+    loop {
+        let next = if is_not_found(&tally) {
+            timeout_at(silence_deadline, requests.next())
+                .await
+                .unwrap_or(None)
+        } else {
+            requests.next().await
+        };
+        match next {
+            Some((_, Some(Ok(record)))) => return Ok(record),
+            Some((holder, answer)) => tally.set_answer(
+                holder.peer_id(),
+                &holder.machine_id,
+                answer.and_then(Result::err),
+            ),
+            None if is_not_found(&tally) => return Err(ReadError::NotFound),
+            None => return Err(ReadError::Unavailable),
+        }
+    }
+}
+
+/// `None` if the holder failed or sent anything other than the valid record.
+async fn ask_holder(
+    node: &Node,
+    holder: &PeerRecord,
+    id: RecordId,
+) -> Option<Result<Record, Absence>> {
+    match send_request(node, holder, Request::Get(id)).await? {
+        GetResponse::Absent(absence) => Some(Err(absence)),
+        GetResponse::Found(bytes) => match VerifiedRecord::verify(bytes) {
+            Ok(record) if record.id() == id => Some(Ok(record.into_record())),
+            _ => {
+                let error =
+                    NetError::Protocol(format!("the response is not the valid record {id}"));
+                report_failure(node, holder.peer_id(), &error);
+                None
+            }
+        },
+    }
+}

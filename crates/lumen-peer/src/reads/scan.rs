@@ -1,0 +1,136 @@
+//! Scans a range of the own store with bounded work.
+
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, Record, Slice};
+use lumen_net::MAX_BATCH_BYTES;
+use lumen_store::{Store, StoreError};
+
+use super::message::ScanRequest;
+use crate::node::Node;
+
+/// The most index entries that one scan visits.
+const MAX_VISITED_ENTRY_COUNT: usize = 1 << 17;
+/// The most bytes that one scan reads to filter by author, which the index does not hold.
+const MAX_FILTERED_BYTES: usize = 4 << 20;
+
+/// The highest ID with `address`.
+pub(super) fn get_last_id(address: Address) -> IdPrefix {
+    IdPrefix((u128::from(address) << 96 | u128::MAX >> 32).to_be_bytes())
+}
+
+/// The addresses from `first` to `last`, inclusive.
+pub(super) fn get_inclusive_range(first: Address, last: Address) -> AddressRange {
+    AddressRange::new(first, (u64::from(last) + 1).saturating_sub(first.into()))
+}
+
+/// The last address of `range` from `address` on, without wrapping; `None` if it is outside.
+pub(super) fn get_last_address(range: AddressRange, address: Address) -> Option<Address> {
+    let part = range.split_at_zero().find(|part| part.contains(address))?;
+    Some(part.end().wrapping_sub(1))
+}
+
+/// The highest ID up to which `slice` is complete from `address` on.
+pub(super) fn get_last_complete_id(slice: &Slice, address: Address) -> Option<IdPrefix> {
+    let mut complete = slice
+        .chunks()
+        .iter()
+        .filter(|chunk| chunk.state == ChunkState::Complete);
+    complete
+        .find_map(|chunk| get_last_address(chunk.range, address))
+        .map(get_last_id)
+}
+
+/// Hashes ascending IDs.
+pub(super) fn compute_id_digest(ids: impl Iterator<Item = IdPrefix>) -> [u8; 32] {
+    blake3::hash(&Vec::from_iter(ids.flat_map(|id| id.0))).into()
+}
+
+/// Returns the last ID covered and the matching records, which are omitted if they match
+/// `known_digest`. `None` if the store failed or the required state does not hold.
+pub(super) async fn scan_local_records(
+    node: &Node,
+    mut request: ScanRequest,
+) -> Option<(IdPrefix, Vec<Record>)> {
+    let version = node.slice.get_version();
+    let first_address = request.first_id.address();
+    if request.requires_complete {
+        request.last_id = request.last_id.min(get_last_complete_id(
+            &node.slice.get_slice(),
+            first_address,
+        )?);
+    }
+    let result = node
+        .run_store_job(move |store| scan_store(store, &request))
+        .await;
+    let (last_id, records) = result
+        .inspect_err(|error| tracing::warn!(%error, "scanning the store failed"))
+        .ok()?;
+    // The scan itself may have found damage, or the range may have been withdrawn meanwhile.
+    let range = get_inclusive_range(first_address, last_id.address());
+    let chunks = node.slice.get_chunks_since(version);
+    let complete = chunks
+        .iter()
+        .filter(|chunk| chunk.state == ChunkState::Complete);
+    let complete_length: u64 = complete
+        .flat_map(|chunk| chunk.range.intersect(range))
+        .map(AddressRange::length)
+        .sum();
+    (!request.requires_complete || complete_length == range.length()).then_some((last_id, records))
+}
+
+fn scan_store(store: &Store, request: &ScanRequest) -> Result<(IdPrefix, Vec<Record>), StoreError> {
+    let max_record_count = request.max_record_count.max(1);
+    let (max_read_count, max_read_bytes) = match request.author {
+        Some(_) => (usize::MAX, MAX_FILTERED_BYTES),
+        None => (max_record_count, MAX_BATCH_BYTES),
+    };
+    let mut last_id = request.last_id;
+    let mut entries = Vec::new();
+    let mut read_bytes = 0;
+    let index = store.get_index();
+    let visited = index
+        .iter_range(get_inclusive_range(
+            request.first_id.address(),
+            last_id.address(),
+        ))
+        .filter(|entry| (request.first_id..=request.last_id).contains(&entry.id));
+    for (visited_count, entry) in (1..).zip(visited) {
+        if request.matches_timestamp(entry.timestamp) {
+            read_bytes += Store::get_size_bound(&entry);
+            entries.push(entry);
+        }
+        if visited_count == MAX_VISITED_ENTRY_COUNT
+            || entries.len() == max_read_count
+            || read_bytes >= max_read_bytes
+        {
+            last_id = entry.id;
+            break;
+        }
+    }
+    drop(index);
+    if request.known_digest == Some(compute_id_digest(entries.iter().map(|entry| entry.id))) {
+        return Ok((last_id, Vec::new()));
+    }
+
+    entries.sort_unstable_by_key(|entry| entry.location);
+    let mut records = store.read_records(&entries)?;
+    records.retain(|record| request.matches_record(record));
+    records.sort_unstable_by_key(Record::id);
+    let mut batch_bytes = 0;
+    let fitting = records.iter().take(max_record_count).take_while(|record| {
+        batch_bytes += record.bytes().len();
+        batch_bytes <= MAX_BATCH_BYTES
+    });
+    let fitting_count = fitting.count();
+    if fitting_count < records.len() {
+        records.truncate(fitting_count);
+        last_id = records[fitting_count - 1].id().prefix();
+    }
+    if request.known_digest
+        == Some(compute_id_digest(
+            records.iter().map(|record| record.id().prefix()),
+        ))
+    {
+        records.clear();
+    }
+    Ok((last_id, records))
+}

@@ -1,0 +1,178 @@
+//! Sends queued records, stores their receipts, and retries the outbox.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use lumen_core::{ChunkState, IdPrefix};
+use lumen_store::{Store, StoreError};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::attempt::Attempt;
+use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
+use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};
+use crate::membership::{Freshness, Holders};
+use crate::node::Node;
+
+const MAX_PAGE_COUNT: usize = 256;
+/// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a
+/// busy one collects concurrent writes into one request.
+const BATCHING_DELAY_PER_PAGE: Duration = Duration::from_millis(4);
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(100);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// The number of outbox entries that the retry loop lists at once.
+const RETRY_PAGE_RECORD_COUNT: usize = 1024;
+
+pub(super) async fn run_dispatch_loop(node: Arc<Node>) {
+    let page_permits = Arc::new(Semaphore::new(MAX_PAGE_COUNT));
+    while let Ok(permit) = page_permits.clone().acquire_owned().await {
+        let page = node
+            .writes
+            .wait_for_queue(|queue| Some(queue.take_page()).filter(|page| !page.is_empty()))
+            .await;
+        let earlier_page_count = MAX_PAGE_COUNT - 1 - page_permits.available_permits();
+        let page_node = node.clone();
+        node.executor().spawn_detached(async move {
+            save_page(&page_node, page).await;
+            drop(permit);
+        });
+        if earlier_page_count > 0 {
+            sleep((BATCHING_DELAY_PER_PAGE * earlier_page_count as u32).min(MAX_BATCHING_DELAY))
+                .await;
+        }
+    }
+}
+
+async fn save_page(node: &Arc<Node>, mut unsaved: Vec<OutgoingRecord>) {
+    for freshness in [Freshness::Cached, Freshness::Fresh] {
+        let started_at = Instant::now();
+        unsaved = group_by_holders(node, unsaved, freshness)
+            .map(|group| save_group(node, group, started_at))
+            .buffer_unordered(MAX_ATTEMPT_COUNT)
+            .concat()
+            .await;
+        if unsaved.is_empty() {
+            return;
+        }
+        unsaved.sort();
+    }
+    node.writes.update_queue(|queue| {
+        unsaved
+            .iter()
+            .for_each(|record| queue.release_record(&record.id))
+    });
+    node.writes.retry_needed.notify_one();
+}
+
+/// Returns the records that remain unsaved.
+async fn save_group(node: &Arc<Node>, group: Group, started_at: Instant) -> Vec<OutgoingRecord> {
+    let Group {
+        holders: Some(holders),
+        mut records,
+    } = group
+    else {
+        return group.records;
+    };
+    let can_reach_quorum = |id: &IdPrefix| {
+        count_holder_machines(node, &holders, id, ChunkState::Partial) >= QUORUM_MACHINE_COUNT
+    };
+    let ids: Vec<IdPrefix> = records
+        .iter()
+        .map(|record| record.id)
+        .filter(can_reach_quorum)
+        .collect();
+    if ids.is_empty() {
+        return records;
+    }
+    let mut saved_ids = BTreeSet::new();
+    if let Err(error) = run_attempt(node, holders, ids, &mut saved_ids).await {
+        tracing::warn!(%error, "writes stay pending because the store failed");
+    }
+    let byte_count = records.iter().map(|record| record.byte_count).sum();
+    records.retain(|record| !saved_ids.contains(&record.id));
+    node.writes.update_queue(|queue| {
+        queue.adjust_window(byte_count, started_at.elapsed(), records.is_empty())
+    });
+    records
+}
+
+async fn run_attempt(
+    node: &Arc<Node>,
+    holders: Arc<Holders>,
+    ids: Vec<IdPrefix>,
+    saved_ids: &mut BTreeSet<IdPrefix>,
+) -> Result<(), StoreError> {
+    let _permit = node.writes.attempt_permits.acquire().await;
+    let batch = read_batch(node, ids).await?;
+    let record_count = batch.ids.len();
+    let mut attempt = Attempt::start(node, &holders, batch);
+    while saved_ids.len() < record_count
+        && let Some(receipts) = attempt.receive_receipts().await
+    {
+        let saved_at = node.membership.get_network_time();
+        let receipts = node
+            .run_store_job(move |store| store.mark_saved(&receipts, saved_at).map(|()| receipts))
+            .await?;
+        node.writes.update_queue(|queue| {
+            for receipt in &receipts {
+                queue.notify_waiters(receipt);
+                receipt.0.iter().for_each(|id| queue.release_record(id));
+            }
+        });
+        saved_ids.extend(receipts.into_iter().flat_map(|(ids, _)| ids));
+    }
+    node.executor()
+        .spawn_detached(recheck::schedule_rechecks(node.clone(), holders, attempt));
+    Ok(())
+}
+
+/// Queues the whole outbox after the start and after failures: with exponential backoff, or
+/// sooner when the neighborhood changes.
+pub(super) async fn run_retry_loop(node: Arc<Node>) {
+    let mut neighborhood = node.membership.watch_neighborhood();
+    let mut interval = MIN_RETRY_INTERVAL;
+    loop {
+        let _ = neighborhood
+            .wait_for(|current| current.neighbors.len() >= QUORUM_MACHINE_COUNT)
+            .await;
+        enqueue_outbox(&node).await;
+        // The timeout covers an append that finishes after its request was cancelled.
+        interval = match timeout(MAX_RETRY_INTERVAL, node.writes.retry_needed.notified()).await {
+            Ok(()) => (2 * interval).min(MAX_RETRY_INTERVAL),
+            Err(_) => MIN_RETRY_INTERVAL,
+        };
+        sleep(MIN_RETRY_INTERVAL).await;
+        let _ = timeout(interval - MIN_RETRY_INTERVAL, neighborhood.changed()).await;
+    }
+}
+
+async fn enqueue_outbox(node: &Node) {
+    let mut cursor = None;
+    loop {
+        // Listing under the queue's lock cannot return a record that was saved and released.
+        let listing = node.writes.wait_for_queue(|queue| {
+            queue.has_capacity_for_retries().then(|| {
+                let entries = node
+                    .store
+                    .list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
+                for entry in &entries {
+                    if queue.has_capacity_for_retries() {
+                        queue.enqueue_record(OutgoingRecord {
+                            id: entry.id,
+                            byte_count: Store::get_size_bound(entry),
+                        });
+                        cursor = Some(entry.id);
+                    }
+                }
+                entries.len()
+            })
+        });
+        if listing.await == 0 {
+            return;
+        }
+        node.writes.queue_changed.notify_waiters();
+    }
+}

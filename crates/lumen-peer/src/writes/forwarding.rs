@@ -1,0 +1,151 @@
+//! Plans how a request reaches the other holders with few new connections.
+//!
+//! A peer sends to the holders to which it is connected, and delegates each other holder to the
+//! one of those that is nearest to it on the ring. Each holder receives the request once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lumen_core::{Address, ChunkState, IdPrefix, PeerId};
+
+use super::QUORUM_MACHINE_COUNT;
+use crate::membership::PeerRecord;
+
+/// With push enabled, the coordinator reaches this many machines beyond the quorum directly, so
+/// that one slow or offline holder does not delay the save.
+const SPARE_MACHINE_COUNT: usize = 1;
+
+/// One outgoing request.
+pub(super) struct Forward {
+    pub peer: Arc<PeerRecord>,
+    /// The records in the peer's slice, ascending.
+    pub indices: Vec<usize>,
+    /// The holders to which the peer forwards in turn.
+    pub delegated: Vec<PeerId>,
+}
+
+/// What the forwarding peer knows.
+pub(super) struct ForwardingInput<'a> {
+    pub own_record: &'a PeerRecord,
+    pub ids: &'a [IdPrefix],
+    pub targets: Vec<Arc<PeerRecord>>,
+    pub connected: BTreeSet<PeerId>,
+    /// `Some` at the coordinator, which must reach a quorum without delegation.
+    pub author_machine_id: Option<&'a str>,
+    pub is_push_enabled: bool,
+}
+
+/// Whether `peer` advertises a state in which it acknowledges the record `id`.
+pub(super) fn can_acknowledge(peer: &PeerRecord, id: &IdPrefix) -> bool {
+    peer.slice.get_state_at(id.address()) >= Some(ChunkState::Partial)
+}
+
+fn get_ring_distance(first: Address, second: Address) -> u32 {
+    first.wrapping_sub(second).min(second.wrapping_sub(first))
+}
+
+pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
+    let ForwardingInput {
+        own_record,
+        ids,
+        mut targets,
+        connected,
+        author_machine_id,
+        is_push_enabled,
+    } = input;
+    let own_position = own_record.position();
+    targets.sort_by_cached_key(|peer| {
+        (
+            !connected.contains(&peer.peer_id()),
+            get_ring_distance(own_position, peer.position()),
+        )
+    });
+    let mut quorum = DirectQuorum {
+        ids,
+        author_machine_id,
+        machine_count: QUORUM_MACHINE_COUNT
+            + if is_push_enabled {
+                SPARE_MACHINE_COUNT
+            } else {
+                0
+            },
+        machines_by_record: vec![Vec::new(); ids.len()],
+    };
+    quorum.add_peer(own_record);
+    let mut forwards: Vec<(Address, Forward)> = Vec::new();
+    for peer in &targets {
+        let range = peer.slice.range();
+        let indices: Vec<usize> = (0..ids.len())
+            .filter(|&index| range.contains(ids[index].address()))
+            .collect();
+        if indices.is_empty() {
+            continue;
+        }
+        let is_required = quorum.add_peer(peer);
+        if !is_required && !is_push_enabled {
+            continue;
+        }
+        let position = peer.position();
+        if !is_required && !connected.contains(&peer.peer_id()) {
+            let own_distance = get_ring_distance(own_position, position);
+            let nearest = forwards
+                .iter_mut()
+                .map(|(other_position, forward)| {
+                    (get_ring_distance(*other_position, position), forward)
+                })
+                .filter(|(distance, forward)| {
+                    let range = forward.peer.slice.range();
+                    *distance < own_distance
+                        && indices
+                            .iter()
+                            .all(|&index| range.contains(ids[index].address()))
+                })
+                .min_by_key(|(distance, _)| *distance);
+            if let Some((_, forward)) = nearest {
+                forward.delegated.push(peer.peer_id());
+                continue;
+            }
+        }
+        forwards.push((
+            position,
+            Forward {
+                peer: peer.clone(),
+                indices,
+                delegated: Vec::new(),
+            },
+        ));
+    }
+    forwards.into_iter().map(|(_, forward)| forward).collect()
+}
+
+/// The machines that the coordinator reaches directly and that can acknowledge each record.
+struct DirectQuorum<'a> {
+    ids: &'a [IdPrefix],
+    author_machine_id: Option<&'a str>,
+    machine_count: usize,
+    machines_by_record: Vec<Vec<&'a str>>,
+}
+
+impl<'a> DirectQuorum<'a> {
+    /// Returns whether some record needs `peer` to reach `machine_count` machines.
+    fn add_peer(&mut self, peer: &'a PeerRecord) -> bool {
+        let machine_id = &*peer.machine_id;
+        if self
+            .author_machine_id
+            .is_none_or(|author| author == machine_id)
+        {
+            return false;
+        }
+        let mut is_required = false;
+        for (id, machines) in self.ids.iter().zip(&mut self.machines_by_record) {
+            if machines.len() < self.machine_count
+                && can_acknowledge(peer, id)
+                && !machines.contains(&machine_id)
+            {
+                machines.push(machine_id);
+                is_required = true;
+            }
+        }
+        is_required
+    }
+}

@@ -1,0 +1,138 @@
+//! Divides own records into groups that share their holders and fit one request.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt};
+use lumen_core::{ChunkState, IdPrefix};
+use lumen_store::StoreError;
+
+use super::TARGET_MACHINE_COUNT;
+use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
+use crate::membership::{Freshness, Holders};
+use crate::node::Node;
+
+/// The size of the records of one group.
+const MAX_GROUP_BYTES: usize = 512 << 10;
+/// The most concurrent look-ups of one [`group_by_holders`] call.
+const MAX_LOOKUP_COUNT: usize = 32;
+/// After this many failed look-ups, one call gives up on its remaining records.
+const MAX_FAILED_LOOKUP_COUNT: usize = 32;
+
+/// An own record to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct OutgoingRecord {
+    pub id: IdPrefix,
+    /// At least the size of the record.
+    pub byte_count: usize,
+}
+
+pub(super) struct Group {
+    /// `None` if the look-up failed.
+    pub holders: Option<Arc<Holders>>,
+    /// In ID order.
+    pub records: Vec<OutgoingRecord>,
+}
+
+/// Yields each of `records`, which are in ID order, in exactly one group. The size of a look-up's
+/// range is not known in advance, so this looks up the median and continues on both sides of it.
+pub(super) fn group_by_holders(
+    node: &Node,
+    records: Vec<OutgoingRecord>,
+    freshness: Freshness,
+) -> impl Stream<Item = Group> + Send {
+    let find_holders = move |run: Vec<OutgoingRecord>| async move {
+        let address = run[run.len() / 2].id.address();
+        let holders = node.membership.find_holders(address, freshness).await.ok();
+        (
+            run,
+            holders.filter(|holders| holders.range.contains(address)),
+        )
+    };
+    let state = (vec![records], FuturesUnordered::new(), 0);
+    let groups = stream::unfold(
+        state,
+        move |(mut runs, mut lookups, mut failure_count)| async move {
+            while lookups.len() < MAX_LOOKUP_COUNT
+                && let Some(run) = runs.pop()
+            {
+                if !run.is_empty() {
+                    lookups.push(find_holders(run));
+                }
+            }
+            let (mut run, holders) = lookups.next().await?;
+            let median = run[run.len() / 2];
+            failure_count += usize::from(holders.is_none());
+            let is_resolved = |record: &mut OutgoingRecord| match &holders {
+                Some(holders) => holders.range.contains(record.id.address()),
+                None => *record == median || failure_count > MAX_FAILED_LOOKUP_COUNT,
+            };
+            let resolved: Vec<_> = run.extract_if(.., is_resolved).collect();
+            runs.push(run.split_off(run.partition_point(|record| *record < median)));
+            runs.push(run);
+            Some((
+                stream::iter(split_by_size(holders, resolved)),
+                (runs, lookups, failure_count),
+            ))
+        },
+    );
+    groups.flatten()
+}
+
+fn split_by_size(holders: Option<Arc<Holders>>, records: Vec<OutgoingRecord>) -> Vec<Group> {
+    let mut groups: Vec<Group> = Vec::new();
+    let mut group_bytes = 0;
+    for record in records {
+        group_bytes += record.byte_count;
+        match groups.last_mut() {
+            Some(group)
+                if group_bytes <= MAX_GROUP_BYTES
+                    && group.records.len() < MAX_REQUEST_RECORD_COUNT =>
+            {
+                group.records.push(record)
+            }
+            _ => {
+                group_bytes = record.byte_count;
+                groups.push(Group {
+                    holders: holders.clone(),
+                    records: vec![record],
+                });
+            }
+        }
+    }
+    groups
+}
+
+/// Counts the other machines that advertise at least `state` for `id`, up to
+/// [`TARGET_MACHINE_COUNT`].
+pub(super) fn count_holder_machines(
+    node: &Node,
+    holders: &Holders,
+    id: &IdPrefix,
+    state: ChunkState,
+) -> usize {
+    let mut machine_ids = BTreeSet::new();
+    let covering = holders
+        .peers
+        .iter()
+        .filter(|peer| peer.slice.get_state_at(id.address()) >= Some(state));
+    covering
+        .filter(|peer| {
+            peer.machine_id != node.config.machine_id && machine_ids.insert(&peer.machine_id)
+        })
+        .take(TARGET_MACHINE_COUNT)
+        .count()
+}
+
+/// Reads records from the store, omitting damaged ones.
+pub(super) async fn read_batch(node: &Node, ids: Vec<IdPrefix>) -> Result<Batch, StoreError> {
+    node.run_store_job(move |store| {
+        let index = store.get_index();
+        let mut entries: Vec<_> = ids.iter().filter_map(|id| index.get(id)).collect();
+        drop(index);
+        entries.sort_unstable_by_key(|entry| entry.location);
+        store.read_records(&entries).map(Batch::from_records)
+    })
+    .await
+}

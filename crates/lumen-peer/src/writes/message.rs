@@ -1,0 +1,298 @@
+//! The messages of the write service; see `docs/protocol/writes-and-reads.md`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lumen_core::{IdPrefix, PeerId, Record, SecretKey, Signature};
+use lumen_net::{NetError, Service, Stream, encode_batch};
+use lumen_store::Replica;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::PeerRecord;
+use crate::node::Node;
+
+/// The most records or IDs in one request.
+pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
+/// The most holders that one request reaches besides its receiver.
+pub(super) const MAX_TARGET_COUNT: usize = 1024;
+pub(super) const MAX_HEADER_BYTES: usize = 256 + MAX_TARGET_COUNT * size_of::<PeerId>();
+const MAX_RESPONSE_BYTES: usize = 256 + MAX_REQUEST_RECORD_COUNT / 8;
+/// Larger bodies are compressed and decompressed on a compute thread.
+pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
+const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v1";
+
+/// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
+pub(super) type Nonce = [u8; 16];
+
+/// The first frame of a stream. The second is the body.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RequestHeader {
+    pub kind: RequestKind,
+    pub nonce: Nonce,
+    /// The size of the body's records or IDs, before compression.
+    pub content_bytes: usize,
+    pub targets: Targets,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum RequestKind {
+    /// The body is a record batch to store and acknowledge.
+    Store,
+    /// The body is a sequence of ID prefixes to acknowledge if already stored.
+    Check,
+}
+
+/// The holders to which the receiver forwards the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Targets {
+    /// The receiver is the coordinator: every holder except the sender.
+    All { author_machine_id: Arc<str> },
+    /// The holders that the sender delegates to the receiver.
+    Delegated(Vec<PeerId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Response {
+    /// The receiver has capacity for the request. Without capacity it ends the stream instead.
+    Accepted,
+    Acknowledged(Acknowledgement),
+}
+
+/// A replica's statement that records are on its disk and in a reconciled part of its slice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Acknowledgement {
+    pub replica: Replica,
+    /// One bit per record of the request. The signature covers the IDs, not these bits, so a
+    /// forwarding peer can renumber them.
+    bitmap: Vec<u8>,
+    signature: Signature,
+}
+
+impl Acknowledgement {
+    /// Acknowledges the `ids` at the ascending `indices`.
+    pub fn sign(
+        key: &SecretKey,
+        machine_id: Arc<str>,
+        nonce: &Nonce,
+        ids: &[IdPrefix],
+        indices: &[usize],
+    ) -> Self {
+        let digest = compute_digest(&machine_id, nonce, ids, indices);
+        Self {
+            replica: Replica {
+                peer_id: key.peer_id(),
+                machine_id,
+            },
+            bitmap: encode_bitmap(indices),
+            signature: key.sign_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes()),
+        }
+    }
+
+    /// Whether the replica signed exactly the `ids` at `indices`, with `nonce`.
+    pub fn verify(&self, nonce: &Nonce, ids: &[IdPrefix], indices: &[usize]) -> bool {
+        let digest = compute_digest(&self.replica.machine_id, nonce, ids, indices);
+        let key = self.replica.peer_id.public_key();
+        key.verify_message(ACKNOWLEDGEMENT_CONTEXT, digest.as_bytes(), self.signature)
+    }
+
+    /// The acknowledged ones of `request_indices`, which has one element per record sent.
+    pub fn select_indices(&self, request_indices: &[usize]) -> Vec<usize> {
+        let bits = self
+            .bitmap
+            .iter()
+            .flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1));
+        let pairs = request_indices.iter().zip(bits);
+        pairs
+            .filter_map(|(&index, is_set)| is_set.then_some(index))
+            .collect()
+    }
+
+    /// Renumbers the bitmap for the request from which `request_indices` were forwarded.
+    pub fn renumber_bitmap(mut self, request_indices: &[usize]) -> Self {
+        self.bitmap = encode_bitmap(&self.select_indices(request_indices));
+        self
+    }
+}
+
+fn encode_bitmap(indices: &[usize]) -> Vec<u8> {
+    let mut bitmap = vec![0; indices.last().map_or(0, |last| last / 8 + 1)];
+    for index in indices {
+        bitmap[index / 8] |= 1 << (index % 8);
+    }
+    bitmap
+}
+
+fn compute_digest(
+    machine_id: &str,
+    nonce: &Nonce,
+    ids: &[IdPrefix],
+    indices: &[usize],
+) -> blake3::Hash {
+    let mut message = nonce.to_vec();
+    message.extend((machine_id.len() as u64).to_be_bytes());
+    message.extend(machine_id.as_bytes());
+    message.extend(indices.iter().flat_map(|&index| ids[index].0));
+    blake3::hash(&message)
+}
+
+/// The records of a request, or for a check only their IDs.
+pub(super) struct Batch {
+    pub ids: Vec<IdPrefix>,
+    records: Option<Vec<Record>>,
+}
+
+/// An encoded part of a [`Batch`].
+#[derive(Clone)]
+pub(super) struct Body {
+    kind: RequestKind,
+    pub content_bytes: usize,
+    pub frame: Bytes,
+}
+
+impl Batch {
+    pub fn from_records(records: Vec<Record>) -> Self {
+        Self {
+            ids: records.iter().map(|record| record.id().prefix()).collect(),
+            records: Some(records),
+        }
+    }
+
+    pub fn from_ids(ids: Vec<IdPrefix>) -> Self {
+        Self { ids, records: None }
+    }
+
+    /// Encodes the records or IDs at `indices`.
+    pub async fn encode_body(&self, node: &Node, indices: &[usize]) -> Body {
+        let Some(records) = &self.records else {
+            let frame: Bytes = indices
+                .iter()
+                .flat_map(|&index| self.ids[index].0)
+                .collect();
+            return Body {
+                kind: RequestKind::Check,
+                content_bytes: frame.len(),
+                frame,
+            };
+        };
+        let selected: Vec<Record> = indices
+            .iter()
+            .map(|&index| records[index].clone())
+            .collect();
+        let content_bytes = selected.iter().map(|record| record.bytes().len()).sum();
+        let frame = if content_bytes <= MAX_INLINE_BODY_BYTES {
+            encode_batch(&selected)
+        } else {
+            node.executor()
+                .run_compute_job(move || encode_batch(&selected))
+                .await
+        };
+        Body {
+            kind: RequestKind::Store,
+            content_bytes,
+            frame,
+        }
+    }
+}
+
+/// Sends one request and passes on its responses until the stream ends. The caller applies the
+/// timeout.
+pub(super) async fn send_request(
+    node: &Node,
+    peer: &PeerRecord,
+    nonce: Nonce,
+    targets: Targets,
+    body: Body,
+    mut handle_response: impl FnMut(Response),
+) -> Result<(), NetError> {
+    // `Accepted`, the receiver's acknowledgement and one for each target.
+    let max_response_count = 2 + match &targets {
+        Targets::All { .. } => MAX_TARGET_COUNT,
+        Targets::Delegated(peer_ids) => peer_ids.len(),
+    };
+    let Body {
+        kind,
+        content_bytes,
+        frame,
+    } = body;
+    let header = RequestHeader {
+        kind,
+        nonce,
+        content_bytes,
+        targets,
+    };
+    let Stream {
+        mut sender,
+        mut receiver,
+        ..
+    } = node
+        .network
+        .open_stream(&peer.address, Service::Write)
+        .await?;
+    let sending = async move {
+        sender.send_message(&header).await?;
+        sender.send_frame(&frame).await
+    };
+    let receiving = async {
+        for _ in 0..max_response_count {
+            match receiver.receive_message(MAX_RESPONSE_BYTES).await {
+                Err(NetError::Closed) => break,
+                response => handle_response(response?),
+            }
+        }
+        Ok(())
+    };
+    futures::future::try_join(sending, receiving)
+        .await
+        .map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NONCE: Nonce = [7; 16];
+
+    fn create_ids(numbers: impl IntoIterator<Item = usize>) -> Vec<IdPrefix> {
+        numbers
+            .into_iter()
+            .map(|number| IdPrefix([number as u8; 16]))
+            .collect()
+    }
+
+    fn sign_ids(ids: &[IdPrefix], indices: &[usize]) -> Acknowledgement {
+        Acknowledgement::sign(
+            &SecretKey::from_bytes([1; 32]),
+            "a".into(),
+            &NONCE,
+            ids,
+            indices,
+        )
+    }
+
+    #[test]
+    fn signature_is_bound_to_nonce_records_and_machine() {
+        let ids = create_ids(0..3);
+        let mut acknowledgement = sign_ids(&ids, &[0, 2]);
+        assert!(acknowledgement.verify(&NONCE, &ids, &[0, 2]));
+        assert!(!acknowledgement.verify(&[8; 16], &ids, &[0, 2]));
+        assert!(!acknowledgement.verify(&NONCE, &ids, &[0, 1, 2]));
+        assert!(!acknowledgement.verify(&NONCE, &create_ids(1..4), &[0, 2]));
+        acknowledgement.replica.machine_id = "b".into();
+        assert!(!acknowledgement.verify(&NONCE, &ids, &[0, 2]));
+    }
+
+    #[test]
+    fn renumbered_acknowledgement_verifies_against_the_original_request() {
+        let forwarded = [3, 9, 17];
+        let acknowledgement = sign_ids(&create_ids(forwarded), &[1, 2]).renumber_bitmap(&forwarded);
+        let indices = acknowledgement.select_indices(&Vec::from_iter(0..20));
+        assert_eq!(indices, [9, 17]);
+        assert!(acknowledgement.verify(&NONCE, &create_ids(0..20), &indices));
+    }
+
+    #[test]
+    fn bits_beyond_the_request_are_ignored() {
+        let acknowledgement = sign_ids(&create_ids(0..20), &[1, 19]);
+        assert_eq!(acknowledgement.select_indices(&[4, 5]), [5]);
+    }
+}

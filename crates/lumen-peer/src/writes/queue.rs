@@ -1,0 +1,196 @@
+//! The part of the outbox that is about to be sent or in flight, and the requests that wait for it.
+//!
+//! The store's outbox is the source of truth. A record that leaves this queue unsaved returns
+//! through its waiting request or the retry loop.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use lumen_core::IdPrefix;
+use lumen_store::Replica;
+use tokio::sync::oneshot;
+
+use super::grouping::OutgoingRecord;
+use super::tally::Receipt;
+
+const MIN_WINDOW_BYTES: usize = 64 << 10;
+const INITIAL_WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_BYTES: usize = 8 << 20;
+/// The window grows after a save faster than this, and shrinks after one twice as slow.
+const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
+/// New requests are refused while more than this many windows are queued. With
+/// [`TARGET_SAVE_LATENCY`], that bounds the time to drain the queue.
+const MAX_QUEUED_WINDOW_COUNT: usize = 8;
+
+/// A record and a number that is unique to one waiter.
+pub(super) type WaiterKey = (IdPrefix, u64);
+
+pub(super) struct SendQueue {
+    /// Sizes by ID.
+    queued: BTreeMap<IdPrefix, usize>,
+    queued_bytes: usize,
+    in_flight: BTreeMap<IdPrefix, usize>,
+    in_flight_bytes: usize,
+    /// No page is taken while this many bytes are in flight. It adapts to the link, so that
+    /// attempts end within their timeout on a slow one.
+    window_bytes: usize,
+    /// Pages proceed around the ring from here, so each spans few holders and no record starves.
+    cursor: IdPrefix,
+    waiters: BTreeMap<WaiterKey, oneshot::Sender<Vec<Replica>>>,
+    next_waiter_number: u64,
+}
+
+impl Default for SendQueue {
+    fn default() -> Self {
+        Self {
+            queued: BTreeMap::new(),
+            queued_bytes: 0,
+            in_flight: BTreeMap::new(),
+            in_flight_bytes: 0,
+            window_bytes: INITIAL_WINDOW_BYTES,
+            cursor: IdPrefix([0; 16]),
+            waiters: BTreeMap::new(),
+            next_waiter_number: 0,
+        }
+    }
+}
+
+fn get_waiter_keys(id: IdPrefix) -> RangeInclusive<WaiterKey> {
+    (id, 0)..=(id, u64::MAX)
+}
+
+impl SendQueue {
+    pub fn is_overloaded(&self) -> bool {
+        self.queued_bytes > MAX_QUEUED_WINDOW_COUNT * self.window_bytes
+    }
+
+    /// Whether retries may be added. They leave half of the window to new writes.
+    pub fn has_capacity_for_retries(&self) -> bool {
+        self.queued_bytes + self.in_flight_bytes < self.window_bytes / 2
+    }
+
+    /// Does nothing if the record is already queued or in flight.
+    pub fn enqueue_record(&mut self, record: OutgoingRecord) {
+        if !self.in_flight.contains_key(&record.id) {
+            self.queued.entry(record.id).or_insert_with(|| {
+                self.queued_bytes += record.byte_count;
+                record.byte_count
+            });
+        }
+    }
+
+    /// Marks up to half a window of records as in flight and returns them in ID order.
+    pub fn take_page(&mut self) -> Vec<OutgoingRecord> {
+        let mut page = Vec::new();
+        if self.in_flight_bytes >= self.window_bytes {
+            return page;
+        }
+        let max_in_flight_bytes = self.in_flight_bytes + self.window_bytes / 2;
+        while self.in_flight_bytes < max_in_flight_bytes
+            && let Some((&id, &byte_count)) = self
+                .queued
+                .range(self.cursor..)
+                .next()
+                .or(self.queued.first_key_value())
+        {
+            self.cursor = id;
+            self.queued.remove(&id);
+            self.queued_bytes -= byte_count;
+            self.in_flight.insert(id, byte_count);
+            self.in_flight_bytes += byte_count;
+            page.push(OutgoingRecord { id, byte_count });
+        }
+        page.sort();
+        page
+    }
+
+    /// Marks a record as no longer in flight.
+    pub fn release_record(&mut self, id: &IdPrefix) {
+        self.in_flight_bytes -= self.in_flight.remove(id).unwrap_or(0);
+    }
+
+    /// Adapts the window after `byte_count` bytes took `latency` to be saved or to fail.
+    pub fn adjust_window(&mut self, byte_count: usize, latency: Duration, is_saved: bool) {
+        if latency > 2 * TARGET_SAVE_LATENCY {
+            self.window_bytes = self
+                .window_bytes
+                .saturating_sub(byte_count / 2)
+                .max(MIN_WINDOW_BYTES);
+        } else if is_saved && latency < TARGET_SAVE_LATENCY {
+            self.window_bytes = (self.window_bytes + byte_count).min(MAX_WINDOW_BYTES);
+        }
+    }
+
+    /// The receiver gets the record's replicas once it is saved.
+    pub fn add_waiter(&mut self, id: IdPrefix) -> (WaiterKey, oneshot::Receiver<Vec<Replica>>) {
+        let key = (id, self.next_waiter_number);
+        self.next_waiter_number += 1;
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.insert(key, sender);
+        (key, receiver)
+    }
+
+    pub fn has_waiter(&self, key: &WaiterKey) -> bool {
+        self.waiters.contains_key(key)
+    }
+
+    pub fn remove_waiter(&mut self, key: &WaiterKey) {
+        self.waiters.remove(key);
+    }
+
+    /// Reports a durable receipt to its waiters.
+    pub fn notify_waiters(&mut self, (ids, replicas): &Receipt) {
+        for &id in ids {
+            for (_, waiter) in self.waiters.extract_if(get_waiter_keys(id), |_, _| true) {
+                let _ = waiter.send(replicas.clone());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn enqueue_records(queue: &mut SendQueue, numbers: impl IntoIterator<Item = u8>) {
+        for number in numbers {
+            queue.enqueue_record(OutgoingRecord {
+                id: IdPrefix([number; 16]),
+                byte_count: INITIAL_WINDOW_BYTES / 4,
+            });
+        }
+    }
+
+    fn take_numbers(queue: &mut SendQueue) -> Vec<u8> {
+        queue
+            .take_page()
+            .iter()
+            .map(|record| record.id.0[0])
+            .collect()
+    }
+
+    #[test]
+    fn pages_proceed_around_the_ring_within_the_window() {
+        let mut queue = SendQueue::default();
+        enqueue_records(&mut queue, 3..8);
+        assert_eq!(take_numbers(&mut queue), [3, 4]);
+        enqueue_records(&mut queue, 1..6);
+        assert_eq!(take_numbers(&mut queue), [5, 6]);
+        assert!(queue.take_page().is_empty());
+        queue.release_record(&IdPrefix([3; 16]));
+        assert_eq!(take_numbers(&mut queue), [1, 7]);
+        assert_eq!(queue.queued.len(), 1);
+    }
+
+    #[test]
+    fn slow_saves_lower_the_overload_threshold() {
+        let mut queue = SendQueue::default();
+        enqueue_records(&mut queue, 0..20);
+        assert!(!queue.is_overloaded());
+        queue.adjust_window(INITIAL_WINDOW_BYTES, 3 * TARGET_SAVE_LATENCY, true);
+        assert!(queue.is_overloaded());
+        queue.adjust_window(INITIAL_WINDOW_BYTES, Duration::ZERO, true);
+        assert!(!queue.is_overloaded());
+    }
+}

@@ -1,0 +1,264 @@
+//! The holder's side of a write: store, acknowledge, forward, and relay acknowledgements.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::{join_all, join3};
+use futures::stream::FuturesUnordered;
+use lumen_core::{ChunkState, IdPrefix, PeerId, Record, VerifiedRecord};
+use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
+use tokio::time::timeout;
+
+use super::attempt::ATTEMPT_TIMEOUT;
+use super::forwarding::{Forward, ForwardingInput, plan_forwards};
+use super::message::{
+    Acknowledgement, Batch, Body, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
+    MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce, RequestHeader, RequestKind, Response,
+    Targets, send_request,
+};
+use crate::holder_selection::report_failure;
+use crate::ingest::{IngestSource, admit_records, verify_records};
+use crate::node::Node;
+
+/// The channel is bounded by its senders: at most one acknowledgement per target.
+type AcknowledgementSender = mpsc::UnboundedSender<Acknowledgement>;
+
+/// Serves one request of the write service.
+pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
+    timeout(ATTEMPT_TIMEOUT, serve_request(node, stream))
+        .await
+        .unwrap_or(Err(NetError::Timeout))
+}
+
+async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
+    let Stream {
+        remote_id,
+        mut sender,
+        mut receiver,
+        ..
+    } = stream;
+    let header: RequestHeader = receiver.receive_message(MAX_HEADER_BYTES).await?;
+    check_limit("content_bytes", header.content_bytes, MAX_BATCH_BYTES)?;
+    let Some(reservation) = node
+        .writes
+        .incoming_budget
+        .try_reserve(remote_id, header.content_bytes)
+    else {
+        tracing::debug!(
+            ?remote_id,
+            "write request refused: the incoming budget is exhausted"
+        );
+        return Ok(());
+    };
+    sender.send_message(&Response::Accepted).await?;
+    // Incompressible records grow by their length fields and the compression headers.
+    let frame = receiver
+        .receive_frame(header.content_bytes * 9 / 8 + 1024)
+        .await?;
+    let (batch, records) = decode_body(node, &header, frame).await?;
+    let ids = batch.ids.clone();
+    let forwards = select_forwards(node, remote_id, &header.targets, &ids);
+
+    let (own_sender, mut acknowledgements) = mpsc::unbounded();
+    let forwarding = forward_batch(node, header.nonce, batch, forwards, own_sender.clone());
+    let storing = async move {
+        let stored_indices = match header.kind {
+            RequestKind::Store => store_records(node, records).await,
+            RequestKind::Check => (0..ids.len())
+                .filter(|&index| node.store.contains_record(&ids[index]))
+                .collect(),
+        };
+        drop(reservation);
+        if let Some(acknowledgement) =
+            acknowledge_records(node, &header.nonce, &ids, stored_indices)
+        {
+            let _ = own_sender.unbounded_send(acknowledgement);
+        }
+    };
+    let responding = async move {
+        // The author ends the stream once it has enough acknowledgements; the push continues.
+        while let Some(acknowledgement) = acknowledgements.next().await
+            && sender
+                .send_message(&Response::Acknowledged(acknowledgement))
+                .await
+                .is_ok()
+        {}
+    };
+    join3(storing, forwarding, responding).await;
+    Ok(())
+}
+
+fn check_limit(name: &str, value: usize, maximum: usize) -> Result<(), NetError> {
+    if value > maximum {
+        return Err(NetError::Protocol(format!(
+            "{name} is {value}, but the maximum is {maximum}"
+        )));
+    }
+    Ok(())
+}
+
+/// Fails on any invalid record, because an honest sender has verified them all.
+async fn decode_body(
+    node: &Node,
+    header: &RequestHeader,
+    frame: Bytes,
+) -> Result<(Batch, Vec<VerifiedRecord>), NetError> {
+    if header.kind == RequestKind::Check {
+        let (ids, remainder) = frame.as_chunks();
+        check_limit("the number of trailing bytes", remainder.len(), 0)?;
+        check_limit("the ID count", ids.len(), MAX_REQUEST_RECORD_COUNT)?;
+        return Ok((
+            Batch::from_ids(ids.iter().copied().map(IdPrefix).collect()),
+            Vec::new(),
+        ));
+    }
+    let encoded = if header.content_bytes <= MAX_INLINE_BODY_BYTES {
+        decode_batch(&frame)?
+    } else {
+        node.executor()
+            .run_compute_job(move || decode_batch(&frame))
+            .await?
+    };
+    check_limit("the record count", encoded.len(), MAX_REQUEST_RECORD_COUNT)?;
+    check_limit(
+        "the size of the records",
+        encoded.iter().map(Bytes::len).sum(),
+        header.content_bytes,
+    )?;
+    let records: Result<Vec<_>, _> = verify_records(node, encoded).await.into_iter().collect();
+    let records = records.map_err(|error| NetError::Protocol(error.to_string()))?;
+    let batch = Batch::from_records(records.iter().map(|record| Record::clone(record)).collect());
+    Ok((batch, records))
+}
+
+/// Ingests the records in the own slice and returns the indices of those now durable.
+async fn store_records(node: &Node, records: Vec<VerifiedRecord>) -> Vec<usize> {
+    let range = node.slice.get_slice().range();
+    let (indices, covered): (Vec<usize>, Vec<_>) = records
+        .into_iter()
+        .enumerate()
+        .filter(|(_, record)| range.contains(record.address()))
+        .map(|(index, record)| (index, Ok(record)))
+        .unzip();
+    match admit_records(node, covered, IngestSource::Push).await {
+        Ok(results) => indices
+            .into_iter()
+            .zip(results)
+            .filter_map(|(index, result)| result.is_ok().then_some(index))
+            .collect(),
+        Err(error) => {
+            tracing::debug!(%error, "pushed records were not stored");
+            Vec::new()
+        }
+    }
+}
+
+/// Reads the slice after the records are durable, so that a withdrawn range is never acknowledged.
+fn acknowledge_records(
+    node: &Node,
+    nonce: &Nonce,
+    ids: &[IdPrefix],
+    mut indices: Vec<usize>,
+) -> Option<Acknowledgement> {
+    let slice = node.slice.get_slice();
+    indices.retain(|&index| slice.get_state_at(ids[index].address()) >= Some(ChunkState::Partial));
+    let (key, machine_id) = (&node.identity.peer_key, node.config.machine_id.clone());
+    (!indices.is_empty()).then(|| Acknowledgement::sign(key, machine_id, nonce, ids, &indices))
+}
+
+fn select_forwards(
+    node: &Node,
+    sender_id: PeerId,
+    targets: &Targets,
+    ids: &[IdPrefix],
+) -> Vec<Forward> {
+    let (author_machine_id, delegated) = match targets {
+        Targets::All { author_machine_id } => (Some(&**author_machine_id), None),
+        Targets::Delegated(peer_ids) if peer_ids.is_empty() => return Vec::new(),
+        Targets::Delegated(peer_ids) => (None, Some(BTreeSet::from_iter(peer_ids))),
+    };
+    let is_target = |peer_id: PeerId| {
+        peer_id != sender_id
+            && delegated
+                .as_ref()
+                .is_none_or(|peer_ids| peer_ids.contains(&peer_id))
+    };
+    let neighborhood = node.membership.get_neighborhood();
+    let targets = neighborhood
+        .neighbors
+        .iter()
+        .filter(|peer| is_target(peer.peer_id()));
+    plan_forwards(ForwardingInput {
+        own_record: &node.membership.get_own_record(),
+        ids,
+        targets: targets.take(MAX_TARGET_COUNT).cloned().collect(),
+        connected: BTreeSet::from_iter(node.network.get_connected_peers()),
+        author_machine_id,
+        is_push_enabled: node.config.is_push_enabled,
+    })
+}
+
+async fn forward_batch(
+    node: &Node,
+    nonce: Nonce,
+    batch: Batch,
+    forwards: Vec<Forward>,
+    acknowledgements: AcknowledgementSender,
+) {
+    // Most holders cover the same records, so each distinct body is compressed once.
+    let selections: BTreeSet<&[usize]> = forwards.iter().map(|forward| &*forward.indices).collect();
+    let bodies = join_all(
+        selections
+            .iter()
+            .map(|indices| batch.encode_body(node, indices)),
+    )
+    .await;
+    let bodies: BTreeMap<&[usize], Body> = selections.into_iter().zip(bodies).collect();
+    let requests: FuturesUnordered<_> = forwards
+        .iter()
+        .map(|forward| {
+            forward_body(
+                node,
+                nonce,
+                forward,
+                bodies[&*forward.indices].clone(),
+                &acknowledgements,
+            )
+        })
+        .collect();
+    drop((batch, bodies));
+    requests.collect::<()>().await;
+}
+
+async fn forward_body(
+    node: &Node,
+    nonce: Nonce,
+    forward: &Forward,
+    body: Body,
+    acknowledgements: &AcknowledgementSender,
+) {
+    let peer_id = forward.peer.peer_id();
+    let Some(_reservation) = node
+        .writes
+        .forwarding_budget
+        .try_reserve(peer_id, body.frame.len())
+    else {
+        tracing::debug!(?peer_id, "push skipped: the forwarding budget is exhausted");
+        return;
+    };
+    let relay_response = |response| {
+        if let Response::Acknowledged(acknowledgement) = response {
+            let _ =
+                acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
+        }
+    };
+    let targets = Targets::Delegated(forward.delegated.clone());
+    if let Err(error) =
+        send_request(node, &forward.peer, nonce, targets, body, relay_response).await
+    {
+        report_failure(node, peer_id, &error);
+    }
+}

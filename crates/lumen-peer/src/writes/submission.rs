@@ -1,0 +1,228 @@
+//! A client's write request: admission, the own fsync, and the wait for the save.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{IdPrefix, RecordId, Timestamp, VerifiedRecord};
+use lumen_store::{Replica, StoreError, WriteState};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::grouping::OutgoingRecord;
+use super::queue::WaiterKey;
+use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, Writes};
+use crate::ingest::{IngestSource, admit_records, verify_records, wait_for_first_neighborhood};
+use crate::node::Node;
+
+/// Charged against [`MAX_SUBMITTED_BYTES`] for each request and each record, besides their bytes.
+const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
+const RECORD_OVERHEAD_BYTES: usize = 256;
+/// While a client waits, its records are retried sooner than the rest of the outbox.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Signs `payload` with the author key and saves it.
+pub(crate) async fn write_payload(
+    node: &Arc<Node>,
+    payload: Bytes,
+    timestamp: Option<Timestamp>,
+    timeout: Duration,
+) -> Result<WriteResult, WriteError> {
+    wait_for_first_neighborhood(node).await;
+    let timestamp = timestamp.unwrap_or_else(|| node.membership.get_network_time());
+    match VerifiedRecord::sign(&node.identity.author_key, timestamp, &payload) {
+        Ok(record) => Ok(write_records(node, vec![record.bytes().clone()], timeout)
+            .await?
+            .remove(0)),
+        Err(error) => Ok(WriteResult::new(
+            RecordId::from_record_bytes(&payload),
+            WriteStatus::Refused(error),
+        )),
+    }
+}
+
+/// Stores `records` in the outbox and waits up to `timeout` until they are saved.
+pub(crate) async fn write_records(
+    node: &Arc<Node>,
+    records: Vec<Bytes>,
+    timeout: Duration,
+) -> Result<Vec<WriteResult>, WriteError> {
+    let started_at = Instant::now();
+    let record_bytes: usize = records
+        .iter()
+        .map(|record| record.len() + RECORD_OVERHEAD_BYTES)
+        .sum();
+    let charged_bytes = (record_bytes + REQUEST_OVERHEAD_BYTES).min(MAX_SUBMITTED_BYTES);
+    let permit = node
+        .writes
+        .submission_permits
+        .try_acquire_many(charged_bytes as u32);
+    if permit.is_err() || node.writes.queue.lock().is_overloaded() {
+        return Err(WriteError::Overloaded);
+    }
+    let verified = verify_records(node, records.clone()).await;
+    // Waiters are added before the append, after which the retry loop may save the records.
+    let mut waiters = Waiters::register(
+        &node.writes,
+        verified.iter().map(|result| result.as_ref().ok()),
+    );
+    let ingested = admit_records(node, verified, IngestSource::Client).await?;
+    waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
+    let duplicates = ingested
+        .iter()
+        .flatten()
+        .filter(|ingested| !ingested.is_new);
+    report_earlier_saves(
+        node,
+        duplicates
+            .map(|ingested| ingested.record.id().prefix())
+            .collect(),
+    )
+    .await?;
+    let mut results: Vec<WriteResult> = ingested
+        .into_iter()
+        .zip(records)
+        .map(|(result, bytes)| match result {
+            Ok(ingested) => WriteResult::new(ingested.record.id(), WriteStatus::Pending),
+            Err(error) => WriteResult::new(
+                RecordId::from_record_bytes(&bytes),
+                WriteStatus::Refused(error),
+            ),
+        })
+        .collect();
+    let remaining_time = timeout.saturating_sub(started_at.elapsed());
+    let _ = tokio::time::timeout(remaining_time, waiters.wait_until_saved(&mut results)).await;
+    for waiter in &mut waiters.remaining {
+        if let Ok(replicas) = waiter.receiver.try_recv() {
+            results[waiter.result_index].set_saved(replicas);
+        }
+    }
+    Ok(results)
+}
+
+/// Answers the waiters of resubmitted records from their stored receipts.
+async fn report_earlier_saves(node: &Node, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let reading = node.run_store_job(move |store| {
+        let mut receipts = Vec::new();
+        for id in ids {
+            if let Some(WriteState::Saved { replicas, .. }) = store.get_write_state(&id)? {
+                receipts.push((vec![id], replicas));
+            }
+        }
+        Ok::<_, StoreError>(receipts)
+    });
+    let receipts = reading.await?;
+    let mut queue = node.writes.queue.lock();
+    receipts
+        .iter()
+        .for_each(|receipt| queue.notify_waiters(receipt));
+    Ok(())
+}
+
+/// The current result of an earlier write; `None` unless `id` is an own record.
+pub(crate) async fn get_write_result(
+    node: &Arc<Node>,
+    id: RecordId,
+) -> Result<Option<WriteResult>, WriteError> {
+    // The outbox is keyed by ID prefix; reading the record compares the whole ID.
+    let reading = node.run_store_job(move |store| match store.read_record(&id)? {
+        Some(_) => store.get_write_state(&id.prefix()),
+        None => Ok(None),
+    });
+    Ok(reading.await?.map(|state| {
+        let mut result = WriteResult::new(id, WriteStatus::Pending);
+        if let WriteState::Saved { replicas, .. } = state {
+            result.set_saved(replicas);
+        }
+        result
+    }))
+}
+
+struct Waiter {
+    result_index: usize,
+    byte_count: usize,
+    key: WaiterKey,
+    receiver: oneshot::Receiver<Vec<Replica>>,
+}
+
+/// The unsaved records of one request. Dropping it leaves them to the retry loop.
+struct Waiters<'a> {
+    writes: &'a Writes,
+    remaining: VecDeque<Waiter>,
+}
+
+impl<'a> Waiters<'a> {
+    fn register<'b>(
+        writes: &'a Writes,
+        records: impl Iterator<Item = Option<&'b VerifiedRecord>>,
+    ) -> Self {
+        let mut queue = writes.queue.lock();
+        let add_waiter = |(result_index, record): (usize, Option<&VerifiedRecord>)| {
+            let (key, receiver) = queue.add_waiter(record?.id().prefix());
+            Some(Waiter {
+                result_index,
+                byte_count: record?.bytes().len(),
+                key,
+                receiver,
+            })
+        };
+        Self {
+            writes,
+            remaining: records.enumerate().filter_map(add_waiter).collect(),
+        }
+    }
+
+    fn remove_if(&mut self, predicate: impl Fn(&Waiter) -> bool) {
+        let mut queue = self.writes.queue.lock();
+        self.remaining.retain(|waiter| {
+            let is_removed = predicate(waiter);
+            if is_removed {
+                queue.remove_waiter(&waiter.key);
+            }
+            !is_removed
+        });
+    }
+
+    async fn wait_until_saved(&mut self, results: &mut [WriteResult]) {
+        let mut interval = MIN_RETRY_INTERVAL;
+        while !self.remaining.is_empty() {
+            self.writes.update_queue(|queue| {
+                for &Waiter {
+                    key, byte_count, ..
+                } in &self.remaining
+                {
+                    if queue.has_waiter(&key) {
+                        queue.enqueue_record(OutgoingRecord {
+                            id: key.0,
+                            byte_count,
+                        });
+                    }
+                }
+            });
+            let retry_at = Instant::now() + interval;
+            interval = (2 * interval).min(MAX_RETRY_INTERVAL);
+            while let Some(waiter) = self.remaining.front_mut()
+                && let Ok(received) = timeout_at(retry_at, &mut waiter.receiver).await
+            {
+                if let Ok(replicas) = received {
+                    results[waiter.result_index].set_saved(replicas);
+                }
+                self.remaining.pop_front();
+            }
+        }
+    }
+}
+
+impl Drop for Waiters<'_> {
+    fn drop(&mut self) {
+        if !self.remaining.is_empty() {
+            self.remove_if(|_| true);
+            self.writes.retry_needed.notify_one();
+        }
+    }
+}
