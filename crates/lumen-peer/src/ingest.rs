@@ -63,16 +63,18 @@ impl Default for Ingest {
 }
 
 impl Ingest {
-    /// The records that may still be in flight to other holders. A record is listed before it is
-    /// indexed, so call this after taking the index snapshot.
-    pub fn get_recent_arrivals(&self) -> RecentArrivals {
+    /// The arrivals within `max_age` that may still be in flight to other holders. A record is listed
+    /// before it is indexed, so call this after taking the index snapshot.
+    pub fn get_recent_arrivals(&self, max_age: Duration) -> RecentArrivals {
         let mut arrivals = self.arrivals.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
-        let split = arrivals.partition_point(|(time, _)| now - *time > PROPOSED_ARRIVAL_AGE);
+        let count_older = |age| arrivals.partition_point(|(time, _)| now - *time > age);
+        let start = count_older(max_age);
+        let split = count_older(PROPOSED_ARRIVAL_AGE.min(max_age));
         RecentArrivals {
             proposed: arrivals.range(split..).map(|(_, id)| *id).collect(),
-            earlier: arrivals.range(..split).map(|(_, id)| *id).collect(),
+            earlier: arrivals.range(start..split).map(|(_, id)| *id).collect(),
         }
     }
 
@@ -197,9 +199,13 @@ mod tests {
             ingest.add_arrivals(vec![create_id(number)]);
             tokio::time::advance(Duration::from_secs(seconds)).await;
         }
-        let arrivals = ingest.get_recent_arrivals();
+        let arrivals = ingest.get_recent_arrivals(Duration::MAX);
         assert_eq!(arrivals.proposed, [create_id(2)]);
         assert_eq!(arrivals.earlier, [create_id(1)]);
+        assert_eq!(
+            ingest.get_recent_arrivals(Duration::from_secs(2)).earlier,
+            []
+        );
     }
 
     #[tokio::test(start_paused = true)]
@@ -207,7 +213,7 @@ mod tests {
         let ingest = Ingest::default();
         ingest.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect());
         ingest.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)]);
-        let proposed = ingest.get_recent_arrivals().proposed;
+        let proposed = ingest.get_recent_arrivals(Duration::MAX).proposed;
         assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
         assert_eq!(proposed[0], create_id(1));
     }
