@@ -1,1 +1,9 @@
-//! Peer-to-peer store for signed field observations.
+//! The `lumen` program: its commands and HTTP API, with a client and local clusters for tools and
+//! tests.
+
+pub mod api;
+pub mod client;
+pub mod cluster;
+pub mod commands;
+pub mod data_directory;
+pub mod runtime;

@@ -1,0 +1,72 @@
+//! Who may use the API: the token, and the checks that keep other web sites out.
+
+use std::net::IpAddr;
+
+use axum::extract::Request;
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use subtle::ConstantTimeEq;
+
+use super::SharedState;
+use super::error::ApiError;
+
+/// Passes on a request that has the token, unless too many are in progress.
+pub(super) async fn admit_request(
+    state: SharedState,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let token = get_bearer_token(request.headers()).ok_or(ApiError::Unauthorized)?;
+    if !bool::from(token.as_bytes().ct_eq(state.token.as_bytes())) {
+        return Err(ApiError::Unauthorized);
+    }
+    let _permit = state
+        .request_permits
+        .try_acquire()
+        .map_err(|_| ApiError::Overloaded)?;
+    Ok(next.run(request).await)
+}
+
+fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then_some(token.trim())
+}
+
+/// Refuses requests that a browser makes for another site, or under a DNS name that another site
+/// has pointed at this address. Also stops browsers from interpreting a record as a page.
+pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Result<Response, ApiError> {
+    let headers = request.headers();
+    let host = headers
+        .get(header::HOST)
+        .and_then(|host| Authority::try_from(host.as_bytes()).ok())
+        .filter(is_independent_of_dns)
+        .ok_or(ApiError::Forbidden(
+            "the Host header must be an IP address or localhost",
+        ))?;
+    if headers
+        .get(header::ORIGIN)
+        .is_some_and(|origin| *origin != format!("http://{host}"))
+    {
+        return Err(ApiError::Forbidden("the Origin header names another site"));
+    }
+    let mut response = next.run(request).await;
+    response.headers_mut().insert(
+        header::X_CONTENT_TYPE_OPTIONS,
+        HeaderValue::from_static("nosniff"),
+    );
+    Ok(response)
+}
+
+fn is_independent_of_dns(authority: &Authority) -> bool {
+    let host = authority.host();
+    host.eq_ignore_ascii_case("localhost")
+        || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+}

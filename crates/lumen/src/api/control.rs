@@ -1,0 +1,150 @@
+//! Handlers that describe and operate the peer.
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use lumen_core::ChunkState;
+use lumen_peer::PeerStatus;
+use lumen_peer::replication::SyncReport;
+use lumen_store::ScrubReport;
+
+use super::error::ApiError;
+use super::extract::{Parameters, read_body};
+use super::writes::TimeoutParameters;
+use super::{
+    Coverage, ErrorResponse, Invite, LeaveResult, Neighbor, PeerList, SharedState, SyncRequest,
+};
+
+const MAX_JSON_BODY_BYTES: usize = 4096;
+
+/// Check that the process answers. Needs no token.
+#[utoipa::path(get, path = "/health", security(()), responses((status = 200, description = "Running", body = Object)))]
+pub(super) async fn check_health() -> Json<serde_json::Value> {
+    Json(serde_json::json!({"status": "ok"}))
+}
+
+/// Describe this peer.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Object)))]
+pub(super) async fn get_status(state: SharedState) -> Json<PeerStatus> {
+    Json(state.peer.get_status())
+}
+
+/// Create a ticket with which another peer can join.
+#[utoipa::path(get, path = "/v1/invite", responses((status = 200, description = "The ticket", body = Invite)))]
+pub(super) async fn create_invite(state: SharedState) -> Json<Invite> {
+    Json(Invite {
+        ticket: state.peer.create_ticket().to_string(),
+    })
+}
+
+/// List the online neighbors.
+#[utoipa::path(get, path = "/v1/peers", responses((status = 200, description = "The neighbors", body = PeerList)))]
+pub(super) async fn list_peers(state: SharedState) -> Json<PeerList> {
+    let neighbors = state.peer.get_neighbors();
+    let peers = neighbors.iter().map(|neighbor| Neighbor {
+        peer_id: neighbor.peer_id(),
+        machine_id: neighbor.machine_id.clone(),
+        slice: neighbor.slice.range(),
+        state: neighbor
+            .slice
+            .get_lowest_state(neighbor.slice.range())
+            .unwrap_or(ChunkState::Syncing),
+        chunks: neighbor.slice.chunks().to_vec(),
+    });
+    Json(PeerList {
+        peers: peers.collect(),
+    })
+}
+
+/// Walk the ring and count the holders of every address.
+#[utoipa::path(get, path = "/v1/coverage", responses((status = 200, description = "The counts", body = Coverage)))]
+pub(super) async fn measure_coverage(state: SharedState) -> Json<Coverage> {
+    Json(Coverage {
+        ranges: state.peer.measure_coverage().await,
+    })
+}
+
+/// Run one sync round that leaves nothing out.
+#[utoipa::path(
+    post, path = "/v1/sync", request_body = Option<SyncRequest>,
+    responses(
+        (status = 200, description = "The cost of the round", body = Object),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn sync_with_peer(
+    state: SharedState,
+    body: Body,
+) -> Result<Json<SyncReport>, ApiError> {
+    let (body, _permit) = read_body(&state, body, MAX_JSON_BODY_BYTES).await?;
+    let request = if body.is_empty() {
+        SyncRequest::default()
+    } else {
+        serde_json::from_slice(&body)
+            .map_err(|error| ApiError::InvalidRequest(format!("invalid request body: {error}")))?
+    };
+    Ok(Json(state.peer.sync_with_peer(request.peer_id).await?))
+}
+
+/// Verify every stored record. Damaged records are fetched again in the background.
+#[utoipa::path(
+    post, path = "/v1/scrub",
+    responses(
+        (status = 200, description = "What was checked and found", body = Object),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn scrub_store(state: SharedState) -> Result<Json<ScrubReport>, ApiError> {
+    Ok(Json(state.peer.scrub_store().await?))
+}
+
+/// Stop all network traffic until a resume or a restart.
+#[utoipa::path(post, path = "/v1/pause", responses((status = 200, description = "The new status", body = Object)))]
+pub(super) async fn pause_traffic(state: SharedState) -> Json<PeerStatus> {
+    state.peer.set_paused(true);
+    get_status(state).await
+}
+
+/// Resume network traffic and catch up.
+#[utoipa::path(post, path = "/v1/resume", responses((status = 200, description = "The new status", body = Object)))]
+pub(super) async fn resume_traffic(state: SharedState) -> Json<PeerStatus> {
+    state.peer.set_paused(false);
+    get_status(state).await
+}
+
+/// Hand off every replica, then exit.
+#[utoipa::path(
+    post, path = "/v1/leave", params(TimeoutParameters),
+    responses(
+        (status = 200, description = "Everything is handed off, and the peer exits", body = LeaveResult),
+        (status = 503, description = "Records remain, and the peer keeps running", body = LeaveResult),
+    ),
+)]
+pub(super) async fn leave_network(
+    state: SharedState,
+    Parameters(parameters): Parameters<TimeoutParameters>,
+) -> Result<impl IntoResponse, ApiError> {
+    // A separate task, so that a client that disconnects does not leave the slice withdrawn.
+    let task = tokio::spawn(async move {
+        let progress = state.peer.leave_network(parameters.get_timeout()).await;
+        let has_left = progress.pending_write_count == 0 && progress.pending_handoff_count == 0;
+        if has_left {
+            state.shutdown.cancel();
+        }
+        LeaveResult {
+            has_left,
+            pending_write_count: progress.pending_write_count,
+            pending_handoff_count: progress.pending_handoff_count,
+        }
+    });
+    let result = task
+        .await
+        .map_err(|_| ApiError::Unavailable("the peer is shutting down".into()))?;
+    let status = if result.has_left {
+        StatusCode::OK
+    } else {
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    Ok((status, Json(result)))
+}

@@ -1,0 +1,98 @@
+//! The errors of the API, with their status codes and JSON form.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use lumen_peer::reads::ReadError;
+use lumen_peer::replication::SyncError;
+use lumen_peer::writes::WriteError;
+use lumen_store::StoreError;
+
+use super::{ErrorDetail, ErrorResponse};
+
+/// Why a whole request failed.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ApiError {
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("{0}")]
+    MalformedRecord(String),
+    #[error(
+        "expected the header `Authorization: Bearer TOKEN`, with the content of the file api-token in the data directory"
+    )]
+    Unauthorized,
+    #[error("{0}")]
+    Forbidden(&'static str),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("the path does not support this method")]
+    MethodNotAllowed,
+    #[error("the request body did not arrive before the timeout")]
+    RequestTimeout,
+    #[error("the request body exceeds the maximum of {max_bytes} bytes")]
+    BodyTooLarge { max_bytes: usize },
+    #[error("too many requests are in progress; retry later")]
+    Overloaded,
+    #[error("{0}")]
+    Unavailable(String),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let (status, code) = match self {
+            Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request"),
+            Self::MalformedRecord(_) => (StatusCode::BAD_REQUEST, "malformed_record"),
+            Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
+            Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
+            Self::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, "request_timeout"),
+            Self::BodyTooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "record_too_large"),
+            Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::Store(StoreError::Full) => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            Self::Store(_) => (StatusCode::INTERNAL_SERVER_ERROR, "storage_error"),
+        };
+        let extra_header = match self {
+            Self::Unauthorized => Some((header::WWW_AUTHENTICATE, "Bearer")),
+            Self::Overloaded => Some((header::RETRY_AFTER, "1")),
+            _ => None,
+        };
+        let error = ErrorDetail {
+            code: code.into(),
+            message: self.to_string(),
+        };
+        let headers = extra_header.map(|(name, value)| [(name, HeaderValue::from_static(value))]);
+        (status, headers, Json(ErrorResponse { error })).into_response()
+    }
+}
+
+impl From<ReadError> for ApiError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::NotFound => Self::NotFound(error.to_string()),
+            ReadError::Unavailable => Self::Unavailable(error.to_string()),
+            ReadError::Overloaded => Self::Overloaded,
+        }
+    }
+}
+
+impl From<WriteError> for ApiError {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Overloaded => Self::Overloaded,
+            WriteError::Store(error) => Self::Store(error),
+        }
+    }
+}
+
+impl From<SyncError> for ApiError {
+    fn from(error: SyncError) -> Self {
+        match error {
+            SyncError::UnknownPeer => Self::NotFound(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Reading the parts of a request, with an [`ApiError`] for every failure.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri, header};
+use bytes::Bytes;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use lumen_core::RecordId;
+use serde::de::DeserializeOwned;
+use tokio::sync::SemaphorePermit;
+
+use super::ApiState;
+use super::error::ApiError;
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The query parameters. A parameter with an empty value counts as absent.
+pub(super) struct Parameters<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let pairs: Vec<_> = pairs
+            .filter(|pair| !matches!(pair.split_once('='), Some((_, ""))))
+            .collect();
+        let uri = Uri::try_from(format!("/?{}", pairs.join("&")))
+            .map_err(|error| ApiError::InvalidRequest(error.to_string()))?;
+        axum::extract::Query::try_from_uri(&uri)
+            .map(|query| Self(query.0))
+            .map_err(|rejection| ApiError::InvalidRequest(rejection.body_text()))
+    }
+}
+
+/// The `{id}` segment of the path.
+pub(super) struct IdSegment(pub RecordId);
+
+impl<S: Send + Sync> FromRequestParts<S> for IdSegment {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        Path::from_request_parts(parts, state)
+            .await
+            .map(|path| Self(path.0))
+            .map_err(|rejection| ApiError::InvalidRequest(rejection.body_text()))
+    }
+}
+
+/// Reads a body of at most `max_bytes`. A declared length beyond that is refused before any byte
+/// is read. The body counts against the API's memory bound until the permit is dropped.
+pub(super) async fn read_body(
+    state: &ApiState,
+    body: Body,
+    max_bytes: usize,
+) -> Result<(Bytes, SemaphorePermit<'_>), ApiError> {
+    let byte_count = body.size_hint().upper().unwrap_or(max_bytes as u64);
+    if byte_count > max_bytes as u64 {
+        return Err(ApiError::BodyTooLarge { max_bytes });
+    }
+    let permit = state
+        .body_byte_permits
+        .try_acquire_many(byte_count as u32)
+        .map_err(|_| ApiError::Overloaded)?;
+    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
+        Ok(Ok(collected)) => Ok((collected.to_bytes(), permit)),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => {
+            Err(ApiError::BodyTooLarge { max_bytes })
+        }
+        Ok(Err(error)) => Err(ApiError::InvalidRequest(format!(
+            "cannot read the request body: {error}"
+        ))),
+        Err(_) => Err(ApiError::RequestTimeout),
+    }
+}
+
+/// Whether the `Accept` header names `media_type` explicitly.
+pub(super) fn accepts_media_type(headers: &HeaderMap, media_type: &str) -> bool {
+    headers
+        .get_all(header::ACCEPT)
+        .iter()
+        .filter_map(|value| value.to_str().ok())
+        .flat_map(|value| value.split([',', ';']))
+        .any(|item| item.trim().eq_ignore_ascii_case(media_type))
+}

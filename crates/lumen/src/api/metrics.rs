@@ -1,0 +1,65 @@
+//! The peer's status as Prometheus metrics.
+
+use axum::http::header;
+use axum::response::IntoResponse;
+use lumen_core::{ChunkState, RING_LENGTH};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use super::SharedState;
+
+const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Get metrics in the OpenMetrics text format.
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")),
+)]
+pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
+    let status = state.peer.get_status();
+    let (store, sync) = (&status.store, &status.sync);
+    let complete_chunks = status
+        .chunks
+        .iter()
+        .filter(|chunk| chunk.state == ChunkState::Complete);
+    let complete_length: u64 = complete_chunks.map(|chunk| chunk.range.length()).sum();
+    #[rustfmt::skip]
+    let gauges = [
+        ("records", "Durable records", status.record_count as f64),
+        ("pending_writes", "Own records that are not yet saved", status.pending_write_count as f64),
+        ("neighbors", "Online neighbors", status.neighbor_count as f64),
+        ("slice_ratio", "Fraction of the ring in the slice", status.slice.length() as f64 / RING_LENGTH as f64),
+        ("complete_ratio", "Fraction of the ring in complete chunks", complete_length as f64 / RING_LENGTH as f64),
+        ("directory_bytes", "Size of the data directory", store.directory_bytes as f64),
+        ("disk_quota_bytes", "Limit on the size of the data directory", status.disk_quota_bytes as f64),
+        ("clock_offset_seconds", "Local clock minus network time", status.clock_offset_us as f64 / 1e6),
+        ("paused", "1 while network traffic is paused", f64::from(status.is_paused)),
+        ("problems", "Conditions that need the operator's attention", status.problems.len() as f64),
+        ("sync_active_sources", "Sources of the current catch-up", sync.active_source_count as f64),
+    ];
+    #[rustfmt::skip]
+    let counters = [
+        ("sent_bytes", "Transport bytes sent", status.bytes_sent),
+        ("received_bytes", "Transport bytes received", status.bytes_received),
+        ("damaged_records", "Records found damaged on disk", store.damaged_record_count),
+        ("sync_rounds", "Sync rounds", sync.round_count),
+        ("sync_failed_rounds", "Sync rounds that failed", sync.failed_round_count),
+        ("sync_sent_records", "Records sent in rounds", sync.records_sent),
+        ("sync_received_records", "Records received in rounds", sync.records_received),
+        ("sync_duplicate_records", "Received records that were already stored", sync.duplicate_records_received),
+        ("sync_discovery_bytes", "Reconciliation message bytes", sync.discovery_bytes),
+        ("sync_transfer_bytes", "Record batch bytes", sync.transfer_bytes),
+    ];
+    let mut registry = Registry::with_prefix("lumen");
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, MEDIA_TYPE)], text)
+}

@@ -1,0 +1,117 @@
+//! The HTTP API of a peer.
+
+mod access;
+mod control;
+mod error;
+mod extract;
+mod local_ids;
+mod metrics;
+mod reads;
+mod server;
+mod types;
+mod writes;
+
+use std::sync::Arc;
+
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use lumen_net::Executor;
+use lumen_peer::Peer;
+pub(crate) use server::serve_connections;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+pub use types::*;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::error::ApiError;
+
+/// The most authenticated requests in progress. Further ones get `overloaded`.
+const MAX_CONCURRENT_REQUESTS: usize = 2048;
+/// The most request body bytes in memory. A request that would exceed it gets `overloaded`.
+const MAX_BUFFERED_BODY_BYTES: usize = 4 * MAX_BATCH_BODY_BYTES;
+
+/// What the handlers share.
+pub(crate) struct ApiState {
+    peer: Peer,
+    executor: Arc<dyn Executor>,
+    token: String,
+    /// Cancelled to end the process.
+    shutdown: CancellationToken,
+    request_permits: Semaphore,
+    body_byte_permits: Semaphore,
+    id_listing_permits: Arc<Semaphore>,
+}
+
+type SharedState = axum::extract::State<Arc<ApiState>>;
+
+#[derive(OpenApi)]
+#[openapi(info(title = "lumen"), security(("token" = [])))]
+struct ApiDescription;
+
+fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
+    OpenApiRouter::with_openapi(ApiDescription::openapi())
+        .routes(routes!(writes::write_payload, reads::list_records))
+        .routes(routes!(writes::write_batch))
+        .routes(routes!(writes::get_write_result))
+        .routes(routes!(reads::read_record))
+        .routes(routes!(local_ids::list_local_ids))
+        .routes(routes!(control::get_status))
+        .routes(routes!(control::create_invite))
+        .routes(routes!(control::list_peers))
+        .routes(routes!(control::measure_coverage))
+        .routes(routes!(control::sync_with_peer))
+        .routes(routes!(control::scrub_store))
+        .routes(routes!(control::pause_traffic))
+        .routes(routes!(control::resume_traffic))
+        .routes(routes!(control::leave_network))
+        .routes(routes!(metrics::get_metrics))
+}
+
+fn build_public_routes() -> OpenApiRouter<Arc<ApiState>> {
+    OpenApiRouter::new().routes(routes!(control::check_health))
+}
+
+/// Builds the description on request, so that an idle peer does not keep it in memory.
+async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
+    let mut description = build_described_routes()
+        .merge(build_public_routes())
+        .into_openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", scheme);
+    Json(description)
+}
+
+/// Builds the API of `peer`. It cancels `shutdown` once the peer has left the network.
+pub(crate) fn build_router(
+    peer: Peer,
+    executor: Arc<dyn Executor>,
+    token: String,
+    shutdown: CancellationToken,
+) -> Router {
+    let state = Arc::new(ApiState {
+        peer,
+        executor,
+        token,
+        shutdown,
+        request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+        body_byte_permits: Semaphore::new(MAX_BUFFERED_BODY_BYTES),
+        id_listing_permits: Arc::new(Semaphore::new(local_ids::MAX_CONCURRENT_LISTINGS)),
+    });
+    Router::from(build_described_routes())
+        .route("/openapi.json", get(describe_api))
+        .route_layer(middleware::from_fn_with_state(
+            state.clone(),
+            access::admit_request,
+        ))
+        .merge(build_public_routes())
+        .fallback(async || ApiError::NotFound("the API has no such path".into()))
+        .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)
+        .layer(middleware::from_fn(access::refuse_other_sites))
+        .with_state(state)
+}

@@ -1,0 +1,357 @@
+//! A typed client of the HTTP API. It connects directly, never through a proxy.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Request, Response, StatusCode, header};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use lumen_core::{
+    PeerId, Record, RecordId, Timestamp, VerifiedRecord, append_to_record_stream,
+    split_record_stream,
+};
+use lumen_peer::PeerStatus;
+use lumen_peer::replication::SyncReport;
+use lumen_store::ScrubReport;
+use serde::de::DeserializeOwned;
+
+use crate::api::{
+    Coverage, ErrorDetail, ErrorResponse, Invite, LeaveResult, ListParameters, NEXT_CURSOR_HEADER,
+    PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, UNCOVERED_RANGES_HEADER,
+    WriteResult,
+};
+use crate::data_directory;
+
+/// Shorter than the server's, so that no request is sent on a connection that it is closing.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No peer serves the API in this data directory.
+    #[error("no peer is running in {}: start one with `lumen run`, or pass --data-dir", .0.display())]
+    NotRunning(PathBuf),
+    /// The API address or token cannot be read.
+    #[error("cannot read the API address and token in the data directory")]
+    DataDirectory(#[from] io::Error),
+    /// No complete response arrived. A write may or may not have been taken.
+    #[error("the connection to the peer failed")]
+    Connection(#[source] Box<dyn std::error::Error + Send + Sync>),
+    /// The peer answered with an error.
+    #[error("{}", error.message)]
+    Api {
+        /// The HTTP status.
+        status: StatusCode,
+        /// The code and message.
+        error: ErrorDetail,
+    },
+    /// The response violates the API.
+    #[error("the peer's response is invalid: {0}")]
+    InvalidResponse(String),
+}
+
+impl ClientError {
+    /// The API's error code, such as `not_found`, `unavailable` or `overloaded`.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Api { error, .. } => Some(&error.code),
+            _ => None,
+        }
+    }
+
+    fn from_invalid_response(cause: impl ToString) -> Self {
+        Self::InvalidResponse(cause.to_string())
+    }
+}
+
+/// A client of one peer. Clones share a connection pool. Requests have no client-side timeout.
+#[derive(Clone)]
+pub struct Client {
+    http: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
+    address: SocketAddr,
+    token: String,
+}
+
+impl Client {
+    /// Creates a client without connecting.
+    pub fn new(address: SocketAddr, token: &str) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let http = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .build(connector);
+        Self {
+            http,
+            address,
+            token: token.into(),
+        }
+    }
+
+    /// Creates a client of the peer that now runs in `directory`.
+    pub fn from_data_directory(directory: &Path) -> Result<Self, ClientError> {
+        let address = data_directory::read_api_address(directory)?
+            .ok_or_else(|| ClientError::NotRunning(directory.into()))?;
+        Ok(Self::new(
+            address,
+            &data_directory::read_api_token(directory)?,
+        ))
+    }
+
+    /// The address of the API.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The bearer token.
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// Has the peer sign and save `payload`. Pending and refused writes are `Ok` too.
+    pub async fn write_payload(
+        &self,
+        payload: impl Into<Bytes>,
+        timestamp: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<WriteResult, ClientError> {
+        let mut path = format!("/v1/records?timeout_ms={}", timeout.as_millis());
+        if let Some(Timestamp(timestamp_us)) = timestamp {
+            path += &format!("&timestamp_us={timestamp_us}");
+        }
+        self.request_json(Method::POST, &path, payload.into()).await
+    }
+
+    /// Saves signed records, at most 16 MiB with their length prefixes, and returns one result for
+    /// each, in order. Pending and refused writes are `Ok` too.
+    pub async fn write_records(
+        &self,
+        records: &[Bytes],
+        timeout: Duration,
+    ) -> Result<Vec<WriteResult>, ClientError> {
+        let mut stream = Vec::new();
+        for record in records {
+            append_to_record_stream(&mut stream, record);
+        }
+        let path = format!("/v1/records/batch?timeout_ms={}", timeout.as_millis());
+        let response = self
+            .send_request(self.build_request(Method::POST, &path), stream.into())
+            .await?;
+        let results = serde_json::Deserializer::from_slice(response.body()).into_iter();
+        results
+            .collect::<Result<_, _>>()
+            .map_err(|cause| parse_error(&response, cause))
+    }
+
+    /// The current result of an earlier write; `None` if the peer never took the record.
+    pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, ClientError> {
+        allow_not_found(self.get_json(&format!("/v1/writes/{id}")).await)
+    }
+
+    /// Reads a record from the network and verifies its hash and signature. `None` is a confirmed
+    /// absence; an unconfirmed one is the error `unavailable`.
+    pub async fn read_record(&self, id: RecordId) -> Result<Option<VerifiedRecord>, ClientError> {
+        self.read_verified_record(id, false).await
+    }
+
+    /// Reads a record from the peer's own disk and verifies its hash and signature.
+    pub async fn read_local_record(
+        &self,
+        id: RecordId,
+    ) -> Result<Option<VerifiedRecord>, ClientError> {
+        self.read_verified_record(id, true).await
+    }
+
+    /// Reads one page of the network's records, which the peer has verified.
+    pub async fn list_records(
+        &self,
+        parameters: &ListParameters,
+    ) -> Result<RecordPage<Record>, ClientError> {
+        let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
+        let request = self
+            .build_request(Method::GET, &format!("/v1/records?{query}"))
+            .header(header::ACCEPT, RECORD_STREAM_MEDIA_TYPE);
+        let response = require_success(self.send_request(request, Bytes::new()).await?)?;
+        parse_stream_page(&response).map_err(ClientError::from_invalid_response)
+    }
+
+    /// The IDs of all records that are durable on the peer, in ascending order.
+    pub async fn list_local_ids(&self) -> Result<Vec<RecordId>, ClientError> {
+        let body = self.get_bytes("/v1/local/ids").await?;
+        let text = str::from_utf8(&body).map_err(ClientError::from_invalid_response)?;
+        text.lines()
+            .map(|line| line.parse().map_err(ClientError::from_invalid_response))
+            .collect()
+    }
+
+    /// The peer's account of itself.
+    pub async fn get_status(&self) -> Result<PeerStatus, ClientError> {
+        self.get_json("/v1/status").await
+    }
+
+    /// A ticket with which another peer can join.
+    pub async fn create_ticket(&self) -> Result<String, ClientError> {
+        Ok(self.get_json::<Invite>("/v1/invite").await?.ticket)
+    }
+
+    /// The peer's online neighbors.
+    pub async fn list_peers(&self) -> Result<PeerList, ClientError> {
+        self.get_json("/v1/peers").await
+    }
+
+    /// The holder counts around the whole ring.
+    pub async fn measure_coverage(&self) -> Result<Coverage, ClientError> {
+        self.get_json("/v1/coverage").await
+    }
+
+    /// Runs one round that leaves nothing out, with `peer_id` or else a random neighbor.
+    pub async fn sync_with_peer(&self, peer_id: Option<PeerId>) -> Result<SyncReport, ClientError> {
+        let body = serde_json::json!(SyncRequest { peer_id }).to_string();
+        self.request_json(Method::POST, "/v1/sync", body.into())
+            .await
+    }
+
+    /// Verifies the peer's whole store.
+    pub async fn scrub_store(&self) -> Result<ScrubReport, ClientError> {
+        self.request_json(Method::POST, "/v1/scrub", Bytes::new())
+            .await
+    }
+
+    /// Stops or resumes the peer's network traffic.
+    pub async fn set_paused(&self, is_paused: bool) -> Result<PeerStatus, ClientError> {
+        let path = if is_paused { "/v1/pause" } else { "/v1/resume" };
+        self.request_json(Method::POST, path, Bytes::new()).await
+    }
+
+    /// Has the peer hand off every replica and exit. It keeps running if `timeout` passes first.
+    pub async fn leave_network(&self, timeout: Duration) -> Result<LeaveResult, ClientError> {
+        let path = format!("/v1/leave?timeout_ms={}", timeout.as_millis());
+        self.request_json(Method::POST, &path, Bytes::new()).await
+    }
+
+    /// Gets the body of a successful response to `GET path`.
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
+        let response = self
+            .send_request(self.build_request(Method::GET, path), Bytes::new())
+            .await?;
+        Ok(require_success(response)?.into_body())
+    }
+
+    /// Starts a request that carries the token, for [`Client::send_request`].
+    pub fn build_request(&self, method: Method, path: &str) -> hyper::http::request::Builder {
+        Request::builder()
+            .method(method)
+            .uri(format!("http://{}{path}", self.address))
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
+    }
+
+    /// Sends any request and returns the whole response, whatever its status.
+    pub async fn send_request(
+        &self,
+        request: hyper::http::request::Builder,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, ClientError> {
+        let exchange = async {
+            let (parts, body) = self
+                .http
+                .request(request.body(Full::new(body))?)
+                .await?
+                .into_parts();
+            Ok(Response::from_parts(
+                parts,
+                body.collect().await?.to_bytes(),
+            ))
+        };
+        exchange.await.map_err(ClientError::Connection)
+    }
+
+    async fn read_verified_record(
+        &self,
+        id: RecordId,
+        is_local: bool,
+    ) -> Result<Option<VerifiedRecord>, ClientError> {
+        let result = self
+            .get_bytes(&format!("/v1/records/{id}?local={is_local}"))
+            .await;
+        let Some(bytes) = allow_not_found(result)? else {
+            return Ok(None);
+        };
+        let record = VerifiedRecord::verify(bytes).map_err(ClientError::from_invalid_response)?;
+        if record.id() != id {
+            return Err(ClientError::InvalidResponse(format!(
+                "expected record {id}, but got {}",
+                record.id()
+            )));
+        }
+        Ok(Some(record))
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.request_json(Method::GET, path, Bytes::new()).await
+    }
+
+    /// A body of type `T` is a result under any status, as for a pending write.
+    async fn request_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, ClientError> {
+        let response = self
+            .send_request(self.build_request(method, path), body)
+            .await?;
+        serde_json::from_slice(response.body()).map_err(|cause| parse_error(&response, cause))
+    }
+}
+
+/// Returns the error in `response`, or else `cause` as an invalid response.
+fn parse_error(response: &Response<Bytes>, cause: impl ToString) -> ClientError {
+    match serde_json::from_slice(response.body()) {
+        Ok(ErrorResponse { error }) => ClientError::Api {
+            status: response.status(),
+            error,
+        },
+        Err(_) => ClientError::from_invalid_response(cause),
+    }
+}
+
+fn require_success(response: Response<Bytes>) -> Result<Response<Bytes>, ClientError> {
+    if response.status().is_success() {
+        Ok(response)
+    } else {
+        Err(parse_error(&response, response.status()))
+    }
+}
+
+fn allow_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match result {
+        Err(error) if error.code() == Some("not_found") => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn parse_stream_page(response: &Response<Bytes>) -> anyhow::Result<RecordPage<Record>> {
+    let get_header = |name| {
+        response
+            .headers()
+            .get(name)
+            .map(|value| value.to_str())
+            .transpose()
+    };
+    let records = split_record_stream(response.body().clone())?
+        .into_iter()
+        .map(Record::decode);
+    Ok(RecordPage {
+        records: records.collect::<Result<_, _>>()?,
+        uncovered_ranges: serde_json::from_str(
+            get_header(UNCOVERED_RANGES_HEADER)?.unwrap_or_default(),
+        )?,
+        next_cursor: get_header(NEXT_CURSOR_HEADER)?
+            .map(str::parse)
+            .transpose()?,
+    })
+}

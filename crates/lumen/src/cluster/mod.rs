@@ -1,0 +1,176 @@
+//! Networks of real peer processes on this machine.
+
+mod process;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use futures::{StreamExt, TryStreamExt};
+use lumen_core::ChunkState;
+use lumen_peer::{NetworkChoice, PeerStatus};
+pub use process::{PeerProcess, PeerSpec};
+use tokio::time::Instant;
+
+/// The most peers that start at the same time.
+const MAX_CONCURRENT_STARTS: usize = 16;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The poll interval is the time already waited divided by this, which bounds the relative error
+/// of a measured wait.
+const POLL_INTERVAL_DIVISOR: u32 = 50;
+
+/// Calls `poll` until it returns a value or an error. `description` completes "waiting for".
+pub async fn poll_until<T, F: Future<Output = anyhow::Result<Option<T>>>>(
+    description: &str,
+    timeout: Duration,
+    mut poll: impl FnMut() -> F,
+) -> anyhow::Result<T> {
+    let start = Instant::now();
+    let polling = async {
+        loop {
+            if let Some(value) = poll().await? {
+                return Ok(value);
+            }
+            let interval = start.elapsed() / POLL_INTERVAL_DIVISOR;
+            tokio::time::sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+        }
+    };
+    tokio::time::timeout(timeout, polling)
+        .await
+        .map_err(|_| anyhow!("timed out after {timeout:.0?} waiting for {description}"))?
+}
+
+/// The settings that the peers of a local cluster share.
+#[derive(Clone, Debug)]
+pub struct ClusterSpec {
+    /// The `lumen` binary.
+    pub binary: PathBuf,
+    /// Holds the data directory `peer-N` and the log `peer-N.log` of each peer.
+    pub directory: PathBuf,
+    /// The network's replication parameter.
+    pub replication: u8,
+    /// Peer `N` has the machine ID `machine-M`, with `M = N % machine_count`.
+    pub machine_count: usize,
+    /// Further arguments of `lumen run`.
+    pub extra_arguments: Vec<String>,
+    /// Whether the peers may outlive this process.
+    pub is_detached: bool,
+}
+
+impl ClusterSpec {
+    /// The default replication, with one machine ID per peer.
+    pub fn new(binary: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            directory: directory.into(),
+            replication: NetworkChoice::DEFAULT_REPLICATION,
+            machine_count: usize::MAX,
+            extra_arguments: Vec::new(),
+            is_detached: false,
+        }
+    }
+
+    /// The settings of the peer at `index`, without a ticket.
+    pub fn build_peer_spec(&self, index: usize) -> PeerSpec {
+        PeerSpec {
+            extra_arguments: self.extra_arguments.clone(),
+            is_detached: self.is_detached,
+            ..PeerSpec::new(
+                &self.binary,
+                self.directory.join(format!("peer-{index}")),
+                &format!("machine-{}", index % self.machine_count),
+            )
+        }
+    }
+}
+
+/// One network of peer processes on loopback. Dropping it kills them and keeps their directories.
+pub struct LocalCluster {
+    /// The settings of peers that are added later.
+    pub spec: ClusterSpec,
+    /// Every peer ever added, running or not. Peer 0 founded the network.
+    pub peers: Vec<PeerProcess>,
+}
+
+impl LocalCluster {
+    /// Founds a network of `peer_count` peers, at least one, and waits until each serves its API.
+    pub async fn start(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<Self> {
+        let founder_spec = PeerSpec {
+            new_network_replication: Some(spec.replication),
+            ..spec.build_peer_spec(0)
+        };
+        let mut cluster = Self {
+            peers: vec![PeerProcess::start(founder_spec).await?],
+            spec,
+        };
+        cluster.add_peers(peer_count.saturating_sub(1)).await?;
+        if let [founder, .., last_peer] = &mut cluster.peers[..] {
+            // A founder that restarts with an empty disk must rejoin, not found another network.
+            founder.spec.ticket = Some(last_peer.client().create_ticket().await?);
+        }
+        Ok(cluster)
+    }
+
+    /// Starts `count` more peers and waits until each serves its API.
+    pub async fn add_peers(&mut self, count: usize) -> anyhow::Result<()> {
+        let final_count = self.peers.len() + count;
+        while self.peers.len() < final_count {
+            // A new ticket for each group spreads the joins over more contacts.
+            let ticket = self.create_ticket().await?;
+            let indexes = (self.peers.len()..final_count).take(MAX_CONCURRENT_STARTS);
+            let specs = indexes.map(|index| PeerSpec {
+                ticket: Some(ticket.clone()),
+                ..self.spec.build_peer_spec(index)
+            });
+            let peers = start_peers(specs.collect()).await?;
+            self.peers.extend(peers);
+        }
+        Ok(())
+    }
+
+    /// A ticket from the first running peer.
+    pub async fn create_ticket(&self) -> anyhow::Result<String> {
+        let peer = self
+            .iter_running_peers()
+            .next()
+            .context("no peer of the cluster is running")?;
+        Ok(peer.client().create_ticket().await?)
+    }
+
+    /// The peers that have not been stopped.
+    pub fn iter_running_peers(&self) -> impl Iterator<Item = &PeerProcess> {
+        self.peers.iter().filter(|peer| peer.is_running())
+    }
+
+    /// Waits until each running peer knows its neighbors and has a complete slice, and returns
+    /// their statuses in order.
+    pub async fn wait_until_complete(&self, timeout: Duration) -> anyhow::Result<Vec<PeerStatus>> {
+        let deadline = Instant::now() + timeout;
+        let peers: Vec<_> = self.iter_running_peers().collect();
+        let min_neighbor_count = peers
+            .len()
+            .saturating_sub(1)
+            .min(2 * usize::from(self.spec.replication));
+        let is_ready = |status: &PeerStatus| {
+            status.state == ChunkState::Complete && status.neighbor_count >= min_neighbor_count
+        };
+        let mut statuses = Vec::new();
+        for peer in peers {
+            statuses.push(
+                peer.wait_for_status(deadline - Instant::now(), is_ready)
+                    .await?,
+            );
+        }
+        Ok(statuses)
+    }
+}
+
+/// Starts peers, a bounded number at a time, and returns them in order. After an error, none runs.
+pub async fn start_peers(specs: Vec<PeerSpec>) -> anyhow::Result<Vec<PeerProcess>> {
+    futures::stream::iter(specs)
+        .map(PeerProcess::start)
+        .buffered(MAX_CONCURRENT_STARTS)
+        .try_collect()
+        .await
+}

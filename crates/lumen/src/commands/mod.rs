@@ -1,0 +1,146 @@
+//! The command line. Each command has its own module, with its `Arguments` and `run_command`.
+
+mod run;
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context as _;
+use clap::{Args, Parser, Subcommand};
+use serde::Serialize;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::client::{Client, ClientError};
+use crate::runtime::build_runtime;
+
+const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
+
+/// A peer-to-peer store for signed field observations.
+#[derive(Parser)]
+#[command(name = "lumen", version, args_override_self = true)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a peer in the foreground
+    Run(run::Arguments),
+}
+
+impl Command {
+    async fn dispatch(self, context: &Context) -> anyhow::Result<Outcome> {
+        match self {
+            Self::Run(arguments) => run::run_command(context, arguments).await,
+        }
+    }
+}
+
+/// How a command ended. The value is the exit code; the argument parser exits with 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Success = 0,
+    Failure = 1,
+    NotFound = 3,
+    /// Pending, unavailable or incomplete: a later attempt may succeed.
+    Incomplete = 4,
+}
+
+/// The options that every command takes.
+#[derive(Args)]
+#[command(next_help_heading = "Global options")]
+struct Context {
+    /// The peer's data directory [default: `lumen` in the platform's data directory]
+    #[arg(long, global = true, env = "LUMEN_DATA_DIR", value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[allow(dead_code)]
+impl Context {
+    fn get_data_directory(&self) -> anyhow::Result<PathBuf> {
+        self.data_dir
+            .clone()
+            .or_else(|| Some(dirs::data_local_dir()?.join("lumen")))
+            .context("the platform has no default data directory: pass --data-dir")
+    }
+
+    /// Creates a client of the peer that runs in the data directory.
+    fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::from_data_directory(&self.get_data_directory()?)?)
+    }
+
+    /// Prints `result` to stdout: as JSON under `--json`, otherwise as `format_text` renders it.
+    fn print_result<T: Serialize>(
+        &self,
+        result: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let text = if self.json {
+            serde_json::to_string(result)?
+        } else {
+            format_text(result)
+        };
+        Ok(writeln!(std::io::stdout(), "{text}")?)
+    }
+}
+
+/// Parses the arguments of this process and runs the command.
+pub fn run_command_line() -> ExitCode {
+    let outcome =
+        execute_command(CommandLine::parse()).unwrap_or_else(|error| report_error(&error));
+    ExitCode::from(outcome as u8)
+}
+
+fn execute_command(command_line: CommandLine) -> anyhow::Result<Outcome> {
+    exit_on_panic();
+    initialize_logging()?;
+    // Log files, API connections and cluster peers each take descriptors.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let runtime = build_runtime()?;
+    let result = runtime.block_on(command_line.command.dispatch(&command_line.context));
+    runtime.shutdown_background();
+    result
+}
+
+/// A peer that lost one of its tasks would look healthy while it no longer does its work.
+fn exit_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::exit(Outcome::Failure as i32);
+    }));
+}
+
+fn initialize_logging() -> anyhow::Result<()> {
+    let filter = std::env::var("LUMEN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let filter: Targets = filter.parse().context("invalid LUMEN_LOG")?;
+    let output = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .with_ansi(std::io::stderr().is_terminal());
+    Ok(tracing_subscriber::registry()
+        .with(filter)
+        .with(output)
+        .try_init()?)
+}
+
+fn report_error(error: &anyhow::Error) -> Outcome {
+    let io_error_kind = error.downcast_ref().map(std::io::Error::kind);
+    // A reader such as `head` closes the pipe on purpose.
+    if io_error_kind != Some(std::io::ErrorKind::BrokenPipe) {
+        eprintln!("error: {error:#}");
+    }
+    match error.downcast_ref().and_then(ClientError::code) {
+        Some("not_found") => Outcome::NotFound,
+        Some("unavailable" | "overloaded") => Outcome::Incomplete,
+        _ => Outcome::Failure,
+    }
+}

@@ -1,0 +1,152 @@
+//! `lumen run`: one peer and its HTTP API, in the foreground.
+
+mod options;
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use lumen_net::{IrohOptions, Transport, bind_iroh_transport};
+use lumen_peer::{Environment, Identity, Peer};
+use lumen_store::{OsFileSystem, StateFiles};
+pub(super) use options::Arguments;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use super::{Context, Outcome};
+use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
+use crate::{api, data_directory};
+
+const LISTEN_ADDRESS_FILE: &str = "listen-address";
+const LISTEN_ADDRESS_FORMAT_VERSION: u16 = 1;
+/// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) async fn run_command(
+    context: &Context,
+    arguments: Arguments,
+) -> anyhow::Result<Outcome> {
+    let directory = context.get_data_directory()?;
+    let arguments = arguments.merge_config_file(&directory)?;
+    let config = arguments.build_peer_config()?;
+    let shutdown = watch_for_shutdown(arguments.exit_on_stdin_close)?;
+
+    let file_system = OsFileSystem::open(&directory)
+        .with_context(|| format!("cannot open {}", directory.display()))?;
+    let pid_publication = data_directory::publish_pid(&directory)?;
+    // The directory stays locked until the process ends, and so must the PID file.
+    std::mem::forget(pid_publication);
+    let token = data_directory::load_or_create_api_token(&directory)?;
+    let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
+    let listener = TcpListener::bind(api_address)
+        .await
+        .with_context(|| format!("cannot bind --api {api_address}"))?;
+    let api_address = replace_wildcard_with_loopback(listener.local_addr()?);
+
+    let executor = Arc::new(ThreadPoolExecutor::new()?);
+    let clock = SystemClock {
+        offset_us: arguments.clock_offset_ms.unwrap_or(0).saturating_mul(1000),
+    };
+    let environment = Environment::new(
+        executor.clone(),
+        file_system,
+        Arc::new(clock),
+        rand::random(),
+    );
+    let identity = Identity::load_or_create(&environment)?;
+    let transport = bind_transport(&arguments, &environment, &identity).await?;
+    let address = transport.get_local_address();
+    let peer = Peer::start(config, environment, identity, transport).await?;
+
+    let router = api::build_router(peer.clone(), executor, token, shutdown.clone());
+    let api_publication = data_directory::publish_api_address(&directory, api_address)?;
+    tracing::info!(
+        peer_id = %address.peer_id,
+        listen = ?address.socket_addresses,
+        api = %api_address,
+        data_directory = %directory.display(),
+        "the peer is running"
+    );
+    api::serve_connections(listener, router, shutdown).await;
+    drop(api_publication);
+
+    tracing::info!("shutting down");
+    if tokio::time::timeout(SHUTDOWN_TIMEOUT, peer.shut_down())
+        .await
+        .is_err()
+    {
+        tracing::warn!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}");
+    }
+    Ok(Outcome::Success)
+}
+
+/// Returns a token that SIGINT and SIGTERM cancel, and optionally the end of stdin.
+fn watch_for_shutdown(exit_on_stdin_close: bool) -> std::io::Result<CancellationToken> {
+    let shutdown = CancellationToken::new();
+    let termination = listen_for_termination()?;
+    let guard = shutdown.clone().drop_guard();
+    tokio::spawn(async move {
+        let (mut stdin, mut sink) = (tokio::io::stdin(), tokio::io::sink());
+        tokio::select! {
+            () = termination => {}
+            _ = tokio::io::copy(&mut stdin, &mut sink), if exit_on_stdin_close => {}
+        }
+        drop(guard);
+    });
+    Ok(shutdown)
+}
+
+/// Binds the listen address. Port 0 means the port of the previous run if it is free, so that
+/// tickets and other peers' contacts stay valid across restarts.
+async fn bind_transport(
+    arguments: &Arguments,
+    environment: &Environment,
+    identity: &Identity,
+) -> anyhow::Result<Arc<dyn Transport>> {
+    let files = StateFiles::new(environment.file_system.clone());
+    let previous: Option<SocketAddr> = files
+        .read_value(LISTEN_ADDRESS_FILE, LISTEN_ADDRESS_FORMAT_VERSION)
+        .unwrap_or_default();
+    let requested = arguments.listen.unwrap_or_else(|| {
+        SocketAddr::new(
+            previous.map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip()),
+            0,
+        )
+    });
+    let bind_port = |port| {
+        bind_iroh_transport(IrohOptions {
+            peer_key: identity.peer_key.clone(),
+            listen_address: SocketAddr::new(requested.ip(), port),
+            relay_urls: arguments.relay.clone(),
+        })
+    };
+    let result = match previous.filter(|_| requested.port() == 0) {
+        Some(previous) => match bind_port(previous.port()).await {
+            Err(_) => bind_port(0).await,
+            bound => bound,
+        },
+        None => bind_port(requested.port()).await,
+    };
+    let transport = result.with_context(|| format!("cannot bind --listen {requested}"))?;
+    let socket_addresses = transport.get_local_address().socket_addresses;
+    let bound = socket_addresses
+        .first()
+        .map(|address| SocketAddr::new(requested.ip(), address.port()));
+    if let Some(bound) = bound
+        && previous != Some(bound)
+        && let Err(error) =
+            files.write_value(LISTEN_ADDRESS_FILE, LISTEN_ADDRESS_FORMAT_VERSION, &bound)
+    {
+        tracing::warn!(%error, "cannot store the listen address");
+    }
+    Ok(transport)
+}
+
+fn replace_wildcard_with_loopback(address: SocketAddr) -> SocketAddr {
+    match address {
+        _ if !address.ip().is_unspecified() => address,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
+    }
+}

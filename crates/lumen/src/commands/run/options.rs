@@ -1,0 +1,172 @@
+//! The options of `lumen run`. A flag overrides its variable, which overrides `config.toml`.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
+use lumen_peer::{NetworkChoice, PeerConfig};
+use serde::Deserialize;
+
+use crate::runtime::derive_machine_id;
+
+const CONFIG_FILE: &str = "config.toml";
+/// Smaller values are refused: they usually lack a unit, and no peer could work with them.
+const MIN_DISK_QUOTA: ByteSize = ByteSize::mb(1);
+const MIN_RATE_LIMIT: ByteSize = ByteSize::kb(10);
+
+#[derive(Default, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(in crate::commands) struct Arguments {
+    /// Found a new network, unless the data directory already belongs to one
+    #[arg(long, env = "LUMEN_NEW_NETWORK", value_parser = BoolishValueParser::new(), conflicts_with = "join")]
+    #[serde(alias = "new-network")]
+    new_network: bool,
+    /// The number of machines that cover each address of a new network [default: 12]
+    #[arg(long, env = "LUMEN_REPLICATION", value_name = "N", requires = "new_network", conflicts_with = "join",
+        value_parser = clap::value_parser!(u8).range(i64::from(NetworkChoice::MIN_REPLICATION)..))]
+    replication: Option<u8>,
+    /// Join the network of this ticket, or add its contacts; may be repeated
+    #[arg(
+        long,
+        env = "LUMEN_JOIN",
+        hide_env_values = true,
+        value_name = "TICKET",
+        value_delimiter = ','
+    )]
+    join: Vec<String>,
+    /// The UDP address for other peers [default: that of the previous run, at first 0.0.0.0:0]
+    #[arg(long, env = "LUMEN_LISTEN", value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// The address of the HTTP API; port 0 picks a free port [default: 127.0.0.1:0]
+    #[arg(long, env = "LUMEN_API", value_name = "IP:PORT")]
+    pub api: Option<SocketAddr>,
+    /// Peers with equal machine IDs count as one replica [default: derived from the OS machine ID]
+    #[arg(long, env = "LUMEN_MACHINE_ID", value_name = "TEXT")]
+    #[serde(alias = "machine-id")]
+    machine_id: Option<String>,
+    /// The limit on the size of the data directory [default: 10GB]
+    #[arg(long, env = "LUMEN_DISK_QUOTA", value_name = "SIZE")]
+    #[serde(alias = "disk-quota")]
+    disk_quota: Option<ByteSize>,
+    /// The limit on bytes sent per second, as in 2.5MB [default: none]
+    #[arg(long, env = "LUMEN_UPLOAD_LIMIT", value_name = "RATE")]
+    #[serde(alias = "upload-limit")]
+    upload_limit: Option<ByteSize>,
+    /// The limit on bytes received per second [default: none]
+    #[arg(long, env = "LUMEN_DOWNLOAD_LIMIT", value_name = "RATE")]
+    #[serde(alias = "download-limit")]
+    download_limit: Option<ByteSize>,
+    /// A relay for connections through NAT; may be repeated
+    #[arg(long, env = "LUMEN_RELAY", value_name = "URL", value_delimiter = ',')]
+    pub relay: Vec<String>,
+    /// Milliseconds added to the system clock [default: 0]
+    #[arg(
+        long,
+        env = "LUMEN_CLOCK_OFFSET_MS",
+        value_name = "N",
+        allow_negative_numbers = true
+    )]
+    #[serde(alias = "clock-offset-ms")]
+    pub clock_offset_ms: Option<i64>,
+    /// For tests: send a write only to the holders that must acknowledge it
+    #[arg(long, hide = true)]
+    #[serde(skip)]
+    disable_push: bool,
+    /// For supervising processes: exit at the end of stdin
+    #[arg(long, hide = true)]
+    #[serde(skip)]
+    pub exit_on_stdin_close: bool,
+}
+
+impl Arguments {
+    /// Takes the options that are still unset from `config.toml` in `directory`, if it exists.
+    pub fn merge_config_file(self, directory: &Path) -> anyhow::Result<Self> {
+        let path = directory.join(CONFIG_FILE);
+        let text = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(self),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let file: Self =
+            toml::from_str(&text).with_context(|| format!("invalid {}", path.display()))?;
+        let (new_network, join) = if self.new_network || !self.join.is_empty() {
+            (self.new_network, self.join)
+        } else {
+            (file.new_network, file.join)
+        };
+        Ok(Self {
+            new_network,
+            join,
+            replication: self.replication.or(file.replication),
+            listen: self.listen.or(file.listen),
+            api: self.api.or(file.api),
+            machine_id: self.machine_id.or(file.machine_id),
+            disk_quota: self.disk_quota.or(file.disk_quota),
+            upload_limit: self.upload_limit.or(file.upload_limit),
+            download_limit: self.download_limit.or(file.download_limit),
+            relay: if self.relay.is_empty() {
+                file.relay
+            } else {
+                self.relay
+            },
+            clock_offset_ms: self.clock_offset_ms.or(file.clock_offset_ms),
+            disable_push: self.disable_push,
+            exit_on_stdin_close: self.exit_on_stdin_close,
+        })
+    }
+
+    pub fn build_peer_config(&self) -> anyhow::Result<PeerConfig> {
+        let machine_id = self.machine_id.clone().map_or_else(derive_machine_id, Ok)?;
+        let mut config = PeerConfig::new(self.parse_network_choice()?, &machine_id);
+        if let Some(quota_bytes) = check_minimum("--disk-quota", self.disk_quota, MIN_DISK_QUOTA)? {
+            config.store.quota_bytes = quota_bytes;
+        }
+        config.limits.upload_bytes_per_second =
+            check_minimum("--upload-limit", self.upload_limit, MIN_RATE_LIMIT)?;
+        config.limits.download_bytes_per_second =
+            check_minimum("--download-limit", self.download_limit, MIN_RATE_LIMIT)?;
+        config.is_push_enabled = !self.disable_push;
+        Ok(config)
+    }
+
+    fn parse_network_choice(&self) -> anyhow::Result<NetworkChoice> {
+        if self.new_network {
+            ensure!(
+                self.join.is_empty(),
+                "{CONFIG_FILE} sets both new_network and join"
+            );
+            let replication = self
+                .replication
+                .unwrap_or(NetworkChoice::DEFAULT_REPLICATION);
+            return Ok(NetworkChoice::New { replication });
+        }
+        if self.join.is_empty() {
+            return Ok(NetworkChoice::Stored);
+        }
+        let tickets: Result<_, _> = self
+            .join
+            .iter()
+            .map(|ticket| ticket.trim().parse())
+            .collect();
+        Ok(NetworkChoice::Join(
+            tickets.context("invalid ticket in --join")?,
+        ))
+    }
+}
+
+fn check_minimum(
+    option: &str,
+    size: Option<ByteSize>,
+    minimum: ByteSize,
+) -> anyhow::Result<Option<u64>> {
+    if let Some(size) = size {
+        ensure!(
+            size >= minimum,
+            "{option} is {}, but the minimum is {}",
+            size.display().si(),
+            minimum.display().si()
+        );
+    }
+    Ok(size.map(|size| size.as_u64()))
+}

@@ -1,0 +1,86 @@
+//! The files through which commands find the peer that runs in a data directory.
+//!
+//! The peer holds a lock on `pid` and `api-address` for as long as it runs. A file without that
+//! lock is stale and is ignored, so no signal goes to a reused PID and no token to a reused port.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::str::FromStr;
+
+use rustix::process::Pid;
+
+const API_ADDRESS_FILE: &str = "api-address";
+const API_TOKEN_FILE: &str = "api-token";
+const PID_FILE: &str = "pid";
+const TOKEN_BYTES: usize = 32;
+
+/// Keeps a published value valid until it is dropped or the process ends.
+#[must_use]
+pub(crate) struct Publication {
+    _locked_file: File,
+}
+
+/// Publishes the PID of this process. The caller holds the directory's lock.
+pub(crate) fn publish_pid(directory: &Path) -> io::Result<Publication> {
+    publish_value(directory, PID_FILE, &std::process::id().to_string())
+}
+
+/// Publishes the address of the HTTP API. The caller holds the directory's lock.
+pub(crate) fn publish_api_address(
+    directory: &Path,
+    address: SocketAddr,
+) -> io::Result<Publication> {
+    publish_value(directory, API_ADDRESS_FILE, &address.to_string())
+}
+
+/// Returns the API token, first replacing one that is absent or damaged.
+pub(crate) fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
+    if let Ok(token) = read_api_token(directory)
+        && hex::decode_to_slice(&token, &mut [0; TOKEN_BYTES]).is_ok()
+    {
+        return Ok(token);
+    }
+    let token = hex::encode(rand::random::<[u8; TOKEN_BYTES]>());
+    publish_value(directory, API_TOKEN_FILE, &token).map(|_| token)
+}
+
+/// Reads the token of the HTTP API, which stays the same across restarts.
+pub fn read_api_token(directory: &Path) -> io::Result<String> {
+    Ok(std::fs::read_to_string(directory.join(API_TOKEN_FILE))?
+        .trim()
+        .to_owned())
+}
+
+/// Reads the address of the HTTP API; `None` unless a peer serves it now.
+pub fn read_api_address(directory: &Path) -> io::Result<Option<SocketAddr>> {
+    read_published_value(&directory.join(API_ADDRESS_FILE))
+}
+
+/// Reads the PID of the peer; `None` unless a peer runs in `directory` now.
+pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
+    Ok(read_published_value(&directory.join(PID_FILE))?.and_then(Pid::from_raw))
+}
+
+/// Replaces a file atomically with a locked one that only its owner can read.
+fn publish_value(directory: &Path, name: &str, value: &str) -> io::Result<Publication> {
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(value.as_bytes())?;
+    file.as_file().lock()?;
+    Ok(Publication {
+        _locked_file: file.persist(directory.join(name))?,
+    })
+}
+
+fn read_published_value<T: FromStr>(path: &Path) -> io::Result<Option<T>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    match file.try_lock_shared() {
+        Ok(()) => Ok(None),
+        Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.parse().ok()),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}

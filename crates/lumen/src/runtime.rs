@@ -1,0 +1,123 @@
+//! The executor, clock and machine ID of a real peer process.
+
+use std::io;
+use std::num::NonZero;
+
+use anyhow::anyhow;
+use futures::future::BoxFuture;
+use lumen_core::Timestamp;
+use lumen_net::{Executor, Job};
+use lumen_peer::Clock;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Tasks only move bytes; verification, compression and disk access run on other threads.
+const MAX_TASK_THREADS: usize = 4;
+/// The most disk jobs that run at once. Further jobs wait in a queue.
+const MAX_DISK_THREADS: usize = 64;
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Builds the runtime that runs tasks and disk jobs.
+pub fn build_runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(get_core_count().min(MAX_TASK_THREADS))
+        .max_blocking_threads(MAX_DISK_THREADS)
+        .enable_all()
+        .build()
+}
+
+/// Runs tasks and disk jobs on the current runtime, and compute jobs on up to one thread per core.
+/// Job threads start on demand and end when idle, so an idle peer has none.
+pub struct ThreadPoolExecutor {
+    runtime: Handle,
+    /// Only its blocking pool is used. `None` only during `drop`.
+    compute_pool: Option<Runtime>,
+    compute_thread_count: usize,
+}
+
+impl ThreadPoolExecutor {
+    /// Creates the executor. Must be called within a runtime.
+    pub fn new() -> io::Result<Self> {
+        let compute_thread_count = get_core_count();
+        let compute_pool = Builder::new_current_thread()
+            .max_blocking_threads(compute_thread_count)
+            .thread_name("compute")
+            .build()?;
+        Ok(Self {
+            runtime: Handle::current(),
+            compute_pool: Some(compute_pool),
+            compute_thread_count,
+        })
+    }
+}
+
+impl Executor for ThreadPoolExecutor {
+    fn spawn_boxed(&self, future: BoxFuture<'static, ()>) {
+        self.runtime.spawn(future);
+    }
+
+    fn spawn_disk_job(&self, job: Job) {
+        self.runtime.spawn_blocking(job);
+    }
+
+    fn spawn_compute_job(&self, job: Job) {
+        if let Some(pool) = &self.compute_pool {
+            pool.spawn_blocking(job);
+        }
+    }
+
+    fn compute_thread_count(&self) -> usize {
+        self.compute_thread_count
+    }
+}
+
+impl Drop for ThreadPoolExecutor {
+    fn drop(&mut self) {
+        // Dropping a runtime blocks, which panics inside a task.
+        if let Some(pool) = self.compute_pool.take() {
+            pool.shutdown_background();
+        }
+    }
+}
+
+/// The operating system's wall clock plus a fixed offset.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemClock {
+    /// Added to every reading.
+    pub offset_us: i64,
+}
+
+impl Clock for SystemClock {
+    fn get_time(&self) -> Timestamp {
+        Timestamp(
+            jiff::Timestamp::now()
+                .as_microsecond()
+                .saturating_add(self.offset_us),
+        )
+    }
+}
+
+/// Derives a machine ID from that of the operating system, which is confidential and therefore
+/// never sent itself.
+pub fn derive_machine_id() -> anyhow::Result<String> {
+    let system_id = machine_uid::get().map_err(|error| {
+        anyhow!("cannot read the operating system's machine ID ({error}): pass --machine-id")
+    })?;
+    let digest = blake3::derive_key("lumen machine ID v1", system_id.as_bytes());
+    Ok(hex::encode(&digest[..8]))
+}
+
+/// Installs handlers for SIGINT and SIGTERM now, and returns a future that ends at the first signal.
+pub fn listen_for_termination() -> io::Result<impl Future<Output = ()> + Send> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
