@@ -149,3 +149,70 @@ impl<'a> DirectQuorum<'a> {
         is_required
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::{AddressRange, Slice};
+    use lumen_net::PeerAddress;
+
+    use super::*;
+
+    /// 20 peers that cover the whole ring, 2 per machine. Peer 0 forwards for machine "1".
+    fn plan_for_connections(connected_numbers: &[u8], is_push_enabled: bool) -> Vec<Forward> {
+        let create_peer = |number: u8| {
+            Arc::new(PeerRecord {
+                address: PeerAddress {
+                    peer_id: PeerId([number; 32]),
+                    socket_addresses: Vec::new(),
+                    relay_urls: Vec::new(),
+                },
+                machine_id: (number / 2).to_string().into(),
+                version: 1,
+                reach: 1 << 32,
+                slice: Slice::with_state(AddressRange::FULL, ChunkState::Complete),
+            })
+        };
+        plan_forwards(ForwardingInput {
+            own_record: &create_peer(0),
+            ids: &[IdPrefix([0; 16])],
+            targets: (1..20).map(create_peer).collect(),
+            connected: connected_numbers
+                .iter()
+                .map(|&number| PeerId([number; 32]))
+                .collect(),
+            author_machine_id: Some("1"),
+            is_push_enabled,
+        })
+    }
+
+    #[test]
+    fn every_holder_is_reached_once_and_most_without_a_dial() {
+        let forwards = plan_for_connections(&[4, 8, 12, 16], true);
+        let direct = forwards.iter().map(|forward| forward.peer.peer_id());
+        let delegated = forwards
+            .iter()
+            .flat_map(|forward| forward.delegated.clone());
+        let mut numbers: Vec<u8> = direct
+            .chain(delegated)
+            .map(|peer_id| peer_id.0[0])
+            .collect();
+        numbers.sort();
+        assert_eq!(numbers, Vec::from_iter(1..20));
+        assert!(
+            forwards.len() <= 6,
+            "only the 2 adjacent peers may be dialed"
+        );
+    }
+
+    #[test]
+    fn without_push_only_the_quorum_is_reached() {
+        let forwards = plan_for_connections(&[1, 2, 3, 4, 5, 6], false);
+        let mut machine_ids: Vec<&str> = forwards
+            .iter()
+            .map(|forward| &*forward.peer.machine_id)
+            .collect();
+        machine_ids.sort();
+        assert_eq!(machine_ids, ["2", "3"]);
+        assert!(forwards.iter().all(|forward| forward.delegated.is_empty()));
+    }
+}
