@@ -33,10 +33,15 @@ pub struct Traffic {
 
 /// The two halves of a reliable, ordered, flow-controlled byte stream. Dropping the writer ends
 /// the stream after the bytes already written; dropping the reader fails the remote writer.
-pub type ByteStream = (
-    Box<dyn AsyncWrite + Send + Unpin>,
-    Box<dyn AsyncRead + Send + Unpin>,
-);
+pub type ByteStream = (Box<dyn StreamWriter>, Box<dyn AsyncRead + Send + Unpin>);
+
+/// The sending half of a [`ByteStream`].
+pub trait StreamWriter: AsyncWrite + Send + Unpin {
+    /// Transmits this stream's bytes after those of the connection's other streams.
+    fn lower_priority(&mut self) {}
+}
+
+impl StreamWriter for tokio::io::DuplexStream {}
 
 /// An endpoint that makes encrypted connections between authenticated peer IDs.
 #[async_trait]
@@ -53,6 +58,8 @@ pub trait Transport: Send + Sync + 'static {
     async fn add_relays(&self, relay_urls: &[String]);
     /// Renews sockets and relay connections, after a suspend or while no peer is reachable.
     async fn rebind(&self);
+    /// While `is_paused`, avoids traffic of its own, such as answering handshakes.
+    fn set_paused(&self, _is_paused: bool) {}
     /// Closes every connection and the endpoint.
     async fn close(&self);
 }

@@ -1,0 +1,43 @@
+//! The error type of network operations.
+
+use std::convert::Infallible;
+
+use postcard::{DeserializerError, SerializerError, UnexpectedEnd};
+
+/// Why a network operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    /// The dial failed.
+    #[error("the peer is unreachable: {0}")]
+    Unreachable(String),
+    /// The stream ended, or its connection is closed.
+    #[error("the stream or connection is closed")]
+    Closed,
+    /// The remote side did not respond in time.
+    #[error("the operation timed out")]
+    Timeout,
+    /// A message is malformed or exceeds its limit.
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+    /// The local network is paused.
+    #[error("network traffic is paused")]
+    Paused,
+    /// A local bound on the named resource is reached. The remote side may be healthy.
+    #[error("the local limit on {0} is reached")]
+    Overloaded(&'static str),
+    /// The local endpoint or relay cannot start.
+    #[error("{0}")]
+    Setup(String),
+}
+
+impl From<DeserializerError<UnexpectedEnd, Infallible>> for NetError {
+    fn from(error: DeserializerError<UnexpectedEnd, Infallible>) -> Self {
+        Self::Protocol(format!("malformed message: {error}"))
+    }
+}
+
+impl From<SerializerError<Infallible, Infallible>> for NetError {
+    fn from(error: SerializerError<Infallible, Infallible>) -> Self {
+        Self::Protocol(format!("cannot serialize the message: {error}"))
+    }
+}

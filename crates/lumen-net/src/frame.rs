@@ -1,0 +1,219 @@
+//! Length-prefixed frames over a byte stream.
+
+use std::future::Future;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+
+use crate::header::{PROOF_BYTES, Proof};
+use crate::pooled_connection::StreamLease;
+use crate::rate_limit::Throttle;
+use crate::{NetError, StreamWriter};
+
+/// The largest frame.
+pub const MAX_FRAME_BYTES: usize = 4 << 20;
+
+/// A read or write fails after this long without progress.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The length of [`MAX_FRAME_BYTES`] as a LEB128 varint.
+const MAX_LENGTH_PREFIX_BYTES: usize = 4;
+/// This much of a frame is copied behind its prefix, so that the prefix never takes its own packet.
+const COALESCED_BYTES: usize = 4096;
+/// The first allocation for a frame, which then doubles as bytes arrive.
+const INITIAL_BUFFER_BYTES: usize = 16 << 10;
+
+async fn await_progress(
+    operation: impl Future<Output = io::Result<usize>>,
+) -> Result<usize, NetError> {
+    match tokio::time::timeout(STALL_TIMEOUT, operation).await {
+        Ok(Ok(0) | Err(_)) => Err(NetError::Closed),
+        Ok(Ok(byte_count)) => Ok(byte_count),
+        Err(_) => Err(NetError::Timeout),
+    }
+}
+
+fn check_frame_length(length: usize, max_bytes: usize) -> Result<(), NetError> {
+    if length > max_bytes {
+        return Err(NetError::Protocol(format!(
+            "the frame has {length} bytes, but the maximum is {max_bytes}"
+        )));
+    }
+    Ok(())
+}
+
+/// The sending half of a stream. Dropping it ends the stream after the frames already sent.
+pub struct FrameSender {
+    pub(crate) writer: Box<dyn StreamWriter>,
+    pub(crate) throttle: Throttle,
+    /// The stream header or proof, which is sent with the first frame.
+    preamble: Vec<u8>,
+    /// Set during a write, so it stays set if the write is canceled or fails.
+    has_partial_write: bool,
+    lease: Arc<StreamLease>,
+}
+
+impl FrameSender {
+    pub(crate) fn new(
+        writer: Box<dyn StreamWriter>,
+        preamble: Vec<u8>,
+        lease: Arc<StreamLease>,
+    ) -> Self {
+        Self {
+            writer,
+            throttle: Throttle::default(),
+            preamble,
+            has_partial_write: false,
+            lease,
+        }
+    }
+
+    /// Sends one length-prefixed frame under backpressure. Fails with `Timeout` if the remote side
+    /// stalls for 60 s. After a canceled or failed call, every later call fails with `Closed`.
+    pub async fn send_frame(&mut self, frame: &[u8]) -> Result<(), NetError> {
+        check_frame_length(frame.len(), MAX_FRAME_BYTES)?;
+        if std::mem::replace(&mut self.has_partial_write, true) {
+            return Err(NetError::Closed);
+        }
+        let (head, tail) = frame.split_at(frame.len().min(COALESCED_BYTES));
+        let mut prefixed_head = std::mem::take(&mut self.preamble);
+        postcard::to_extend(&frame.len(), &mut prefixed_head)?;
+        prefixed_head.extend_from_slice(head);
+        let grant_bytes = self.throttle.get_grant_bytes();
+        for mut chunk in prefixed_head
+            .chunks(grant_bytes)
+            .chain(tail.chunks(grant_bytes))
+        {
+            self.throttle.charge_bytes(chunk.len()).await;
+            while !chunk.is_empty() {
+                chunk = &chunk[await_progress(self.writer.write(chunk)).await?..];
+                self.lease.record_write();
+            }
+        }
+        self.has_partial_write = false;
+        Ok(())
+    }
+
+    /// Sends `message` as one postcard frame.
+    pub async fn send_message<T: Serialize + Sync>(&mut self, message: &T) -> Result<(), NetError> {
+        self.send_frame(&postcard::to_vec(message)?).await
+    }
+}
+
+/// The element of the stream that a receiver reads next.
+#[derive(Clone, Copy)]
+enum Element {
+    Proof,
+    LengthPrefix,
+    Frame { length: usize },
+}
+
+/// The receiving half of a stream.
+pub struct FrameReceiver {
+    reader: Box<dyn AsyncRead + Send + Unpin>,
+    pub(crate) throttle: Throttle,
+    element: Element,
+    /// The received part of `element`.
+    buffer: Vec<u8>,
+    /// Bytes that were read but not yet charged to `throttle`.
+    uncharged_bytes: usize,
+    lease: Arc<StreamLease>,
+}
+
+impl FrameReceiver {
+    pub(crate) fn new(
+        reader: Box<dyn AsyncRead + Send + Unpin>,
+        expects_proof: bool,
+        lease: Arc<StreamLease>,
+    ) -> Self {
+        Self {
+            reader,
+            throttle: Throttle::default(),
+            element: if expects_proof {
+                Element::Proof
+            } else {
+                Element::LengthPrefix
+            },
+            buffer: Vec::new(),
+            uncharged_bytes: 0,
+            lease,
+        }
+    }
+
+    /// Receives a frame of at most `max_bytes`. Cancel-safe. `Closed` at the end of the stream,
+    /// `Timeout` after 60 s without a byte; callers apply shorter timeouts. A lost connection also
+    /// gives `Closed`, so a protocol must mark the successful end of a sequence with a message.
+    pub async fn receive_frame(&mut self, max_bytes: usize) -> Result<Bytes, NetError> {
+        loop {
+            let target_length = match self.element {
+                Element::Proof => match Proof::from_slice(&self.buffer) {
+                    Ok(proof) => {
+                        self.lease.connection.verify_response_proof(proof)?;
+                        self.start_element(Element::LengthPrefix);
+                        continue;
+                    }
+                    Err(_) => PROOF_BYTES,
+                },
+                Element::LengthPrefix => {
+                    let is_complete = self.buffer.last().is_some_and(|byte| byte & 0x80 == 0);
+                    if is_complete || self.buffer.len() == MAX_LENGTH_PREFIX_BYTES {
+                        let length = postcard::from_bytes_exact(&self.buffer)?;
+                        self.start_element(Element::Frame { length });
+                        continue;
+                    }
+                    self.buffer.len() + 1
+                }
+                Element::Frame { length } => {
+                    check_frame_length(length, max_bytes.min(MAX_FRAME_BYTES))?;
+                    if self.buffer.len() == length
+                        || self.uncharged_bytes >= self.throttle.get_grant_bytes()
+                    {
+                        self.throttle.charge_bytes(self.uncharged_bytes).await;
+                        self.uncharged_bytes = 0;
+                    }
+                    if self.buffer.len() == length {
+                        self.lease.release_buffer();
+                        return Ok(self.start_element(Element::LengthPrefix).into());
+                    }
+                    length
+                }
+            };
+            self.read_bytes(target_length - self.buffer.len()).await?;
+        }
+    }
+
+    /// Receives one postcard frame of at most `max_bytes`. Cancel-safe.
+    pub async fn receive_message<T: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<T, NetError> {
+        Ok(postcard::from_bytes_exact(
+            &self.receive_frame(max_bytes).await?,
+        )?)
+    }
+
+    /// Returns the bytes of the completed element.
+    fn start_element(&mut self, element: Element) -> Vec<u8> {
+        self.element = element;
+        std::mem::take(&mut self.buffer)
+    }
+
+    /// Appends between 1 and `max_bytes` bytes to the buffer.
+    async fn read_bytes(&mut self, max_bytes: usize) -> Result<(), NetError> {
+        if self.buffer.len() == self.buffer.capacity() {
+            let growth_bytes = max_bytes.min(self.buffer.len().max(INITIAL_BUFFER_BYTES));
+            if self.buffer.len() >= INITIAL_BUFFER_BYTES {
+                self.lease.reserve_buffer(growth_bytes)?;
+            }
+            self.buffer.reserve_exact(growth_bytes);
+        }
+        let mut destination =
+            (&mut self.buffer).limit(max_bytes.min(self.throttle.get_grant_bytes()));
+        self.uncharged_bytes += await_progress(self.reader.read_buf(&mut destination)).await?;
+        Ok(())
+    }
+}

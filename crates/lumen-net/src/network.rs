@@ -1,0 +1,295 @@
+//! The public interface of the connection pool, and its background tasks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use lumen_core::PeerId;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::connection_task::{drain_connection, serve_connection};
+use crate::header::StreamKind;
+use crate::pool::{DialFailure, Pool};
+use crate::pooled_connection::{NetworkQuotas, PooledConnection, StreamLease, StreamRole};
+use crate::rate_limit::RateLimits;
+use crate::{
+    Connection, Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream,
+    TrafficMeter, Transport,
+};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
+const ACCEPT_QUEUE_LENGTH: usize = 256;
+
+/// Limits on transport bytes. `None` is unlimited.
+#[derive(Clone, Debug, Default)]
+pub struct NetworkOptions {
+    /// The limit on bytes sent.
+    pub upload_bytes_per_second: Option<u64>,
+    /// The limit on bytes received.
+    pub download_bytes_per_second: Option<u64>,
+}
+
+/// The connection pool over a [`Transport`]: proof of the network secret without an extra round
+/// trip, shared dials, reuse in both directions, about 24 idle connections, bounds on connections
+/// and streams, rate limits and pausing.
+pub struct Network {
+    state: Arc<NetworkState>,
+    incoming_receiver: tokio::sync::Mutex<mpsc::Receiver<Box<Stream>>>,
+}
+
+impl Network {
+    /// Starts accepting connections. The tasks run until [`Self::close`] or until `executor` stops.
+    pub fn start(
+        transport: Arc<dyn Transport>,
+        executor: Arc<dyn Executor>,
+        secret: NetworkSecret,
+        options: NetworkOptions,
+    ) -> Arc<Self> {
+        let (incoming_sender, incoming_receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
+        let state = Arc::new(NetworkState {
+            local_id: transport.get_local_address().peer_id,
+            rate_limits: RateLimits::new(&options, &transport),
+            transport,
+            executor,
+            secret,
+            quotas: Arc::default(),
+            pool: Mutex::default(),
+            incoming_sender: Mutex::new(Some(incoming_sender)),
+        });
+        state.executor.spawn_detached(state.clone().maintain_pool());
+        Arc::new(Self {
+            state,
+            incoming_receiver: incoming_receiver.into(),
+        })
+    }
+
+    /// Opens a stream, dialing if needed (at most 10 s). An open connection needs only `peer_id`.
+    /// A dial continues if this call is canceled, so that a retry can use its connection.
+    pub async fn open_stream(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+    ) -> Result<Stream, NetError> {
+        let opening = async {
+            let (lease, meter) = self.state.lease_connection(address).await?;
+            let halves = lease.open_stream(StreamKind::Service(service)).await?;
+            Ok(Stream::new(service, halves, meter, &self.state.rate_limits))
+        };
+        timeout(DIAL_TIMEOUT, opening)
+            .await
+            .unwrap_or(Err(NetError::Timeout))
+    }
+
+    /// One message and its response on a new stream, all within `timeout`.
+    pub async fn send_request<Request: Serialize + Sync, Response: DeserializeOwned>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, NetError> {
+        // Boxing keeps the futures of callers small while they are not in a request.
+        let exchange = Box::pin(async {
+            let Stream {
+                mut sender,
+                mut receiver,
+                ..
+            } = self.open_stream(address, service).await?;
+            sender.send_message(request).await?;
+            // The end of the stream shares the request's packet.
+            drop(sender);
+            receiver.receive_message(MAX_FRAME_BYTES).await
+        });
+        tokio::time::timeout(timeout, exchange)
+            .await
+            .unwrap_or(Err(NetError::Timeout))
+    }
+
+    /// The next authenticated incoming stream; `None` after `close`.
+    pub async fn accept_stream(&self) -> Option<Stream> {
+        self.incoming_receiver
+            .lock()
+            .await
+            .recv()
+            .await
+            .map(|stream| *stream)
+    }
+
+    /// The peers to which a stream needs no dial, in ID order.
+    pub fn get_connected_peers(&self) -> Vec<PeerId> {
+        self.state.pool.lock().get_connected_peers()
+    }
+
+    /// `None` without an open connection.
+    pub fn get_round_trip_time(&self, peer_id: &PeerId) -> Option<Duration> {
+        let connection = self
+            .state
+            .pool
+            .lock()
+            .get_preferred_connection(peer_id)?
+            .clone();
+        Some(connection.transport.get_round_trip_time())
+    }
+
+    /// Closes the connections to a peer that timed out or misbehaved, so that the next stream dials.
+    /// This fails every stream on them. A connection that has just replaced an older one stays
+    /// open, because a timeout then belongs to the peer's previous process.
+    pub fn disconnect_peer(&self, peer_id: &PeerId) {
+        self.state.pool.lock().close_peer(peer_id);
+    }
+
+    /// While paused, connections are closed and refused, and `open_stream` fails with `Paused`.
+    pub fn set_paused(&self, is_paused: bool) {
+        let mut pool = self.state.pool.lock();
+        pool.is_paused = is_paused;
+        if is_paused {
+            pool.close_all();
+        }
+        self.state.transport.set_paused(is_paused);
+    }
+
+    /// Whether the network is paused.
+    pub fn is_paused(&self) -> bool {
+        self.state.pool.lock().is_paused
+    }
+
+    /// The underlying transport.
+    pub fn transport(&self) -> &Arc<dyn Transport> {
+        &self.state.transport
+    }
+
+    /// Closes every connection and the transport. Frames that are not yet transmitted are lost.
+    pub async fn close(&self) {
+        {
+            let mut pool = self.state.pool.lock();
+            pool.is_closed = true;
+            pool.close_all();
+        }
+        self.state.incoming_sender.lock().take();
+        self.state.transport.close().await;
+    }
+}
+
+/// The state that a network shares with its tasks.
+pub(crate) struct NetworkState {
+    transport: Arc<dyn Transport>,
+    pub executor: Arc<dyn Executor>,
+    secret: NetworkSecret,
+    local_id: PeerId,
+    quotas: Arc<NetworkQuotas>,
+    pub rate_limits: RateLimits,
+    pub pool: Mutex<Pool>,
+    /// `None` once the network is closed. Boxing keeps the empty queue small.
+    pub incoming_sender: Mutex<Option<mpsc::Sender<Box<Stream>>>>,
+}
+
+impl NetworkState {
+    /// Accepts and evicts connections until the transport closes.
+    async fn maintain_pool(self: Arc<Self>) {
+        let accepting = async {
+            while let Some(connection) = self.transport.accept().await {
+                if let Err(error) = self.add_connection(connection) {
+                    tracing::debug!(%error, "refused incoming connection");
+                }
+            }
+        };
+        let evicting = async {
+            loop {
+                sleep(EVICTION_INTERVAL).await;
+                self.evict_connections();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = accepting => {}
+            () = evicting => {}
+        }
+    }
+
+    fn evict_connections(&self) {
+        let evicted = self.pool.lock().evict_connections();
+        for connection in evicted {
+            self.executor
+                .spawn_detached(drain_connection(connection).map(drop));
+        }
+    }
+
+    fn add_connection(
+        self: &Arc<Self>,
+        connection: Arc<dyn Connection>,
+    ) -> Result<Arc<PooledConnection>, NetError> {
+        let connection = PooledConnection::new(
+            connection,
+            &self.local_id,
+            &self.secret,
+            self.quotas.clone(),
+        );
+        if self.pool.lock().is_over_soft_limit() {
+            self.evict_connections();
+        }
+        let insertion = self.pool.lock().insert_connection(&connection);
+        insertion.inspect_err(|_| connection.transport.close())?;
+        self.executor
+            .spawn_detached(serve_connection(self.clone(), connection.clone()));
+        Ok(connection)
+    }
+
+    /// Waits for any connection to the peer: an open one, a dialed one or an incoming one.
+    async fn lease_connection(
+        self: &Arc<Self>,
+        address: &PeerAddress,
+    ) -> Result<(StreamLease, TrafficMeter), NetError> {
+        let mut has_dialed = false;
+        loop {
+            let (failure, is_new_dial) = {
+                let mut pool = self.pool.lock();
+                pool.check_running()?;
+                if let Some(connection) = pool.get_preferred_connection(&address.peer_id) {
+                    let lease = StreamLease::new(connection, StreamRole::Outgoing);
+                    drop(pool);
+                    let meter = TrafficMeter::new(&lease.connection.transport, has_dialed);
+                    return Ok((lease, meter));
+                }
+                match pool.find_dial(address) {
+                    Some(failure) => (failure, false),
+                    None => (pool.insert_dial(address)?, true),
+                }
+            };
+            if is_new_dial {
+                self.executor
+                    .spawn_detached(self.clone().dial_peer(address.clone(), failure.clone()));
+            }
+            if let Ok(error) = failure.await {
+                return Err(error);
+            }
+            has_dialed = true;
+        }
+    }
+
+    /// Dials until the pool ends the dial. Canceling is safe, because the remote side does not use
+    /// a connection before it has received a stream on it.
+    async fn dial_peer(self: Arc<Self>, address: PeerAddress, failure: DialFailure) {
+        let result = tokio::select! {
+            biased;
+            _ = failure.clone() => return,
+            result = timeout(DIAL_TIMEOUT, self.transport.connect(&address)) => result,
+        };
+        match result
+            .unwrap_or(Err(NetError::Timeout))
+            .and_then(|connection| self.add_connection(connection))
+        {
+            Ok(connection) => {
+                let mut pool = self.pool.lock();
+                pool.prefer_connection(&connection);
+                // The dial is still listed only if the connection has closed already.
+                pool.fail_dial(&failure, NetError::Closed);
+            }
+            Err(error) => self.pool.lock().fail_dial(&failure, error),
+        }
+    }
+}

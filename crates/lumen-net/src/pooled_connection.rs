@@ -1,0 +1,273 @@
+//! One connection's authentication state and the accounting of its streams.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use lumen_core::PeerId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::frame::STALL_TIMEOUT;
+use crate::header::{Proof, StreamHeader, StreamKind};
+use crate::{ByteStream, Connection, FrameReceiver, FrameSender, NetError, NetworkSecret};
+
+/// Bounds on incomplete frames of incoming streams, beyond each frame's first allocation. Outgoing
+/// streams are exempt: their callers bound them, and no remote peer can then make them fail.
+const MAX_BUFFERED_BYTES_PER_CONNECTION: usize = 16 << 20;
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+const MAX_INCOMING_STREAMS: usize = 4096;
+
+/// A counter with an upper bound.
+#[derive(Default)]
+pub(crate) struct Quota<const LIMIT: usize>(AtomicUsize);
+
+impl<const LIMIT: usize> Quota<LIMIT> {
+    fn acquire(&self, amount: usize, resource: &'static str) -> Result<(), NetError> {
+        let add_amount = |used| Some(used + amount).filter(|&total| total <= LIMIT);
+        match self
+            .0
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_amount)
+        {
+            Ok(_) => Ok(()),
+            Err(_) => Err(NetError::Overloaded(resource)),
+        }
+    }
+
+    fn release(&self, amount: usize) {
+        self.0.fetch_sub(amount, Ordering::Relaxed);
+    }
+}
+
+/// The quotas that all connections of a network share.
+#[derive(Default)]
+pub(crate) struct NetworkQuotas {
+    buffered_bytes: Quota<MAX_BUFFERED_BYTES>,
+    incoming_streams: Quota<MAX_INCOMING_STREAMS>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Usage {
+    /// The remote side has proved the secret.
+    pub is_remote_authenticated: bool,
+    /// The remote side has answered the local proof, so further streams omit it.
+    is_local_authenticated: bool,
+    has_drain_request: bool,
+    pub lease_count: usize,
+    /// When a lease last ended, or else when the connection was established.
+    pub last_used_at: Instant,
+    /// Outgoing service streams that the remote side will see.
+    pub sent_stream_count: u64,
+    /// Incoming service streams so far.
+    pub received_stream_count: u64,
+}
+
+pub(crate) struct PooledConnection {
+    pub transport: Arc<dyn Connection>,
+    pub remote_id: PeerId,
+    local_proof: Proof,
+    remote_proof: Proof,
+    usage: Mutex<Usage>,
+    became_idle: Notify,
+    buffered_bytes: Quota<MAX_BUFFERED_BYTES_PER_CONNECTION>,
+    network_quotas: Arc<NetworkQuotas>,
+}
+
+impl PooledConnection {
+    pub fn new(
+        transport: Arc<dyn Connection>,
+        local_id: &PeerId,
+        secret: &NetworkSecret,
+        network_quotas: Arc<NetworkQuotas>,
+    ) -> Arc<Self> {
+        let remote_id = transport.remote_id();
+        Arc::new(Self {
+            transport,
+            remote_id,
+            local_proof: secret.compute_proof(local_id, &remote_id),
+            remote_proof: secret.compute_proof(&remote_id, local_id),
+            usage: Mutex::new(Usage {
+                is_remote_authenticated: false,
+                is_local_authenticated: false,
+                has_drain_request: false,
+                lease_count: 0,
+                last_used_at: Instant::now(),
+                sent_stream_count: 0,
+                received_stream_count: 0,
+            }),
+            became_idle: Notify::new(),
+            buffered_bytes: Quota::default(),
+            network_quotas,
+        })
+    }
+
+    pub fn get_usage(&self) -> Usage {
+        *self.usage.lock()
+    }
+
+    /// Returns whether this is the remote side's first drain request.
+    pub fn record_drain_request(&self) -> bool {
+        !std::mem::replace(&mut self.usage.lock().has_drain_request, true)
+    }
+
+    /// Waits until `stream_count` service streams have arrived and no stream is in use.
+    pub async fn wait_until_drained(&self, stream_count: u64) {
+        loop {
+            let became_idle = self.became_idle.notified();
+            let usage = self.get_usage();
+            if usage.lease_count == 0 && usage.received_stream_count >= stream_count {
+                return;
+            }
+            became_idle.await;
+        }
+    }
+
+    /// Accepts a valid proof, or none after a valid one. Otherwise closes the connection.
+    fn verify_proof(&self, proof: Option<Proof>) -> Result<(), NetError> {
+        let is_valid = match proof {
+            Some(proof) => proof == self.remote_proof,
+            None => self.get_usage().is_remote_authenticated,
+        };
+        if !is_valid {
+            self.transport.close();
+            return Err(NetError::Protocol(format!(
+                "peer {} did not prove the network secret",
+                self.remote_id
+            )));
+        }
+        self.usage.lock().is_remote_authenticated = true;
+        Ok(())
+    }
+
+    /// Verifies the proof with which the remote side answered the local one.
+    pub fn verify_response_proof(&self, proof: Proof) -> Result<(), NetError> {
+        self.verify_proof(Some(proof))?;
+        self.usage.lock().is_local_authenticated = true;
+        Ok(())
+    }
+
+    /// Reads and authenticates the header of an incoming stream.
+    pub async fn accept_stream(
+        self: &Arc<Self>,
+        (writer, mut reader): ByteStream,
+    ) -> Result<(StreamKind, (FrameSender, FrameReceiver)), NetError> {
+        let header = timeout(STALL_TIMEOUT, StreamHeader::read_from(&mut reader))
+            .await
+            .map_err(|_| NetError::Timeout)??;
+        self.verify_proof(header.proof)?;
+        let role = match header.kind {
+            StreamKind::Drain => StreamRole::Drain,
+            StreamKind::Service(_) => {
+                let admission = self
+                    .network_quotas
+                    .incoming_streams
+                    .acquire(1, "incoming streams");
+                admission.inspect_err(|_| self.usage.lock().received_stream_count += 1)?;
+                StreamRole::Incoming
+            }
+        };
+        let lease = Arc::new(StreamLease::new(self, role));
+        let preamble = header.proof.map(|_| self.local_proof.as_bytes().to_vec());
+        let sender = FrameSender::new(writer, preamble.unwrap_or_default(), lease.clone());
+        Ok((
+            header.kind,
+            (sender, FrameReceiver::new(reader, false, lease)),
+        ))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StreamRole {
+    Outgoing,
+    Incoming,
+    /// Either side of a drain exchange, which does not count as use of the connection.
+    Drain,
+}
+
+/// Keeps a connection in use until both halves of a stream are dropped.
+pub(crate) struct StreamLease {
+    pub connection: Arc<PooledConnection>,
+    role: StreamRole,
+    has_written: AtomicBool,
+    buffered_bytes: AtomicUsize,
+}
+
+impl StreamLease {
+    pub fn new(connection: &Arc<PooledConnection>, role: StreamRole) -> Self {
+        let mut usage = connection.usage.lock();
+        usage.lease_count += usize::from(role != StreamRole::Drain);
+        usage.received_stream_count += u64::from(role == StreamRole::Incoming);
+        Self {
+            connection: connection.clone(),
+            role,
+            has_written: AtomicBool::new(false),
+            buffered_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    pub async fn open_stream(
+        self,
+        kind: StreamKind,
+    ) -> Result<(FrameSender, FrameReceiver), NetError> {
+        let connection = &self.connection;
+        let (writer, reader) = connection.transport.open_stream().await?;
+        let needs_proof = !connection.get_usage().is_local_authenticated;
+        let header = StreamHeader {
+            kind,
+            proof: needs_proof.then_some(connection.local_proof),
+        };
+        let lease = Arc::new(self);
+        let sender = FrameSender::new(writer, header.encode(), lease.clone());
+        Ok((sender, FrameReceiver::new(reader, needs_proof, lease)))
+    }
+
+    /// Counts an outgoing stream at its first write, which makes it visible to the remote side.
+    pub fn record_write(&self) {
+        if self.role == StreamRole::Outgoing && !self.has_written.swap(true, Ordering::Relaxed) {
+            self.connection.usage.lock().sent_stream_count += 1;
+        }
+    }
+
+    /// Accounts for `byte_count` more bytes of an incomplete frame.
+    pub fn reserve_buffer(&self, byte_count: usize) -> Result<(), NetError> {
+        if self.role == StreamRole::Incoming {
+            let connection_quota = &self.connection.buffered_bytes;
+            let network_quota = &self.connection.network_quotas.buffered_bytes;
+            connection_quota.acquire(byte_count, "buffered bytes per connection")?;
+            network_quota
+                .acquire(byte_count, "buffered bytes")
+                .inspect_err(|_| connection_quota.release(byte_count))?;
+            self.buffered_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    pub fn release_buffer(&self) {
+        let byte_count = self.buffered_bytes.swap(0, Ordering::Relaxed);
+        self.connection.buffered_bytes.release(byte_count);
+        self.connection
+            .network_quotas
+            .buffered_bytes
+            .release(byte_count);
+    }
+}
+
+impl Drop for StreamLease {
+    fn drop(&mut self) {
+        match self.role {
+            StreamRole::Drain => return,
+            StreamRole::Outgoing => {}
+            StreamRole::Incoming => {
+                self.release_buffer();
+                self.connection.network_quotas.incoming_streams.release(1);
+            }
+        }
+        let mut usage = self.connection.usage.lock();
+        usage.lease_count -= 1;
+        usage.last_used_at = Instant::now();
+        if usage.lease_count == 0 {
+            drop(usage);
+            self.connection.became_idle.notify_waiters();
+        }
+    }
+}

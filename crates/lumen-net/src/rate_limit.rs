@@ -1,0 +1,177 @@
+//! Upload and download limits on transport bytes, with a guaranteed share for each service.
+//!
+//! Streams pay for their payload when they write or read it. Whatever the transport's counter shows
+//! beyond that (packet headers, acknowledgements, handshakes, retransmissions) is charged afterward.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{NetworkOptions, Service, Traffic, Transport};
+
+/// Unused allowance accumulates for this long.
+const BURST_SECONDS: f64 = 0.1;
+/// Excess traffic is repaid for at most this long.
+const MAX_DEBT_SECONDS: f64 = 30.0;
+const GRANTS_PER_SECOND: f64 = 100.0;
+const MIN_GRANT_BYTES: f64 = 1024.0;
+const MAX_GRANT_BYTES: f64 = 65_536.0;
+const MIN_DELAY: Duration = Duration::from_millis(1);
+
+/// The fraction of the limit that `service` may use even while other traffic exhausts the limit.
+/// The sum leaves a quarter for transport overhead.
+fn get_guaranteed_share(service: Service) -> f64 {
+    match service {
+        Service::Write => 0.35,
+        Service::Membership | Service::Read => 0.15,
+        Service::Sync | Service::Slice => 0.05,
+    }
+}
+
+/// The limiters of one network.
+pub(crate) struct RateLimits {
+    pub upload: Option<Arc<RateLimiter>>,
+    pub download: Option<Arc<RateLimiter>>,
+}
+
+impl RateLimits {
+    pub fn new(options: &NetworkOptions, transport: &Arc<dyn Transport>) -> Self {
+        let create_limiter = |limit: Option<u64>, select_counter: fn(Traffic) -> u64| {
+            let transport = transport.clone();
+            let read_counter = Box::new(move || select_counter(transport.get_traffic()));
+            Some(Arc::new(RateLimiter::new(limit?, read_counter)))
+        };
+        Self {
+            upload: create_limiter(options.upload_bytes_per_second, |traffic| {
+                traffic.bytes_sent
+            }),
+            download: create_limiter(options.download_bytes_per_second, |traffic| {
+                traffic.bytes_received
+            }),
+        }
+    }
+}
+
+/// A token bucket whose balance, in bytes, can be negative.
+struct Bucket {
+    bytes_per_second: f64,
+    balance: f64,
+}
+
+impl Bucket {
+    fn new(bytes_per_second: f64) -> Self {
+        Self {
+            bytes_per_second,
+            balance: bytes_per_second * BURST_SECONDS,
+        }
+    }
+
+    fn update_balance(&mut self, elapsed: Duration, charged_bytes: u64) {
+        let rate = self.bytes_per_second;
+        self.balance = (self.balance + elapsed.as_secs_f64() * rate - charged_bytes as f64)
+            .clamp(-rate * MAX_DEBT_SECONDS, rate * BURST_SECONDS);
+    }
+
+    fn get_repayment_time(&self) -> Duration {
+        Duration::from_secs_f64(self.balance.min(0.0).abs() / self.bytes_per_second)
+    }
+}
+
+struct Accounts {
+    total: Bucket,
+    guaranteed: [Bucket; Service::ALL.len()],
+    /// Payload that is paid for but not yet visible in the transport's counter.
+    prepaid_bytes: u64,
+    counter: u64,
+    updated_at: Instant,
+}
+
+type ReadCounter = Box<dyn Fn() -> u64 + Send + Sync>;
+
+/// Limits one direction of a transport.
+pub(crate) struct RateLimiter {
+    read_counter: ReadCounter,
+    grant_bytes: usize,
+    accounts: Mutex<Accounts>,
+    /// Serves the streams of each service in FIFO order.
+    queues: [tokio::sync::Mutex<()>; Service::ALL.len()],
+}
+
+impl RateLimiter {
+    fn new(bytes_per_second: u64, read_counter: ReadCounter) -> Self {
+        let rate = bytes_per_second.max(1) as f64;
+        Self {
+            grant_bytes: (rate / GRANTS_PER_SECOND).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES)
+                as usize,
+            accounts: Mutex::new(Accounts {
+                total: Bucket::new(rate),
+                guaranteed: Service::ALL
+                    .map(|service| Bucket::new(rate * get_guaranteed_share(service))),
+                prepaid_bytes: 0,
+                counter: read_counter(),
+                updated_at: Instant::now(),
+            }),
+            read_counter,
+            queues: Default::default(),
+        }
+    }
+
+    /// Charges `byte_count`, or returns the delay before the next attempt.
+    fn try_charge(&self, service: Service, byte_count: u64) -> Result<(), Duration> {
+        let accounts = &mut *self.accounts.lock();
+        let (now, counter) = (Instant::now(), (self.read_counter)().max(accounts.counter));
+        let elapsed = now - std::mem::replace(&mut accounts.updated_at, now);
+        let transport_bytes = counter - std::mem::replace(&mut accounts.counter, counter);
+        let settled_bytes = transport_bytes.min(accounts.prepaid_bytes);
+        accounts.prepaid_bytes -= settled_bytes;
+        accounts
+            .total
+            .update_balance(elapsed, transport_bytes - settled_bytes);
+        for bucket in &mut accounts.guaranteed {
+            bucket.update_balance(elapsed, 0);
+        }
+
+        let guaranteed = &mut accounts.guaranteed[service as usize];
+        if guaranteed.balance >= 0.0 {
+            guaranteed.update_balance(Duration::ZERO, byte_count);
+        } else if accounts.total.balance < 0.0 {
+            return Err(guaranteed
+                .get_repayment_time()
+                .min(accounts.total.get_repayment_time()));
+        }
+        accounts.total.update_balance(Duration::ZERO, byte_count);
+        accounts.prepaid_bytes += byte_count;
+        Ok(())
+    }
+}
+
+/// One stream's access to a limiter. The default is unlimited.
+#[derive(Default)]
+pub(crate) struct Throttle(Option<(Arc<RateLimiter>, Service)>);
+
+impl Throttle {
+    pub fn new(limiter: &Option<Arc<RateLimiter>>, service: Service) -> Self {
+        Self(limiter.clone().map(|limiter| (limiter, service)))
+    }
+
+    /// The most bytes to transfer for one call of [`Self::charge_bytes`].
+    pub fn get_grant_bytes(&self) -> usize {
+        self.0
+            .as_ref()
+            .map_or(usize::MAX, |(limiter, _)| limiter.grant_bytes)
+    }
+
+    /// Waits until the limit admits `byte_count` more bytes. Charges nothing if canceled.
+    pub async fn charge_bytes(&self, byte_count: usize) {
+        if let Some((limiter, service)) = &self.0
+            && byte_count > 0
+        {
+            let _queue_guard = limiter.queues[*service as usize].lock().await;
+            while let Err(delay) = limiter.try_charge(*service, byte_count as u64) {
+                sleep(delay.max(MIN_DELAY)).await;
+            }
+        }
+    }
+}
