@@ -1,1 +1,3 @@
 //! Deterministic simulator and history checker.
+
+pub mod disk;

@@ -34,3 +34,36 @@ pub trait File: Send + Sync {
     /// later call succeeds.
     fn sync_data(&self) -> io::Result<()>;
 }
+
+pub(crate) fn remove_file_if_present(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {
+    match file_system.remove_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// The name under which [`replace_file`] writes the new content of `name`.
+pub(crate) fn format_temporary_name(name: &str) -> String {
+    format!("{name}.tmp")
+}
+
+/// Atomically and durably replaces the file `name` by one that `write_content` fills.
+pub(crate) fn replace_file<T>(
+    file_system: &dyn FileSystem,
+    name: &str,
+    write_content: impl FnOnce(&dyn File) -> io::Result<T>,
+) -> io::Result<T> {
+    let temporary_name = format_temporary_name(name);
+    let file = file_system.create_file(&temporary_name)?;
+    let result = write_content(&*file).and_then(|output| {
+        file.sync_data()?;
+        file_system.rename_file(&temporary_name, name)?;
+        file_system.sync_directory()?;
+        Ok(output)
+    });
+    if result.is_err() {
+        // This only frees space: the next attempt replaces the temporary file in any case.
+        let _ = file_system.remove_file(&temporary_name);
+    }
+    result
+}

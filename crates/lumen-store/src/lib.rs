@@ -5,64 +5,20 @@
 //! methods never wait for I/O.
 #![allow(unused_variables, missing_docs)]
 
+mod error;
 mod file_system;
+mod os_file_system;
+mod state_files;
 
-use std::path::Path;
 use std::sync::Arc;
 
+pub use error::StoreError;
 pub use file_system::{File, FileSystem};
 use lumen_core::{AddressRange, IdPrefix, PeerId, Record, RecordId, Timestamp, VerifiedRecord};
 use lumen_sync::{IndexEntry, RegionIndex};
-use serde::de::DeserializeOwned;
+pub use os_file_system::OsFileSystem;
 use serde::{Deserialize, Serialize};
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("I/O error: {0}")]
-    Io(#[from] std::io::Error),
-    #[error("the disk or the disk quota is full")]
-    Full,
-    #[error("another process uses the data directory")]
-    Locked,
-}
-
-/// A directory of the operating system, exclusively locked until dropped.
-pub struct OsFileSystem {}
-
-impl OsFileSystem {
-    /// Creates the directory if needed, and locks it.
-    pub fn open(directory: &Path) -> Result<Arc<dyn FileSystem>, StoreError> {
-        todo!()
-    }
-}
-
-/// Small named values (identity, contacts, slice), each replaced atomically, versioned,
-/// checksummed and stored twice so that a flipped byte loses nothing.
-#[derive(Clone)]
-pub struct StateFiles {}
-
-impl StateFiles {
-    pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        todo!()
-    }
-    /// Blocks. `None` if never written; an error if every copy is damaged or `version` differs.
-    pub fn read_value<T: DeserializeOwned>(
-        &self,
-        name: &str,
-        version: u16,
-    ) -> Result<Option<T>, StoreError> {
-        todo!()
-    }
-    /// Blocks until durable.
-    pub fn write_value<T: Serialize>(
-        &self,
-        name: &str,
-        version: u16,
-        value: &T,
-    ) -> Result<(), StoreError> {
-        todo!()
-    }
-}
+pub use state_files::StateFiles;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {

@@ -1,0 +1,122 @@
+//! The [`FileSystem`] of a Unix operating system.
+//!
+//! On Apple platforms the standard library implements `sync_data` and `sync_all` with
+//! `F_FULLFSYNC`, which also flushes the drive's cache.
+
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::file_system::remove_file_if_present;
+use crate::{File, FileSystem, StoreError};
+
+const LOCK_FILE_NAME: &str = "lock";
+const DIRECTORY_MODE: u32 = 0o700;
+const FILE_MODE: u32 = 0o600;
+
+/// A directory of the operating system, exclusively locked until dropped.
+pub struct OsFileSystem {
+    directory: PathBuf,
+    _lock_file: fs::File,
+}
+
+impl OsFileSystem {
+    /// Creates the directory if needed, with mode 0700, and locks it.
+    pub fn open(directory: &Path) -> Result<Arc<dyn FileSystem>, StoreError> {
+        let directory = std::path::absolute(directory)?;
+        let missing_count = directory
+            .ancestors()
+            .take_while(|path| !path.exists())
+            .count();
+        DirBuilder::new()
+            .recursive(true)
+            .mode(DIRECTORY_MODE)
+            .create(&directory)?;
+        for parent in directory.ancestors().skip(1).take(missing_count) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let lock_file = create_open_options()
+            .create(true)
+            .open(directory.join(LOCK_FILE_NAME))?;
+        lock_file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::Locked,
+            TryLockError::Error(error) => error.into(),
+        })?;
+        Ok(Arc::new(Self {
+            directory,
+            _lock_file: lock_file,
+        }))
+    }
+}
+
+fn create_open_options() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).mode(FILE_MODE);
+    options
+}
+
+impl FileSystem for OsFileSystem {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        // Truncation would keep the mode of the old file and change it under its open handles.
+        remove_file_if_present(self, name)?;
+        let path = self.directory.join(name);
+        Ok(Arc::new(OsFile(
+            create_open_options().create_new(true).open(path)?,
+        )))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.directory.join(name);
+        Ok(Arc::new(OsFile(create_open_options().open(path)?)))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.directory.join(old_name), self.directory.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.directory.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        fs::File::open(&self.directory)?.sync_all()
+    }
+}
+
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}

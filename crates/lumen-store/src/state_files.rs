@@ -1,0 +1,106 @@
+//! Small named values beside the log.
+//!
+//! The file `NAME.state` consists of two identical copies of: version (u16), postcard value,
+//! CRC-32 of both (u32). Integers are little-endian.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::file_system::replace_file;
+use crate::{FileSystem, StoreError};
+
+/// Small named values (identity, contacts, slice), each replaced atomically, versioned,
+/// checksummed and stored twice so that a flipped byte loses nothing.
+///
+/// Concurrent calls for one name must use one instance or its clones, which serialize them.
+#[derive(Clone)]
+pub struct StateFiles {
+    file_system: Arc<dyn FileSystem>,
+    lock: Arc<Mutex<()>>,
+}
+
+impl StateFiles {
+    /// Uses the directory of `file_system`.
+    pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
+        Self {
+            file_system,
+            lock: Arc::default(),
+        }
+    }
+
+    /// Blocks. `None` if never written; an error if every copy is damaged or `version` differs.
+    /// Repairs a damaged copy.
+    pub fn read_value<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        version: u16,
+    ) -> Result<Option<T>, StoreError> {
+        let _guard = self.lock.lock();
+        let file_name = format_file_name(name);
+        let file = match self.file_system.open_file(&file_name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let mut content = vec![0; file.get_length()? as usize];
+        file.read_exact_at(&mut content, 0)?;
+        let (first_copy, second_copy) = content.split_at(content.len() / 2);
+        for copy in [first_copy, second_copy] {
+            let Some((stored_version, encoded_value)) = decode_copy(copy) else {
+                continue;
+            };
+            if stored_version != version {
+                return Err(StoreError::UnsupportedVersion {
+                    file_name,
+                    version: stored_version,
+                    expected_version: version,
+                });
+            }
+            let Ok(value) = postcard::from_bytes(encoded_value) else {
+                continue;
+            };
+            if first_copy != second_copy
+                && let Err(error) = self.write_copies(&file_name, copy)
+            {
+                tracing::warn!(%error, file_name, "cannot repair the damaged copy in a state file");
+            }
+            return Ok(Some(value));
+        }
+        Err(StoreError::DamagedStateFile { file_name })
+    }
+
+    /// Blocks until durable.
+    pub fn write_value<T: Serialize>(
+        &self,
+        name: &str,
+        version: u16,
+        value: &T,
+    ) -> Result<(), StoreError> {
+        let mut copy = version.to_le_bytes().to_vec();
+        postcard::to_extend(value, &mut copy).map_err(io::Error::other)?;
+        copy.extend(crc32fast::hash(&copy).to_le_bytes());
+        let _guard = self.lock.lock();
+        Ok(self.write_copies(&format_file_name(name), &copy)?)
+    }
+
+    fn write_copies(&self, file_name: &str, copy: &[u8]) -> io::Result<()> {
+        replace_file(&*self.file_system, file_name, |file| {
+            file.write_all_at(&copy.repeat(2), 0)
+        })
+    }
+}
+
+fn format_file_name(name: &str) -> String {
+    format!("{name}.state")
+}
+
+/// Returns the version and the encoded value if the checksum of `copy` is valid.
+fn decode_copy(copy: &[u8]) -> Option<(u16, &[u8])> {
+    let (content, checksum) = copy.split_last_chunk()?;
+    let (version, encoded_value) = content.split_first_chunk()?;
+    (crc32fast::hash(content) == u32::from_le_bytes(*checksum))
+        .then_some((u16::from_le_bytes(*version), encoded_value))
+}
