@@ -174,6 +174,11 @@ impl Peer {
         status::get_status(&self.node)
     }
 
+    /// The records that sync has fetched so far, counted by address and time.
+    pub fn get_region_progress(&self) -> replication::RegionProgress {
+        self.node.replication.get_region_progress()
+    }
+
     /// The online neighbors.
     pub fn get_neighbors(&self) -> Vec<Arc<PeerRecord>> {
         self.node.membership.get_neighborhood().neighbors.clone()

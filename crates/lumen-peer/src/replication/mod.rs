@@ -1,50 +1,88 @@
 //! Sync rounds over the network, catch-up and background gossip.
+//!
+//! `initiator` and `responder` open a round, and `session` runs the rest of it for both roles.
+//! `catch_up` and `gossip` decide which rounds to run. docs/protocol/sync-stream.md describes the
+//! frames and both schedules.
+
+mod catch_up;
+mod frame;
+mod gossip;
+mod initiator;
+mod monitor;
+mod ranges;
+mod responder;
+mod session;
+mod statistics;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use lumen_core::{AddressRange, Chunk, PeerId, Timestamp};
-use lumen_net::{NetError, Stream};
+pub use frame::Refusal;
+pub(crate) use initiator::{run_round, sync_with_peer};
+use lumen_core::{Chunk, ChunkState, PeerId, RecordError, Timestamp};
+use lumen_net::NetError;
+use lumen_store::StoreError;
+use lumen_sync::{RegionIndex, RoundError};
+use parking_lot::Mutex;
+pub(crate) use responder::handle_stream;
 use serde::{Deserialize, Serialize};
+pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 
-use crate::membership::PeerRecord;
 use crate::node::Node;
 
+/// Why a round failed. The records that it had received stay stored.
 #[derive(Debug, thiserror::Error)]
 pub enum SyncError {
+    /// The requested peer cannot be found.
     #[error("no such peer is online")]
     UnknownPeer,
+    /// The stream failed or timed out, or the remote peer violated the protocol.
     #[error(transparent)]
     Net(#[from] NetError),
+    /// The local store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The remote peer sent an invalid reconciliation message.
+    #[error(transparent)]
+    Reconciliation(#[from] RoundError),
+    /// The remote peer sent a record that ingest refused.
+    #[error("a received record was refused: {0}")]
+    Record(#[from] RecordError),
+    /// The remote peer declined the round.
+    #[error("the peer refused the round: {0}")]
+    Refused(#[from] Refusal),
+    /// A record of the snapshot was damaged or deleted before it was sent.
+    #[error("a record to be sent is no longer in the store")]
+    RecordMissing,
+    /// The final digests differed, also in the salted fallback.
+    #[error("the final digests differ")]
+    DigestMismatch,
+}
+
+impl SyncError {
+    fn from_violation(description: &str) -> Self {
+        Self::Net(NetError::Protocol(description.into()))
+    }
 }
 
 /// The cost of one round. It serializes to the response of `POST /v1/sync`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncReport {
+    /// The remote peer.
     pub peer_id: PeerId,
+    /// Transport bytes sent on the connection during the round, any handshake included.
     pub bytes_sent: u64,
+    /// Transport bytes received on the connection during the round, any handshake included.
     pub bytes_received: u64,
+    /// The number of sequential exchanges, the handshake excluded.
     pub round_trips: u32,
+    /// Records sent to the remote peer.
     pub records_sent: u64,
+    /// Records received from the remote peer, duplicates included.
     pub records_received: u64,
 }
 
-/// Totals of all rounds since the process started, in both roles.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReplicationStatus {
-    pub round_count: u64,
-    pub failed_round_count: u64,
-    pub records_sent: u64,
-    pub records_received: u64,
-    pub duplicate_records_received: u64,
-    /// Reconciliation message bytes, both directions.
-    pub discovery_bytes: u64,
-    /// Record batch bytes, both directions.
-    pub transfer_bytes: u64,
-    /// The sources from which catch-up is now fetching.
-    pub active_source_count: u64,
-}
-
-/// A round whose root or final digests matched.
+/// A round whose root or final digests matched, or a handoff that the remote peer confirmed.
 pub(crate) struct RoundOutcome {
     pub report: SyncReport,
     /// The ranges reconciled, each with the lowest state that the remote peer had there from before
@@ -55,47 +93,52 @@ pub(crate) struct RoundOutcome {
     pub time_bound: Timestamp,
 }
 
+/// What a round does.
 #[derive(Clone)]
 pub(crate) enum RoundKind {
     /// Repairs both ways and leaves out recent arrivals.
     Gossip,
     /// Repairs both ways and leaves nothing out.
     Full,
+    /// Sends what the remote peer lacks of this snapshot, and downloads nothing. On success it
+    /// durably holds every record of the snapshot within `RoundOutcome::remote_chunks`.
+    Handoff(RegionIndex),
 }
 
+/// The state that all rounds of one peer share.
 #[derive(Default)]
-pub(crate) struct Replication {}
+pub(crate) struct Replication {
+    status: Mutex<ReplicationStatus>,
+    region_counts: Mutex<statistics::RegionCounts>,
+    resources: session::SharedResources,
+    served_rounds: responder::ServedRounds,
+    is_catching_up: AtomicBool,
+}
 
 impl Replication {
     pub fn get_status(&self) -> ReplicationStatus {
-        todo!()
+        self.status.lock().clone()
+    }
+
+    pub fn get_region_progress(&self) -> RegionProgress {
+        self.region_counts.lock().get_progress()
+    }
+
+    /// Whether gossip, in either role, may cover an own chunk without repeating catch-up's work.
+    fn allows_gossip(&self, chunk: &Chunk) -> bool {
+        match chunk.state {
+            ChunkState::Syncing => false,
+            ChunkState::Partial => !self.is_catching_up.load(Ordering::Relaxed),
+            ChunkState::Complete => true,
+        }
     }
 }
 
 /// Starts catch-up, which reconciles every chunk below `Complete` with holders that advertise it
 /// as complete, and gossip, which compares every chunk with a random holder at least once a minute.
 pub(crate) fn start_tasks(node: &Arc<Node>) {
-    todo!()
-}
-
-pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
-    todo!()
-}
-
-/// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed, and
-/// reports success to `SliceManager::record_round`.
-pub(crate) async fn run_round(
-    node: &Arc<Node>,
-    peer: &PeerRecord,
-    range: AddressRange,
-    kind: RoundKind,
-) -> Result<RoundOutcome, SyncError> {
-    todo!()
-}
-
-pub(crate) async fn sync_with_peer(
-    node: &Arc<Node>,
-    peer_id: Option<PeerId>,
-) -> Result<SyncReport, SyncError> {
-    todo!()
+    node.executor()
+        .spawn_detached(catch_up::run_catch_up_loop(node.clone()));
+    node.executor()
+        .spawn_detached(gossip::run_gossip_loop(node.clone()));
 }

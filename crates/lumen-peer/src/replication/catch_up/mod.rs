@@ -1,0 +1,77 @@
+//! Catch-up: brings every range below `Complete` up to date from the holders that are complete.
+//!
+//! A pass has two phases. `transfer` fetches each address from one source. That source can lack a
+//! write that was saved on 3 other holders moments ago, so `cross_check` then compares the result
+//! with the other holders. Only then do the ranges become complete.
+
+mod cross_check;
+mod sources;
+mod transfer;
+mod work_units;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use lumen_store::StoreError;
+use tokio::time::{Instant, sleep};
+
+use self::sources::Sources;
+use super::RoundKind;
+use super::ranges::{get_incomplete_ranges, merge_ranges};
+use crate::node::Node;
+
+/// How often running rounds are checked for slow and stalled sources.
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// The delay after a failure of the local store doubles between these limits.
+const MIN_STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_STORE_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+pub(super) async fn run_catch_up_loop(node: Arc<Node>) {
+    let mut sources = Sources::new(node.clone());
+    let mut store_retry_delay = MIN_STORE_RETRY_DELAY;
+    loop {
+        let result = run_pass(&node, &mut sources).await;
+        node.replication
+            .is_catching_up
+            .store(false, Ordering::Relaxed);
+        match result {
+            Ok(true) => store_retry_delay = MIN_STORE_RETRY_DELAY,
+            Ok(false) => sources.wait_for_change().await,
+            Err(error) => {
+                tracing::warn!(%error, "catch-up cannot store records");
+                sleep(store_retry_delay).await;
+                store_retry_delay = MAX_STORE_RETRY_DELAY.min(2 * store_retry_delay);
+            }
+        }
+    }
+}
+
+/// Completes the ranges that have a usable source now. Returns whether any round succeeded.
+async fn run_pass(node: &Arc<Node>, sources: &mut Sources) -> Result<bool, StoreError> {
+    let started_at = Instant::now();
+    let units = transfer::transfer_ranges(node, sources).await?;
+    if units.is_empty() {
+        return Ok(false);
+    }
+    let transfer_duration = started_at.elapsed();
+    let ranges = merge_ranges(units.iter().map(|unit| unit.range));
+    cross_check::cross_check_ranges(node, sources, &ranges, started_at).await?;
+    for unit in &units {
+        node.slice.record_round(
+            unit.version,
+            unit.outcome.report.peer_id,
+            &RoundKind::Full,
+            &unit.outcome,
+        );
+    }
+    tracing::debug!(?ranges, ?transfer_duration, duration = ?started_at.elapsed(), "catch-up pass finished");
+    // The slice manager can reject an outcome; without a delay its round would repeat at once.
+    let incomplete = get_incomplete_ranges(&node.slice.get_slice());
+    for unit in &units {
+        if incomplete.iter().any(|range| range.overlaps(unit.range)) {
+            sources.record_failure(unit.outcome.report.peer_id);
+        }
+    }
+    Ok(true)
+}

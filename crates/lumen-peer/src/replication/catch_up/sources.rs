@@ -1,0 +1,195 @@
+//! The holders from which catch-up can fetch: their dials, failures and retry times.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use lumen_core::{AddressRange, PeerId, Slice};
+use lumen_net::{Service, Task};
+use rand::seq::SliceRandom;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::membership::{Neighborhood, PeerRecord};
+use crate::node::Node;
+use crate::replication::ranges::get_complete_ranges;
+
+/// No holder is dialed while this many are connected or being dialed.
+const MAX_SOURCE_COUNT: usize = 64;
+/// The delay after a source's failure doubles between these limits.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// A holder that advertises part of the needed ranges as complete.
+pub(super) struct Source {
+    pub peer: Arc<PeerRecord>,
+    pub link: Link,
+    /// Whether the delay after its latest failure is still running.
+    pub is_backing_off: bool,
+    /// How often it failed or lost work to other sources.
+    pub penalty: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Link {
+    Connected { round_trip_time: Duration },
+    Dialing { started_at: Instant },
+}
+
+/// The median round-trip time of the connected sources; zero without any.
+pub(super) fn get_median_round_trip_time(sources: &[Source]) -> Duration {
+    let get_time = |source: &Source| match source.link {
+        Link::Connected { round_trip_time } => Some(round_trip_time),
+        Link::Dialing { .. } => None,
+    };
+    let mut times: Vec<Duration> = sources.iter().filter_map(get_time).collect();
+    times.sort_unstable();
+    times.get(times.len() / 2).copied().unwrap_or_default()
+}
+
+#[derive(Default)]
+struct History {
+    failure_count: u32,
+    preemption_count: u32,
+    retry_at: Option<Instant>,
+    dial_started_at: Option<Instant>,
+}
+
+pub(super) struct Sources {
+    node: Arc<Node>,
+    epoch: u64,
+    histories: BTreeMap<PeerId, History>,
+    /// Each yields its peer and whether it succeeded.
+    dials: FuturesUnordered<Task<(PeerId, bool)>>,
+    slice_changes: watch::Receiver<Slice>,
+    neighborhood_changes: watch::Receiver<Arc<Neighborhood>>,
+    listed_at: Instant,
+}
+
+impl Sources {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self {
+            epoch: 0,
+            histories: BTreeMap::new(),
+            dials: FuturesUnordered::new(),
+            slice_changes: node.slice.watch_slice(),
+            neighborhood_changes: node.membership.watch_neighborhood(),
+            listed_at: Instant::now(),
+            node,
+        }
+    }
+
+    /// Lists the sources for `ranges`, and dials all that are not connected. Work goes only to
+    /// connected sources, so a dead neighbor costs no more than its dial.
+    pub fn find_sources(&mut self, ranges: &[AddressRange]) -> Vec<Source> {
+        let neighborhood = self.node.membership.get_neighborhood();
+        if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
+            || ranges.is_empty()
+        {
+            self.histories.clear();
+            self.dials.clear();
+        }
+        let now = Instant::now();
+        self.listed_at = now;
+        let is_useful = |peer: &&Arc<PeerRecord>| {
+            get_complete_ranges(peer.slice.chunks())
+                .any(|complete| ranges.iter().any(|range| range.overlaps(complete)))
+        };
+        let holders: BTreeMap<PeerId, &Arc<PeerRecord>> = neighborhood
+            .neighbors
+            .iter()
+            .filter(is_useful)
+            .map(|peer| (peer.peer_id(), peer))
+            .collect();
+        self.histories
+            .retain(|peer_id, _| holders.contains_key(peer_id));
+        let (mut sources, mut undialed) = (Vec::new(), Vec::new());
+        for (peer_id, peer) in holders {
+            let history = self.histories.entry(peer_id).or_default();
+            let is_backing_off = history.retry_at.is_some_and(|retry_at| retry_at > now);
+            let create_source = |link| Source {
+                peer: peer.clone(),
+                link,
+                is_backing_off,
+                penalty: history.failure_count + history.preemption_count,
+            };
+            match (
+                self.node.network.get_round_trip_time(&peer_id),
+                history.dial_started_at,
+            ) {
+                (Some(round_trip_time), _) => {
+                    sources.push(create_source(Link::Connected { round_trip_time }))
+                }
+                (None, Some(started_at)) => {
+                    sources.push(create_source(Link::Dialing { started_at }))
+                }
+                (None, None) if !is_backing_off => {
+                    undialed.push(create_source(Link::Dialing { started_at: now }))
+                }
+                (None, None) => {}
+            }
+        }
+        self.node.environment.with_rng(|rng| undialed.shuffle(rng));
+        undialed.truncate(MAX_SOURCE_COUNT.saturating_sub(sources.len()));
+        for source in undialed {
+            self.start_dial(source.peer.clone());
+            sources.push(source);
+        }
+        sources
+    }
+
+    fn start_dial(&mut self, peer: Arc<PeerRecord>) {
+        self.histories
+            .entry(peer.peer_id())
+            .or_default()
+            .dial_started_at = Some(Instant::now());
+        let network = self.node.network.clone();
+        self.dials.push(self.node.executor().spawn_task(async move {
+            let result = network.open_stream(&peer.address, Service::Sync).await;
+            (peer.peer_id(), result.is_ok())
+        }));
+    }
+
+    pub fn record_failure(&mut self, peer_id: PeerId) {
+        let history = self.histories.entry(peer_id).or_default();
+        let now = Instant::now();
+        // Concurrent rounds that fail together count once.
+        if history.retry_at.is_none_or(|retry_at| retry_at <= now) {
+            let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(history.failure_count));
+            history.retry_at = Some(now + delay.min(MAX_RETRY_DELAY));
+            history.failure_count += 1;
+        }
+    }
+
+    pub fn record_preemption(&mut self, peer_id: PeerId) {
+        self.histories.entry(peer_id).or_default().preemption_count += 1;
+    }
+
+    /// Waits until [`Sources::find_sources`] may give another result. Cancel-safe.
+    pub async fn wait_for_change(&mut self) {
+        let retry_times = self
+            .histories
+            .values()
+            .filter_map(|history| history.retry_at);
+        let next_retry = retry_times
+            .filter(|retry_at| *retry_at > self.listed_at)
+            .min();
+        tokio::select! {
+            biased;
+            Some((peer_id, is_connected)) = self.dials.next() => {
+                self.histories.entry(peer_id).or_default().dial_started_at = None;
+                if !is_connected {
+                    self.record_failure(peer_id);
+                    self.node.membership.report_unreachable(peer_id);
+                }
+            }
+            Ok(()) = self.slice_changes.changed() => {}
+            Ok(()) = self.neighborhood_changes.changed() => {}
+            Some(()) = OptionFuture::from(next_retry.map(sleep_until)) => {}
+            else => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! The first phase of catch-up: one round per work unit, all at once, spread over the sources.
+//!
+//! Idle sources take work from a slow or stalled one by preemption: its round is canceled, the
+//! received batches are stored, and the unit is reconciled again in parts. The new rounds start
+//! from the disk, so they fetch only what is still missing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, Abortable, Aborted};
+use futures::stream::FuturesUnordered;
+use lumen_core::{AddressRange, ChunkState, PeerId};
+use lumen_net::Task;
+use lumen_store::StoreError;
+use tokio::time::{Instant, sleep};
+
+use super::PROGRESS_CHECK_INTERVAL;
+use super::sources::{Link, Source, Sources, get_median_round_trip_time};
+use super::work_units::UnitBoundaries;
+use crate::node::Node;
+use crate::replication::frame::Purpose;
+use crate::replication::initiator::Initiator;
+use crate::replication::monitor::RoundMonitor;
+use crate::replication::ranges::{get_complete_ranges, get_incomplete_ranges, subtract_ranges};
+use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
+use crate::replication::{RoundOutcome, SyncError};
+use crate::slice::SliceVersion;
+
+const MAX_ROUND_COUNT: usize = 32;
+/// Leaves room at the source for this peer's other rounds.
+const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
+/// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
+const SATURATING_SOURCE_COUNT: usize = 8;
+/// With two round trips, how long a unit waits for a dial before it shares a busy source.
+const DIAL_WAIT_MARGIN: Duration = Duration::from_millis(20);
+/// With four round trips, the estimated time until a new round delivers records.
+const RESTART_MARGIN: Duration = Duration::from_millis(200);
+
+/// A unit whose round with a complete source succeeded.
+pub(super) struct FinishedUnit {
+    pub range: AddressRange,
+    /// The slice version from before the round.
+    pub version: SliceVersion,
+    pub outcome: RoundOutcome,
+}
+
+struct RunningUnit {
+    range: AddressRange,
+    version: SliceVersion,
+    peer_id: PeerId,
+    monitor: Arc<RoundMonitor>,
+    abort_handle: AbortHandle,
+    /// Since when another source has been free to take the unit.
+    has_idle_source_since: Option<Instant>,
+}
+
+type RoundResult = Result<Result<RoundOutcome, SyncError>, Aborted>;
+
+struct Transfer<'a> {
+    node: &'a Arc<Node>,
+    sources: &'a mut Sources,
+    boundaries: UnitBoundaries,
+    running: Vec<RunningUnit>,
+    rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
+    finished: Vec<FinishedUnit>,
+}
+
+/// Runs rounds until every incomplete range is reconciled or has no usable source.
+pub(super) async fn transfer_ranges(
+    node: &Arc<Node>,
+    sources: &mut Sources,
+) -> Result<Vec<FinishedUnit>, StoreError> {
+    let mut transfer = Transfer {
+        node,
+        sources,
+        boundaries: UnitBoundaries::default(),
+        running: Vec::new(),
+        rounds: FuturesUnordered::new(),
+        finished: Vec::new(),
+    };
+    let result = transfer.run_rounds().await;
+    transfer.running.clear();
+    transfer.publish_status();
+    result.map(|()| transfer.finished)
+}
+
+impl Transfer<'_> {
+    async fn run_rounds(&mut self) -> Result<(), StoreError> {
+        loop {
+            let slice = self.node.slice.get_slice();
+            let incomplete = get_incomplete_ranges(&slice);
+            for unit in &self.running {
+                if !slice.range().contains_range(unit.range) {
+                    unit.abort_handle.abort();
+                }
+            }
+            let sources = self.sources.find_sources(&incomplete);
+            let is_waiting_for_dial =
+                self.assign_units(incomplete, slice.range().length(), &sources);
+            if self.running.is_empty() && !is_waiting_for_dial {
+                return Ok(());
+            }
+            self.preempt_units(&sources);
+            self.publish_status();
+            tokio::select! {
+                biased;
+                Some((range, result)) = self.rounds.next() => self.handle_result(range, result)?,
+                () = self.sources.wait_for_change() => {}
+                () = sleep(PROGRESS_CHECK_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// Gives each unassigned unit to its least loaded source. Returns whether one waits for a dial.
+    fn assign_units(
+        &mut self,
+        incomplete: Vec<AddressRange>,
+        slice_length: u64,
+        sources: &[Source],
+    ) -> bool {
+        let assigned = self
+            .running
+            .iter()
+            .map(|unit| unit.range)
+            .chain(self.finished.iter().map(|unit| unit.range));
+        let mut unassigned = subtract_ranges(incomplete, assigned);
+        let available = sources
+            .iter()
+            .filter(|source| !source.is_backing_off)
+            .flat_map(|source| get_complete_ranges(source.peer.slice.chunks()));
+        let unavailable = subtract_ranges(unassigned.clone(), available);
+        unassigned = subtract_ranges(unassigned, unavailable);
+        let max_dial_wait = 2 * get_median_round_trip_time(sources) + DIAL_WAIT_MARGIN;
+        let mut is_waiting_for_dial = false;
+        while self.running.len() < MAX_ROUND_COUNT
+            && let Some(range) = unassigned.pop()
+        {
+            let mut unit = self.boundaries.get_first_unit(range, slice_length);
+            let has_recent_dial = filter_candidates(sources, unit)
+                .any(|source| matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_dial_wait));
+            let max_round_count = if has_recent_dial {
+                1
+            } else {
+                MAX_ROUNDS_PER_SOURCE
+            };
+            let best_source = self
+                .filter_free_sources(sources, unit, max_round_count)
+                .min_by_key(|source| {
+                    let round_count = self.count_rounds(source);
+                    (
+                        round_count + source.penalty as usize,
+                        round_count,
+                        clip_unit(unit, source) != unit,
+                    )
+                });
+            match best_source {
+                Some(source) => {
+                    unit = clip_unit(unit, source);
+                    self.start_round(unit, source);
+                }
+                None => is_waiting_for_dial |= has_recent_dial,
+            }
+            unassigned.extend(range.subtract(unit));
+        }
+        is_waiting_for_dial
+    }
+
+    fn start_round(&mut self, range: AddressRange, source: &Source) {
+        self.node
+            .replication
+            .is_catching_up
+            .store(true, Ordering::Relaxed);
+        let (node, peer, monitor) = (self.node.clone(), source.peer.clone(), RoundMonitor::new());
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        tracing::trace!(?range, peer_id = ?peer.peer_id(), "starting a work unit");
+        self.running.push(RunningUnit {
+            range,
+            version: node.slice.get_version(),
+            peer_id: peer.peer_id(),
+            monitor: monitor.clone(),
+            abort_handle,
+            has_idle_source_since: None,
+        });
+        self.rounds
+            .push(self.node.executor().spawn_task(async move {
+                let initiator = Initiator {
+                    node: &node,
+                    peer: &peer,
+                    range,
+                    purpose: Purpose::CatchUp,
+                    monitor: &monitor,
+                };
+                let result = Abortable::new(initiator.run_round(None), registration).await;
+                monitor.wait_for_ingest().await;
+                (range, result)
+            }));
+    }
+
+    /// Cancels the stalled rounds, and else the slowest one, if idle sources can take over.
+    fn preempt_units(&mut self, sources: &[Source]) {
+        let restart_time = 4 * get_median_round_trip_time(sources) + RESTART_MARGIN;
+        let mut slowest = None;
+        for index in 0..self.running.len() {
+            let idle_count = self
+                .filter_free_sources(sources, self.running[index].range, 1)
+                .count();
+            let unit = &mut self.running[index];
+            if idle_count == 0 || unit.abort_handle.is_aborted() {
+                unit.has_idle_source_since = None;
+                continue;
+            }
+            // Doubling the threshold with each preemption guarantees that a unit finishes.
+            let threshold = restart_time
+                .saturating_mul(2u32.saturating_pow(self.boundaries.count_preemptions(unit.range)));
+            let progress = unit.monitor.get_progress();
+            let idle_duration = unit
+                .has_idle_source_since
+                .get_or_insert_with(Instant::now)
+                .elapsed();
+            // The lower bound holds against a source that understates what remains.
+            let remaining_wait = progress
+                .remaining_wait
+                .max(idle_duration.min(progress.total_wait) / 8);
+            if progress.stall_duration > threshold {
+                self.sources.record_failure(unit.peer_id);
+                self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
+            } else if remaining_wait > 2 * threshold {
+                slowest = slowest.max(Some((remaining_wait, index, idle_count)));
+            }
+        }
+        let is_preempting = self
+            .running
+            .iter()
+            .any(|unit| unit.abort_handle.is_aborted());
+        if let Some((_, index, idle_count)) = slowest
+            && !is_preempting
+            && self.count_active_sources() < SATURATING_SOURCE_COUNT
+        {
+            self.preempt_unit(index, idle_count.max(2));
+        }
+    }
+
+    fn preempt_unit(&mut self, index: usize, part_count: usize) {
+        let unit = &self.running[index];
+        tracing::debug!(range = ?unit.range, peer_id = ?unit.peer_id, part_count, "preempting a work unit");
+        unit.abort_handle.abort();
+        self.sources.record_preemption(unit.peer_id);
+        self.boundaries
+            .split_unit(unit.range, part_count.min(SATURATING_SOURCE_COUNT) as u64);
+    }
+
+    fn handle_result(
+        &mut self,
+        range: AddressRange,
+        result: RoundResult,
+    ) -> Result<(), StoreError> {
+        let Some(unit) = self
+            .running
+            .extract_if(.., |unit| unit.range == range)
+            .next()
+        else {
+            return Ok(());
+        };
+        match result {
+            Ok(Ok(outcome))
+                if subtract_ranges(vec![range], get_complete_ranges(&outcome.remote_chunks))
+                    .is_empty() =>
+            {
+                tracing::trace!(?range, report = ?outcome.report, "finished a work unit");
+                self.finished.push(FinishedUnit {
+                    range,
+                    version: unit.version,
+                    outcome,
+                });
+            }
+            Ok(Err(SyncError::Store(error))) => return Err(error),
+            Ok(_) => self.sources.record_failure(unit.peer_id),
+            Err(Aborted) => {}
+        }
+        Ok(())
+    }
+
+    /// The connected candidates for `unit` that run fewer than `max_round_count` rounds.
+    fn filter_free_sources<'a>(
+        &self,
+        sources: &'a [Source],
+        unit: AddressRange,
+        max_round_count: usize,
+    ) -> impl Iterator<Item = &'a Source> {
+        filter_candidates(sources, unit).filter(move |source| {
+            matches!(source.link, Link::Connected { .. })
+                && self.count_rounds(source) < max_round_count
+        })
+    }
+
+    fn count_rounds(&self, source: &Source) -> usize {
+        self.running
+            .iter()
+            .filter(|unit| unit.peer_id == source.peer.peer_id())
+            .count()
+    }
+
+    fn count_active_sources(&self) -> usize {
+        self.running
+            .iter()
+            .map(|unit| unit.peer_id)
+            .collect::<std::collections::BTreeSet<_>>()
+            .len()
+    }
+
+    fn publish_status(&self) {
+        let remaining_counts = self
+            .running
+            .iter()
+            .map(|unit| u64::from(unit.monitor.get_progress().remaining_count));
+        let remaining_record_count = remaining_counts.sum();
+        let mut status = self.node.replication.status.lock();
+        status.active_source_count = self.count_active_sources() as u64;
+        status.remaining_record_count = remaining_record_count;
+    }
+}
+
+/// The sources that may be asked for the start of `unit` now.
+fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<Item = &Source> {
+    sources.iter().filter(move |source| {
+        !source.is_backing_off
+            && source.peer.slice.get_state_at(unit.start()) == Some(ChunkState::Complete)
+    })
+}
+
+/// The prefix of `unit` in which its candidate `source` is complete.
+fn clip_unit(unit: AddressRange, source: &Source) -> AddressRange {
+    get_complete_ranges(source.peer.slice.chunks())
+        .flat_map(|range| unit.intersect(range))
+        .find(|part| part.start() == unit.start())
+        .unwrap_or(unit)
+}

@@ -1,0 +1,118 @@
+//! The frames of a sync stream.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{AddressRange, Chunk, IdPrefix};
+use serde::{Deserialize, Serialize};
+
+/// The first byte of every [`Request`].
+pub(super) const PROTOCOL_VERSION: u8 = 1;
+/// The size limit of a [`Request`].
+pub(super) const MAX_REQUEST_BYTES: usize = 16 << 10;
+
+/// The initiator's first frame.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Request {
+    pub version: u8,
+    pub purpose: Purpose,
+    /// Whether this round repeats one whose final digests differed.
+    pub is_fallback: bool,
+    pub range: AddressRange,
+    /// The first reconciliation message; empty in a handoff.
+    pub message: Bytes,
+}
+
+/// Why the initiator runs the round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Purpose {
+    /// Leaves nothing out, whatever the responder's state.
+    Full,
+    /// Like `Full`, but only with a responder that is complete in the whole range.
+    CatchUp,
+    /// Fetches what catch-up's sources lacked, leaving out arrivals up to `max_arrival_age`.
+    CrossCheck { max_arrival_age: Duration },
+    /// Leaves out recent arrivals.
+    Gossip,
+    /// Offers records without reconciliation.
+    Handoff,
+}
+
+impl Purpose {
+    /// The age up to which arrivals may be left out; `None` if the round leaves nothing out.
+    pub fn get_max_arrival_age(self) -> Option<Duration> {
+        match self {
+            Self::Gossip => Some(Duration::MAX),
+            Self::CrossCheck { max_arrival_age } => Some(max_arrival_age),
+            Self::Full | Self::CatchUp | Self::Handoff => None,
+        }
+    }
+}
+
+impl Request {
+    /// Whether both sides offer IDs and send only the records that are then requested.
+    pub fn uses_offers(&self) -> bool {
+        !self.is_fallback && !matches!(self.purpose, Purpose::Full | Purpose::CatchUp)
+    }
+}
+
+/// The responder's first frame.
+pub(super) type Response = Result<Acceptance, Refusal>;
+
+/// The responder takes part in the round.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Acceptance {
+    /// The responder's states in the range, from before its snapshot until now.
+    pub chunks: Vec<Chunk>,
+    /// The reply to [`Request::message`]; empty in a handoff.
+    pub message: Bytes,
+}
+
+/// Why a responder declines a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request has another protocol version.
+    #[error("it does not support this protocol version")]
+    UnsupportedVersion,
+    /// The responder serves its maximum number of rounds.
+    #[error("it serves too many rounds")]
+    Busy,
+    /// The responder has not caught up on the range.
+    #[error("it has not caught up on the range")]
+    NotReady,
+}
+
+/// Every later frame, in both directions.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame {
+    /// A message of `lumen_sync::Round`.
+    Reconciliation(Bytes),
+    /// IDs of records that the sender can send.
+    Offer(Vec<IdPrefix>),
+    /// One bit per ID of the oldest unanswered offer, least significant first; 1 requests the record.
+    Selection(Vec<u8>),
+    Batch(Batch),
+    /// No reconciliation message, offer or batch follows.
+    EndOfRecords,
+    Summary(Summary),
+}
+
+/// Compressed records.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub record_count: u32,
+    /// The total size of the records, for which the receiver reserves memory before decoding.
+    pub record_bytes: u32,
+    /// How many more records the sender has queued so far. An estimate for scheduling only.
+    pub remaining_count: u32,
+    pub encoded_records: Bytes,
+}
+
+/// Sent once everything before the other side's `EndOfRecords` is durable.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Summary {
+    /// The final digest; `None` in a handoff.
+    pub digest: Option<[u8; 16]>,
+    /// The sender's states in the range, from before its snapshot until now.
+    pub chunks: Vec<Chunk>,
+}

@@ -1,0 +1,271 @@
+//! The initiator's side of a round.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lumen_core::{AddressRange, Chunk, PeerId, Timestamp};
+use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream};
+use lumen_sync::{RegionIndex, Round, RoundOptions};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::frame::{Acceptance, Frame, PROTOCOL_VERSION, Purpose, Request, Response};
+use super::monitor::RoundMonitor;
+use super::ranges::{clip_chunks, merge_ranges};
+use super::session::{Entries, Session, create_round_input};
+use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
+use crate::membership::PeerRecord;
+use crate::node::Node;
+
+/// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
+/// success, other than a handoff's, to `SliceManager::record_round`.
+pub(crate) async fn run_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: RoundKind,
+) -> Result<RoundOutcome, SyncError> {
+    let version = node.slice.get_version();
+    let (purpose, handoff_snapshot) = match &kind {
+        RoundKind::Gossip => (Purpose::Gossip, None),
+        RoundKind::Full => (Purpose::Full, None),
+        RoundKind::Handoff(snapshot) => (Purpose::Handoff, Some(snapshot)),
+    };
+    let monitor = RoundMonitor::new();
+    let initiator = Initiator {
+        node,
+        peer,
+        range,
+        purpose,
+        monitor: &monitor,
+    };
+    let outcome = initiator.run_round(handoff_snapshot).await?;
+    if purpose != Purpose::Handoff {
+        node.slice
+            .record_round(version, peer.peer_id(), &kind, &outcome);
+    }
+    Ok(outcome)
+}
+
+/// Runs a `Full` round over the slice with `peer_id`, or else a random overlapping neighbor.
+pub(crate) async fn sync_with_peer(
+    node: &Arc<Node>,
+    peer_id: Option<PeerId>,
+) -> Result<SyncReport, SyncError> {
+    let range = node.slice.get_slice().range();
+    let peer = match peer_id {
+        Some(peer_id) if peer_id == node.identity.peer_key.peer_id() => None,
+        Some(peer_id) => node.membership.find_peer(peer_id).await,
+        None => {
+            let neighborhood = node.membership.get_neighborhood();
+            let overlapping = neighborhood
+                .neighbors
+                .iter()
+                .filter(|peer| peer.slice.range().overlaps(range));
+            node.environment
+                .with_rng(|rng| overlapping.choose(rng))
+                .cloned()
+        }
+    };
+    let peer = peer.ok_or(SyncError::UnknownPeer)?;
+    Ok(run_round(node, &peer, range, RoundKind::Full).await?.report)
+}
+
+/// The parameters of a round that this peer starts.
+pub(super) struct Initiator<'a> {
+    pub node: &'a Arc<Node>,
+    pub peer: &'a PeerRecord,
+    pub range: AddressRange,
+    pub purpose: Purpose,
+    pub monitor: &'a Arc<RoundMonitor>,
+}
+
+impl Initiator<'_> {
+    /// Runs the round until it ends or its deadline passes. Changes no chunk state.
+    pub async fn run_round(
+        &self,
+        handoff_snapshot: Option<&RegionIndex>,
+    ) -> Result<RoundOutcome, SyncError> {
+        let result = tokio::select! {
+            biased;
+            result = Box::pin(self.run_attempts(handoff_snapshot)) => result,
+            () = self.monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
+        };
+        self.node
+            .replication
+            .status
+            .lock()
+            .count_round(result.is_err());
+        if let Err(error) = &result {
+            let peer_id = self.peer.peer_id();
+            tracing::debug!(?peer_id, range = ?self.range, purpose = ?self.purpose, %error, "round failed");
+            if matches!(
+                error,
+                SyncError::Net(NetError::Timeout | NetError::Unreachable(_))
+            ) {
+                self.node.membership.report_unreachable(peer_id);
+            }
+        }
+        result
+    }
+
+    async fn run_attempts(
+        &self,
+        handoff_snapshot: Option<&RegionIndex>,
+    ) -> Result<RoundOutcome, SyncError> {
+        let mut stream = self.open_stream().await?;
+        let meter = stream.meter.clone();
+        let mut round_trips = 0;
+        let mut result = match handoff_snapshot {
+            Some(snapshot) => {
+                self.hand_off_snapshot(&mut stream, snapshot, &mut round_trips)
+                    .await
+            }
+            None => {
+                self.reconcile_range(&mut stream, false, &mut round_trips)
+                    .await
+            }
+        };
+        if matches!(result, Err(SyncError::DigestMismatch)) {
+            tracing::debug!(peer_id = ?self.peer.peer_id(), range = ?self.range, "starting the salted fallback");
+            stream = self.open_stream().await?;
+            result = self
+                .reconcile_range(&mut stream, true, &mut round_trips)
+                .await;
+        }
+        let (remote_chunks, time_bound) = result?;
+        let (traffic, progress) = (meter.get_traffic(), self.monitor.get_progress());
+        let report = SyncReport {
+            peer_id: self.peer.peer_id(),
+            bytes_sent: traffic.bytes_sent,
+            bytes_received: traffic.bytes_received,
+            round_trips,
+            records_sent: progress.records_sent,
+            records_received: progress.records_received,
+        };
+        Ok(RoundOutcome {
+            report,
+            remote_chunks,
+            time_bound,
+        })
+    }
+
+    async fn open_stream(&self) -> Result<Stream, NetError> {
+        self.monitor.start_waiting();
+        self.node
+            .network
+            .open_stream(&self.peer.address, Service::Sync)
+            .await
+    }
+
+    async fn send_request(
+        &self,
+        stream: &mut Stream,
+        is_fallback: bool,
+        message: Bytes,
+    ) -> Result<(Request, Acceptance), SyncError> {
+        self.node.replication.status.lock().discovery_bytes += message.len() as u64;
+        let request = Request {
+            version: PROTOCOL_VERSION,
+            purpose: self.purpose,
+            is_fallback,
+            range: self.range,
+            message,
+        };
+        self.monitor.start_waiting();
+        stream.sender.send_message(&request).await?;
+        let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
+        self.monitor.stop_waiting();
+        Ok((request, response?))
+    }
+
+    /// Returns the remote chunks and the time bound within which both sides hold the same records.
+    async fn reconcile_range(
+        &self,
+        stream: &mut Stream,
+        is_fallback: bool,
+        round_trips: &mut u32,
+    ) -> Result<(Vec<Chunk>, Timestamp), SyncError> {
+        let input = create_round_input(self.node, self.range, self.purpose);
+        let options = RoundOptions {
+            salt: self.node.environment.with_rng(|rng| rng.random()),
+            excludes_recent_arrivals: self.purpose.get_max_arrival_age().is_some(),
+        };
+        let initiate = if is_fallback {
+            Round::initiate_fallback
+        } else {
+            Round::initiate
+        };
+        let (round, message) = self
+            .node
+            .executor()
+            .run_compute_job(move || initiate(input, options))
+            .await;
+        let (request, acceptance) = self
+            .send_request(stream, is_fallback, message.into())
+            .await?;
+        *round_trips += 1;
+        let session = Session::new(
+            self.node,
+            &request,
+            vec![self.range],
+            Some(round),
+            self.monitor,
+        );
+        let mut step = session.handle_message(acceptance.message).await?;
+        let (is_agreed, covered_ranges, time_bound) = session
+            .with_round(|round| {
+                (
+                    round.is_agreed(),
+                    round.covered_ranges().to_vec(),
+                    round.time_bound(),
+                )
+            })
+            .await?;
+        let chunks = if is_agreed {
+            if let Some(message) = step.message.take() {
+                stream
+                    .sender
+                    .send_message(&Frame::Reconciliation(message.into()))
+                    .await?;
+            }
+            acceptance.chunks
+        } else {
+            session.queue_step(step).await?;
+            let end = session
+                .exchange_frames(stream, &mut std::iter::empty(), None)
+                .await?;
+            *round_trips += end.round_trips;
+            if end.own_summary.digest != end.remote_summary.digest {
+                return Err(SyncError::DigestMismatch);
+            }
+            end.remote_summary.chunks
+        };
+        Ok((clip_chunks(&chunks, &covered_ranges), time_bound))
+    }
+
+    /// Returns the remote chunks within which the remote peer holds every record of `snapshot`.
+    async fn hand_off_snapshot(
+        &self,
+        stream: &mut Stream,
+        snapshot: &RegionIndex,
+        round_trips: &mut u32,
+    ) -> Result<(Vec<Chunk>, Timestamp), SyncError> {
+        let (request, acceptance) = self.send_request(stream, false, Bytes::new()).await?;
+        let accepted_chunks = clip_chunks(&acceptance.chunks, &[self.range]);
+        let ranges = merge_ranges(accepted_chunks.iter().map(|chunk| chunk.range));
+        let session = Session::new(self.node, &request, Vec::new(), None, self.monitor);
+        let end = session
+            .exchange_frames(stream, &mut *iter_ranges(snapshot, &ranges), None)
+            .await?;
+        *round_trips += 1 + end.round_trips;
+        Ok((
+            clip_chunks(&end.remote_summary.chunks, &ranges),
+            Timestamp::MAX,
+        ))
+    }
+}
+
+fn iter_ranges<'a>(snapshot: &'a RegionIndex, ranges: &'a [AddressRange]) -> Box<Entries<'a>> {
+    Box::new(ranges.iter().flat_map(|range| snapshot.iter_range(*range)))
+}

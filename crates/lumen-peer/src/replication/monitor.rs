@@ -1,0 +1,182 @@
+//! The progress of a running round: its deadline, and the estimates on which catch-up schedules.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// The deadline lies at most this far ahead, so a round fails after this long without progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// Each useful byte postpones the deadline by this much: a round must average 1 kB/s.
+const EXTENSION_PER_BYTE: Duration = Duration::from_millis(1);
+/// No round lasts longer. The next one resumes from what is on disk.
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(30 * 60);
+/// The weight that earlier batches keep in the rate estimate when a batch arrives.
+const RATE_DECAY: f64 = 0.8;
+/// A batch may take this many times as long as the previous one without counting as a stall.
+const BATCH_WAIT_TOLERANCE: u32 = 3;
+
+/// Shared by a round and its scheduler.
+pub(super) struct RoundMonitor {
+    started_at: Instant,
+    state: Mutex<State>,
+    /// Each batch holds a read guard until it is durable.
+    ingest_lock: Arc<RwLock<()>>,
+}
+
+#[derive(Default)]
+struct State {
+    deadline_extension: Duration,
+    /// Set while the round waits for the remote peer instead of for local work.
+    waiting_since: Option<Instant>,
+    /// Exponentially decayed sums of the waits for batches, and of their records.
+    batch_wait_seconds: f64,
+    batch_record_count: f64,
+    last_batch_wait: Duration,
+    total_wait: Duration,
+    remaining_count: u32,
+    records_sent: u64,
+    records_received: u64,
+}
+
+/// A reading of a [`RoundMonitor`].
+pub(super) struct RoundProgress {
+    /// The current wait for a frame, less what the rate of the latest batch explains.
+    pub stall_duration: Duration,
+    /// The expected wait for the announced records. It is near zero if the local CPU or disk is the
+    /// bottleneck, which another source would not change.
+    pub remaining_wait: Duration,
+    /// The sum of the earlier waits.
+    pub total_wait: Duration,
+    pub remaining_count: u32,
+    pub records_sent: u64,
+    pub records_received: u64,
+}
+
+impl RoundMonitor {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            started_at: Instant::now(),
+            state: Mutex::default(),
+            ingest_lock: Arc::default(),
+        })
+    }
+
+    pub fn start_waiting(&self) {
+        self.state.lock().waiting_since = Some(Instant::now());
+    }
+
+    /// Returns the duration of the wait.
+    pub fn stop_waiting(&self) -> Duration {
+        let mut state = self.state.lock();
+        let wait = state
+            .waiting_since
+            .take()
+            .map_or(Duration::ZERO, |since| since.elapsed());
+        state.total_wait += wait;
+        wait
+    }
+
+    pub fn add_received_batch(&self, wait: Duration, record_count: u32, remaining_count: u32) {
+        let mut state = self.state.lock();
+        // The wait for the first batch measures latency instead of throughput.
+        if state.records_received > 0 {
+            state.batch_wait_seconds = state.batch_wait_seconds * RATE_DECAY + wait.as_secs_f64();
+        }
+        state.batch_record_count = state.batch_record_count * RATE_DECAY + f64::from(record_count);
+        state.last_batch_wait = wait;
+        state.remaining_count = remaining_count;
+        state.records_received += u64::from(record_count);
+    }
+
+    /// A remote peer that accepts batches is not stalled, so this restarts the current wait.
+    pub fn add_sent_batch(&self, record_count: u32) {
+        let mut state = self.state.lock();
+        state.waiting_since = state.waiting_since.map(|_| Instant::now());
+        state.records_sent += u64::from(record_count);
+    }
+
+    pub fn get_progress(&self) -> RoundProgress {
+        let state = self.state.lock();
+        let current_wait = state
+            .waiting_since
+            .map_or(Duration::ZERO, |since| since.elapsed());
+        let excess_wait = current_wait.saturating_sub(state.last_batch_wait);
+        let seconds_per_record = (state.batch_wait_seconds + excess_wait.as_secs_f64())
+            / state.batch_record_count.max(1.0);
+        RoundProgress {
+            stall_duration: current_wait
+                .saturating_sub(BATCH_WAIT_TOLERANCE * state.last_batch_wait),
+            remaining_wait: Duration::from_secs_f64(
+                seconds_per_record * f64::from(state.remaining_count),
+            ),
+            total_wait: state.total_wait,
+            remaining_count: state.remaining_count,
+            records_sent: state.records_sent,
+            records_received: state.records_received,
+        }
+    }
+
+    /// Returns once the round has been stalled for `timeout`.
+    pub async fn wait_for_stall(&self, timeout: Duration) {
+        loop {
+            let remaining = timeout.saturating_sub(self.get_progress().stall_duration);
+            if remaining.is_zero() {
+                return;
+            }
+            sleep(remaining).await;
+        }
+    }
+
+    pub fn extend_deadline(&self, useful_bytes: usize) {
+        let mut state = self.state.lock();
+        let extension = state.deadline_extension + EXTENSION_PER_BYTE * useful_bytes as u32;
+        state.deadline_extension = extension.min(self.started_at.elapsed());
+    }
+
+    pub async fn wait_for_deadline(&self) {
+        while Instant::now() < self.get_deadline() {
+            sleep_until(self.get_deadline()).await;
+        }
+    }
+
+    fn get_deadline(&self) -> Instant {
+        self.started_at
+            + MAX_ROUND_DURATION.min(STALL_TIMEOUT + self.state.lock().deadline_extension)
+    }
+
+    /// Delays [`RoundMonitor::wait_for_ingest`] until the guard is dropped.
+    pub async fn start_ingest(&self) -> OwnedRwLockReadGuard<()> {
+        self.ingest_lock.clone().read_owned().await
+    }
+
+    /// Waits until every received batch is durable or refused, also after the round was canceled.
+    pub async fn wait_for_ingest(&self) {
+        drop(self.ingest_lock.write().await);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn measure_lifetime(bytes_per_second: usize) -> Duration {
+        let monitor = RoundMonitor::new();
+        while tokio::time::timeout(Duration::from_secs(1), monitor.wait_for_deadline())
+            .await
+            .is_err()
+        {
+            monitor.extend_deadline(bytes_per_second);
+        }
+        monitor.started_at.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn round_duration_is_bounded_at_every_rate() {
+        assert_eq!(measure_lifetime(0).await, STALL_TIMEOUT);
+        assert!(measure_lifetime(400).await < 2 * STALL_TIMEOUT);
+        assert_eq!(measure_lifetime(2000).await, MAX_ROUND_DURATION);
+    }
+}

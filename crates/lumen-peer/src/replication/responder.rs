@@ -1,0 +1,144 @@
+//! The responder's side of a round.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{ChunkState, PeerId, Slice};
+use lumen_net::{NetError, Stream};
+use lumen_sync::Round;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::SyncError;
+use super::frame::{
+    Acceptance, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Purpose, Refusal, Request, Response,
+};
+use super::monitor::RoundMonitor;
+use super::session::{Session, create_round_input};
+use crate::node::Node;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_SERVED_ROUNDS: usize = 64;
+/// Enough for one source to serve all work units of a catch-up at once.
+pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;
+
+/// The initiator of each round that this peer now serves.
+#[derive(Default)]
+pub(super) struct ServedRounds(Mutex<Vec<PeerId>>);
+
+/// Counts toward the limits until dropped.
+struct ServingPermit<'a> {
+    rounds: &'a ServedRounds,
+    peer_id: PeerId,
+}
+
+impl ServedRounds {
+    fn acquire_permit(&self, peer_id: PeerId) -> Result<ServingPermit<'_>, Refusal> {
+        let mut peer_ids = self.0.lock();
+        let peer_round_count = peer_ids.iter().filter(|other| **other == peer_id).count();
+        if peer_ids.len() >= MAX_SERVED_ROUNDS || peer_round_count >= MAX_SERVED_ROUNDS_PER_PEER {
+            return Err(Refusal::Busy);
+        }
+        peer_ids.push(peer_id);
+        Ok(ServingPermit {
+            rounds: self,
+            peer_id,
+        })
+    }
+}
+
+impl Drop for ServingPermit<'_> {
+    fn drop(&mut self) {
+        let mut peer_ids = self.rounds.0.lock();
+        if let Some(index) = peer_ids.iter().position(|other| *other == self.peer_id) {
+            peer_ids.swap_remove(index);
+        }
+    }
+}
+
+/// Serves one round.
+pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
+    let request: Request = timeout(
+        REQUEST_TIMEOUT,
+        stream.receiver.receive_message(MAX_REQUEST_BYTES),
+    )
+    .await
+    .map_err(|_| NetError::Timeout)??;
+    let permit = check_request(node, &request, &node.slice.get_slice()).and_then(|()| {
+        node.replication
+            .served_rounds
+            .acquire_permit(stream.remote_id)
+    });
+    let _permit = match permit {
+        Ok(permit) => permit,
+        Err(refusal) => return stream.sender.send_message(&Response::Err(refusal)).await,
+    };
+    let monitor = RoundMonitor::new();
+    let result = tokio::select! {
+        biased;
+        result = serve_round(node, &mut stream, request, &monitor) => result,
+        () = monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
+    };
+    node.replication.status.lock().count_round(result.is_err());
+    if let Err(error) = result {
+        tracing::debug!(peer_id = ?stream.remote_id, %error, "served round failed");
+    }
+    Ok(())
+}
+
+fn check_request(node: &Node, request: &Request, slice: &Slice) -> Result<(), Refusal> {
+    if request.version != PROTOCOL_VERSION {
+        return Err(Refusal::UnsupportedVersion);
+    }
+    let is_ready = match request.purpose {
+        Purpose::Full | Purpose::Handoff => true,
+        Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),
+        Purpose::Gossip | Purpose::CrossCheck { .. } => slice
+            .chunks()
+            .iter()
+            .filter(|chunk| chunk.range.overlaps(request.range))
+            .all(|chunk| node.replication.allows_gossip(chunk)),
+    };
+    is_ready.then_some(()).ok_or(Refusal::NotReady)
+}
+
+async fn serve_round(
+    node: &Arc<Node>,
+    stream: &mut Stream,
+    request: Request,
+    monitor: &Arc<RoundMonitor>,
+) -> Result<(), SyncError> {
+    let version = node.slice.get_version();
+    let slice_range = node.slice.get_slice().range();
+    let is_handoff = request.purpose == Purpose::Handoff;
+    let round = (!is_handoff)
+        .then(|| Round::respond(create_round_input(node, slice_range, request.purpose)));
+    let ranges = request.range.intersect(slice_range).collect();
+    let session = Session::new(node, &request, ranges, round, monitor);
+    let mut message = None;
+    if !is_handoff {
+        let mut step = session.handle_message(request.message).await?;
+        message = step.message.take();
+        session.queue_step(step).await?;
+    }
+    let acceptance = Acceptance {
+        chunks: session.get_chunks_since(version),
+        message: message.unwrap_or_default().into(),
+    };
+    stream
+        .sender
+        .send_message(&Response::Ok(acceptance))
+        .await?;
+    if session.is_agreed().await {
+        return Ok(());
+    }
+    let result = session
+        .exchange_frames(stream, &mut std::iter::empty(), Some(version))
+        .await;
+    // An initiator that finds the root digests equal says so and closes the stream.
+    if session.is_agreed().await {
+        Ok(())
+    } else {
+        result.map(drop)
+    }
+}

@@ -1,0 +1,236 @@
+//! The part of a round that follows the request and the response. It is the same for both roles.
+//!
+//! Three futures run concurrently: `sender` writes frames, `receiver` reads them, and `offers`
+//! selects among offered IDs. The receiver never waits for the sender, only for local work that
+//! does not depend on the network, so two sides that both send cannot deadlock.
+
+mod offers;
+mod receiver;
+mod send_queue;
+mod sender;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join3;
+use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_net::Stream;
+use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, mpsc};
+
+use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
+use super::SyncError;
+use super::frame::{Purpose, Request, Summary};
+use super::monitor::RoundMonitor;
+use super::ranges::clip_chunks;
+use crate::node::Node;
+use crate::slice::SliceVersion;
+
+/// The uncompressed size of the batches that all rounds together verify and append at once.
+const MAX_INGEST_BYTES: usize = 8 << 20;
+/// Jobs run in order of submission, so these two limits bound how many jobs of rounds can be ahead
+/// of a write or a read.
+const MAX_ENCODE_JOBS: usize = 4;
+const MAX_DISCOVERY_JOBS: usize = 4;
+
+/// Records to offer.
+pub(super) type Entries<'a> = dyn Iterator<Item = IndexEntry> + Send + 'a;
+
+/// What the sessions of one peer share.
+pub(super) struct SharedResources {
+    ingest_bytes: Arc<Semaphore>,
+    encode_jobs: Semaphore,
+    discovery_jobs: Semaphore,
+    claims: offers::Claims,
+}
+
+impl Default for SharedResources {
+    fn default() -> Self {
+        Self {
+            ingest_bytes: Arc::new(Semaphore::new(MAX_INGEST_BYTES)),
+            encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
+            discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
+            claims: offers::Claims::default(),
+        }
+    }
+}
+
+/// Takes the snapshot on which a round runs.
+pub(super) fn create_round_input(node: &Node, range: AddressRange, purpose: Purpose) -> RoundInput {
+    let index = node.store.get_index();
+    let recent_arrivals = purpose
+        .get_max_arrival_age()
+        .map(|max_age| node.ingest.get_recent_arrivals(max_age));
+    RoundInput {
+        index,
+        range,
+        admission_limit: node.membership.get_admission_limit(),
+        recent_arrivals: recent_arrivals.unwrap_or_default(),
+    }
+}
+
+/// One side of one sync stream.
+pub(super) struct Session {
+    node: Arc<Node>,
+    purpose: Purpose,
+    /// Records and offers outside these ranges are refused.
+    ranges: Vec<AddressRange>,
+    /// `None` in a handoff.
+    round: Option<Arc<AsyncMutex<Round>>>,
+    monitor: Arc<RoundMonitor>,
+    send_queue: Mutex<SendQueue>,
+    send_queue_changed: Notify,
+    /// The first failure among the batches, which are ingested by separate tasks.
+    ingest_error: Mutex<Option<SyncError>>,
+}
+
+/// How the exchange of frames ended.
+pub(super) struct SessionEnd {
+    pub own_summary: Summary,
+    pub remote_summary: Summary,
+    pub round_trips: u32,
+}
+
+impl Session {
+    pub fn new(
+        node: &Arc<Node>,
+        request: &Request,
+        ranges: Vec<AddressRange>,
+        round: Option<Round>,
+        monitor: &Arc<RoundMonitor>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            purpose: request.purpose,
+            ranges,
+            send_queue: Mutex::new(SendQueue::new(request.uses_offers(), round.is_none())),
+            round: round.map(|round| Arc::new(AsyncMutex::new(round))),
+            monitor: monitor.clone(),
+            send_queue_changed: Notify::new(),
+            ingest_error: Mutex::default(),
+        })
+    }
+
+    /// Exchanges frames until both sides have sent their records and their summaries. `entries` are
+    /// offered in addition to what reconciliation finds. The responder passes its `version`, from
+    /// which its summary reports chunk states.
+    pub async fn exchange_frames(
+        self: &Arc<Self>,
+        stream: &mut Stream,
+        entries: &mut Entries<'_>,
+        version: Option<SliceVersion>,
+    ) -> Result<SessionEnd, SyncError> {
+        let (offer_sender, offer_receiver) = mpsc::channel(MAX_UNANSWERED_OFFERS);
+        let (own_summary, (remote_summary, round_trips), ()) = try_join3(
+            self.create_summary(offer_receiver, version),
+            receiver::receive_frames(self, &mut stream.receiver, offer_sender),
+            sender::send_frames(self, &mut stream.sender, entries),
+        )
+        .await?;
+        Ok(SessionEnd {
+            own_summary,
+            remote_summary,
+            round_trips,
+        })
+    }
+
+    /// Queues the summary once the remote side's records have ended and all of them are durable.
+    async fn create_summary(
+        &self,
+        offers: mpsc::Receiver<Vec<IdPrefix>>,
+        version: Option<SliceVersion>,
+    ) -> Result<Summary, SyncError> {
+        offers::answer_offers(self, offers).await;
+        self.check_ingest()?;
+        let summary = Summary {
+            digest: self.with_round(Round::compute_final_digest).await.ok(),
+            chunks: version
+                .map(|version| self.get_chunks_since(version))
+                .unwrap_or_default(),
+        };
+        self.update_send_queue(|queue| queue.add_summary(summary.clone()));
+        Ok(summary)
+    }
+
+    /// Runs the state machine on a compute thread.
+    pub async fn handle_message(&self, message: Bytes) -> Result<RoundStep, SyncError> {
+        let received_bytes = message.len();
+        let _permit = self.resources().discovery_jobs.acquire().await;
+        let mut round = self.get_round()?.clone().lock_owned().await;
+        let job = move || {
+            let mut step = round.handle_message(&message)?;
+            // Log order lets reads merge, and keeps similar records in one batch.
+            step.records_to_send
+                .sort_unstable_by_key(|entry| entry.location);
+            Ok::<_, SyncError>(step)
+        };
+        let step = self.node.executor().run_compute_job(job).await?;
+        self.count_discovery_bytes(received_bytes + step.message.as_ref().map_or(0, Vec::len));
+        Ok(step)
+    }
+
+    pub async fn queue_step(&self, step: RoundStep) -> Result<(), SyncError> {
+        let is_last = self.with_round(Round::is_discovery_finished).await?;
+        self.update_send_queue(|queue| queue.add_step(step, is_last));
+        Ok(())
+    }
+
+    pub async fn with_round<T>(&self, read: impl FnOnce(&Round) -> T) -> Result<T, SyncError> {
+        Ok(read(&*self.get_round()?.lock().await))
+    }
+
+    pub async fn is_agreed(&self) -> bool {
+        self.with_round(Round::is_agreed).await.unwrap_or(false)
+    }
+
+    pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
+        clip_chunks(&self.node.slice.get_chunks_since(version), &self.ranges)
+    }
+
+    fn get_round(&self) -> Result<&Arc<AsyncMutex<Round>>, SyncError> {
+        self.round
+            .as_ref()
+            .ok_or_else(|| SyncError::from_violation("reconciliation message in a handoff"))
+    }
+
+    /// Adds durable records to the final digest.
+    async fn add_stored_records(&self, records: Vec<(IdPrefix, Timestamp)>) {
+        if let Some(round) = self.round.clone().filter(|_| !records.is_empty()) {
+            let mut round = round.lock_owned().await;
+            self.node
+                .executor()
+                .run_compute_job(move || round.handle_received_records(&records))
+                .await;
+        }
+    }
+
+    fn check_ingest(&self) -> Result<(), SyncError> {
+        self.ingest_error.lock().take().map_or(Ok(()), Err)
+    }
+
+    fn check_range(&self, id: IdPrefix) -> Result<(), SyncError> {
+        if self.ranges.iter().any(|range| range.contains(id.address())) {
+            Ok(())
+        } else {
+            Err(SyncError::from_violation(
+                "a record lies outside the range of the round",
+            ))
+        }
+    }
+
+    fn update_send_queue<T>(&self, update: impl FnOnce(&mut SendQueue) -> T) -> T {
+        let result = update(&mut self.send_queue.lock());
+        self.send_queue_changed.notify_one();
+        result
+    }
+
+    fn count_discovery_bytes(&self, byte_count: usize) {
+        self.node.replication.status.lock().discovery_bytes += byte_count as u64;
+        self.monitor.extend_deadline(byte_count);
+    }
+
+    fn resources(&self) -> &SharedResources {
+        &self.node.replication.resources
+    }
+}

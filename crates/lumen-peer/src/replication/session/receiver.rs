@@ -1,0 +1,163 @@
+//! Reads a session's frames, while earlier batches are decoded, verified and appended.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lumen_core::{IdPrefix, Record, Timestamp};
+use lumen_net::{FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES, decode_batch};
+use lumen_sync::Round;
+use tokio::sync::mpsc;
+
+use super::Session;
+use super::send_queue::MAX_OFFER_ID_COUNT;
+use crate::ingest::{IngestSource, IngestedRecord, ingest_records};
+use crate::replication::SyncError;
+use crate::replication::frame::{Batch, Frame, Summary};
+
+/// The least memory reserved for a batch, which bounds the number of ingest tasks.
+const MIN_RESERVED_BYTES: u32 = 16 << 10;
+
+/// Returns the remote summary and the number of round trips. Passes offers to `offer_sender`, and
+/// drops it at the end of the remote side's records.
+pub(super) async fn receive_frames(
+    session: &Arc<Session>,
+    receiver: &mut FrameReceiver,
+    offer_sender: mpsc::Sender<Vec<IdPrefix>>,
+) -> Result<(Summary, u32), SyncError> {
+    let mut offer_sender = Some(offer_sender);
+    let mut remote_summary = None;
+    let (mut message_count, mut has_offers) = (0, false);
+    loop {
+        if offer_sender.is_none()
+            && let Some(summary) = remote_summary
+        {
+            return Ok((summary, message_count + u32::from(has_offers) + 1));
+        }
+        session.monitor.start_waiting();
+        let frame = receiver.receive_message(MAX_FRAME_BYTES).await?;
+        let wait = session.monitor.stop_waiting();
+        session.check_ingest()?;
+        session.send_queue.lock().check_length()?;
+        has_offers |= matches!(frame, Frame::Offer(_) | Frame::Selection(_));
+        match (frame, &offer_sender) {
+            (Frame::Reconciliation(message), Some(_)) => {
+                message_count += 1;
+                let step = session.handle_message(message).await?;
+                session.queue_step(step).await?;
+            }
+            (Frame::Offer(ids), Some(offer_sender)) => {
+                ids.iter().try_for_each(|id| session.check_range(*id))?;
+                session.count_discovery_bytes(size_of_val(&ids[..]));
+                if ids.len() > MAX_OFFER_ID_COUNT || offer_sender.try_send(ids).is_err() {
+                    return Err(SyncError::from_violation("too many offered IDs"));
+                }
+            }
+            (Frame::Batch(batch), Some(_)) => {
+                session
+                    .monitor
+                    .add_received_batch(wait, batch.record_count, batch.remaining_count);
+                start_ingest(session, batch).await?;
+            }
+            (Frame::EndOfRecords, Some(_)) => {
+                if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
+                    return Err(SyncError::from_violation(
+                        "the records end before discovery",
+                    ));
+                }
+                offer_sender = None;
+            }
+            (Frame::Selection(bitmap), _) => {
+                session.update_send_queue(|queue| queue.handle_selection(&bitmap))?
+            }
+            (Frame::Summary(summary), _) if remote_summary.is_none() => {
+                remote_summary = Some(summary)
+            }
+            _ => return Err(SyncError::from_violation("unexpected sync frame")),
+        }
+    }
+}
+
+/// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
+async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncError> {
+    if batch.record_bytes as usize > MAX_BATCH_BYTES {
+        return Err(SyncError::from_violation("a batch exceeds the size limit"));
+    }
+    let reserved_bytes = batch
+        .record_bytes
+        .max(batch.encoded_records.len() as u32)
+        .max(MIN_RESERVED_BYTES);
+    let permit = session
+        .resources()
+        .ingest_bytes
+        .clone()
+        .acquire_many_owned(reserved_bytes)
+        .await;
+    let ingest_guard = session.monitor.start_ingest().await;
+    let task_session = session.clone();
+    session.node.executor().spawn_detached(async move {
+        if let Err(error) = ingest_batch(&task_session, batch).await {
+            task_session.ingest_error.lock().get_or_insert(error);
+        }
+        drop((permit, ingest_guard));
+    });
+    Ok(())
+}
+
+async fn ingest_batch(session: &Arc<Session>, batch: Batch) -> Result<(), SyncError> {
+    let node = &session.node;
+    node.replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
+    let job_session = session.clone();
+    let records = node
+        .executor()
+        .run_compute_job(move || decode_records(&job_session, &batch))
+        .await?;
+    let results = ingest_records(node, records, IngestSource::Sync).await?;
+    count_records(session, &results.iter().flatten().collect::<Vec<_>>());
+    let stored = results
+        .into_iter()
+        .map(|result| result.map(|ingested| get_key(&ingested)))
+        .collect::<Result<_, _>>()?;
+    session.add_stored_records(stored).await;
+    Ok(())
+}
+
+fn decode_records(session: &Session, batch: &Batch) -> Result<Vec<Bytes>, SyncError> {
+    let records = decode_batch(&batch.encoded_records)?;
+    let record_bytes: usize = records.iter().map(Bytes::len).sum();
+    if (records.len(), record_bytes) != (batch.record_count as usize, batch.record_bytes as usize) {
+        return Err(SyncError::from_violation(
+            "a batch differs from its declared size",
+        ));
+    }
+    for bytes in &records {
+        session.check_range(Record::decode(bytes.clone())?.id().prefix())?;
+    }
+    Ok(records)
+}
+
+fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {
+    (ingested.record.id().prefix(), ingested.record.timestamp())
+}
+
+fn count_records(session: &Session, records: &[&IngestedRecord]) {
+    let node = &session.node;
+    let new_records = records.iter().copied().filter(|ingested| ingested.is_new);
+    session.monitor.extend_deadline(
+        new_records
+            .clone()
+            .map(|ingested| ingested.record.bytes().len())
+            .sum(),
+    );
+    let (slice_range, now) = (
+        node.slice.get_slice().range(),
+        node.membership.get_network_time(),
+    );
+    node.replication.region_counts.lock().add_records(
+        new_records.clone().map(get_key),
+        slice_range,
+        now,
+    );
+    let mut status = node.replication.status.lock();
+    status.records_received += records.len() as u64;
+    status.duplicate_records_received += (records.len() - new_records.count()) as u64;
+}

@@ -1,0 +1,161 @@
+//! What a session has yet to send, and in which order.
+
+use std::collections::VecDeque;
+
+use lumen_store::Store;
+use lumen_sync::{IndexEntry, RoundStep};
+
+use super::Entries;
+use crate::replication::SyncError;
+use crate::replication::frame::{Frame, Summary};
+
+pub(super) const MAX_OFFER_ID_COUNT: usize = 2048;
+pub(super) const MAX_UNANSWERED_OFFERS: usize = 8;
+/// Batch sizes double from here, so that a slow link shows progress early.
+const FIRST_BATCH_BYTES: usize = 128 << 10;
+const FULL_BATCH_BYTES: usize = 512 << 10;
+/// The record bytes that may follow a reconciliation message while the reply is outstanding. The
+/// next message queues behind at most this much, which a home uplink sends in one round trip.
+const RECORD_BYTES_PER_STEP: usize = 512 << 10;
+/// A conforming remote side never causes this many unsent frames.
+const MAX_CONTROL_FRAMES: usize = 4 * MAX_UNANSWERED_OFFERS;
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    uses_offers: bool,
+    /// Frames that overtake batches.
+    control_frames: VecDeque<Frame>,
+    unoffered_entries: VecDeque<IndexEntry>,
+    unanswered_offers: VecDeque<Vec<IndexEntry>>,
+    unsent_entries: VecDeque<IndexEntry>,
+    batched_bytes: usize,
+    batched_bytes_since_step: usize,
+    is_discovery_finished: bool,
+    has_ended_records: bool,
+    has_summary: bool,
+}
+
+impl SendQueue {
+    pub fn new(uses_offers: bool, is_discovery_finished: bool) -> Self {
+        Self {
+            uses_offers,
+            is_discovery_finished,
+            ..Self::default()
+        }
+    }
+
+    pub fn add_step(&mut self, step: RoundStep, is_last: bool) {
+        self.control_frames.extend(
+            step.message
+                .map(|message| Frame::Reconciliation(message.into())),
+        );
+        if self.uses_offers {
+            self.unoffered_entries.extend(step.records_to_send);
+        } else {
+            self.unsent_entries.extend(step.records_to_send);
+        }
+        self.is_discovery_finished = is_last;
+        self.batched_bytes_since_step = 0;
+    }
+
+    /// Queues the answer to an offer, with one flag per offered ID.
+    pub fn add_selection(&mut self, flags: &[bool]) {
+        let pack_byte =
+            |bits: &[bool]| bits.iter().rfold(0, |byte, bit| byte << 1 | u8::from(*bit));
+        self.control_frames
+            .push_back(Frame::Selection(flags.chunks(8).map(pack_byte).collect()));
+    }
+
+    pub fn add_summary(&mut self, summary: Summary) {
+        self.control_frames.push_back(Frame::Summary(summary));
+        self.has_summary = true;
+    }
+
+    /// Queues the records that the remote side selected from the oldest unanswered offer.
+    pub fn handle_selection(&mut self, bitmap: &[u8]) -> Result<(), SyncError> {
+        let offer = self
+            .unanswered_offers
+            .pop_front()
+            .filter(|offer| offer.len().div_ceil(8) == bitmap.len())
+            .ok_or_else(|| SyncError::from_violation("a selection matches no offer"))?;
+        let selected = offer
+            .into_iter()
+            .enumerate()
+            .filter(|(index, _)| bitmap[index / 8] >> (index % 8) & 1 == 1);
+        self.unsent_entries.extend(selected.map(|(_, entry)| entry));
+        Ok(())
+    }
+
+    /// Fails if the remote side keeps sending without reading the replies.
+    pub fn check_length(&self) -> Result<(), SyncError> {
+        if self.control_frames.len() > MAX_CONTROL_FRAMES {
+            return Err(SyncError::from_violation(
+                "the peer does not read its replies",
+            ));
+        }
+        Ok(())
+    }
+
+    /// The next frame other than a batch. `is_encoding` tells whether a taken batch is still unsent.
+    pub fn take_frame(&mut self, entries: &mut Entries<'_>, is_encoding: bool) -> Option<Frame> {
+        if let Some(frame) = self
+            .control_frames
+            .pop_front()
+            .or_else(|| self.take_offer(entries))
+        {
+            return Some(frame);
+        }
+        let has_records =
+            is_encoding || !self.unanswered_offers.is_empty() || !self.unsent_entries.is_empty();
+        if has_records || !self.is_discovery_finished || self.has_ended_records {
+            return None;
+        }
+        self.has_ended_records = true;
+        Some(Frame::EndOfRecords)
+    }
+
+    fn take_offer(&mut self, entries: &mut Entries<'_>) -> Option<Frame> {
+        if self.unanswered_offers.len() == MAX_UNANSWERED_OFFERS
+            || self.unsent_entries.len() > MAX_OFFER_ID_COUNT
+        {
+            return None;
+        }
+        let offer: Vec<IndexEntry> = std::iter::from_fn(|| self.unoffered_entries.pop_front())
+            .chain(entries)
+            .take(MAX_OFFER_ID_COUNT)
+            .collect();
+        if offer.is_empty() {
+            return None;
+        }
+        let ids = offer.iter().map(|entry| entry.id).collect();
+        self.unanswered_offers.push_back(offer);
+        Some(Frame::Offer(ids))
+    }
+
+    /// The entries of the next batch, and the number that remain after it.
+    pub fn take_batch(&mut self) -> Option<(Vec<IndexEntry>, u32)> {
+        let may_send =
+            self.is_discovery_finished || self.batched_bytes_since_step < RECORD_BYTES_PER_STEP;
+        if !may_send || self.unsent_entries.is_empty() {
+            return None;
+        }
+        let target_bytes = self
+            .batched_bytes
+            .clamp(FIRST_BATCH_BYTES, FULL_BATCH_BYTES);
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < target_bytes
+            && let Some(entry) = self.unsent_entries.pop_front()
+        {
+            batch_bytes += Store::get_size_bound(&entry);
+            batch.push(entry);
+        }
+        self.batched_bytes += batch_bytes;
+        self.batched_bytes_since_step += batch_bytes;
+        Some((batch, self.unsent_entries.len() as u32))
+    }
+
+    /// Whether every frame of the session has been taken.
+    pub fn is_finished(&self) -> bool {
+        self.has_ended_records && self.has_summary && self.control_frames.is_empty()
+    }
+}

@@ -1,0 +1,93 @@
+//! Writes a session's frames, while the next batches are read and compressed.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use lumen_net::{FrameSender, encode_batch};
+use lumen_sync::IndexEntry;
+
+use super::{Entries, Session};
+use crate::node::Node;
+use crate::replication::SyncError;
+use crate::replication::frame::{Batch, Frame};
+
+/// The batches that one session prepares ahead of the stream.
+const MAX_PREPARED_BATCHES: usize = 2;
+
+pub(super) async fn send_frames(
+    session: &Session,
+    sender: &mut FrameSender,
+    entries: &mut Entries<'_>,
+) -> Result<(), SyncError> {
+    let node = &session.node;
+    let mut batches = FuturesOrdered::new();
+    loop {
+        let frame = {
+            let mut queue = session.send_queue.lock();
+            if queue.is_finished() {
+                return Ok(());
+            }
+            while batches.len() < MAX_PREPARED_BATCHES
+                && let Some((batch_entries, remaining_count)) = queue.take_batch()
+            {
+                batches.push_back(node.executor().spawn_task(prepare_batch(
+                    node.clone(),
+                    batch_entries,
+                    remaining_count,
+                )));
+            }
+            queue.take_frame(entries, !batches.is_empty())
+        };
+        let frame = match frame {
+            Some(frame) => frame,
+            None => tokio::select! {
+                biased;
+                () = session.send_queue_changed.notified() => continue,
+                Some(batch) = batches.next() => Frame::Batch(batch?),
+            },
+        };
+        sender.send_message(&frame).await?;
+        match &frame {
+            Frame::Offer(ids) => session.count_discovery_bytes(size_of_val(&ids[..])),
+            Frame::Batch(batch) => count_batch(session, batch),
+            _ => {}
+        }
+    }
+}
+
+async fn prepare_batch(
+    node: Arc<Node>,
+    entries: Vec<IndexEntry>,
+    remaining_count: u32,
+) -> Result<Batch, SyncError> {
+    let _permit = node.replication.resources.encode_jobs.acquire().await;
+    let record_count = entries.len();
+    let records = node
+        .run_store_job(move |store| store.read_records(&entries))
+        .await?;
+    if records.len() != record_count {
+        node.slice.apply_store_damage();
+        return Err(SyncError::RecordMissing);
+    }
+    Ok(Batch {
+        record_count: record_count as u32,
+        record_bytes: records
+            .iter()
+            .map(|record| record.bytes().len() as u32)
+            .sum(),
+        remaining_count,
+        encoded_records: node
+            .executor()
+            .run_compute_job(move || encode_batch(&records))
+            .await,
+    })
+}
+
+fn count_batch(session: &Session, batch: &Batch) {
+    session.monitor.add_sent_batch(batch.record_count);
+    session.monitor.extend_deadline(batch.record_bytes as usize);
+    let mut status = session.node.replication.status.lock();
+    status.records_sent += u64::from(batch.record_count);
+    status.transfer_bytes += batch.encoded_records.len() as u64;
+}
