@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use lumen_net::{IrohOptions, Transport, bind_iroh_transport};
+use lumen_net::{IrohOptions, NetworkOptions, Transport, bind_iroh_transport};
 use lumen_peer::{Environment, Identity, Peer};
 use lumen_store::{OsFileSystem, StateFiles};
 pub(super) use options::Arguments;
@@ -55,7 +55,7 @@ pub(super) async fn run_command(
         rand::random(),
     );
     let identity = Identity::load_or_create(&environment)?;
-    let transport = bind_transport(&arguments, &environment, &identity).await?;
+    let transport = bind_transport(&arguments, &config.limits, &environment, &identity).await?;
     let address = transport.get_local_address();
     let peer = Peer::start(config, environment, identity, transport).await?;
 
@@ -101,6 +101,7 @@ fn watch_for_shutdown(exit_on_stdin_close: bool) -> std::io::Result<Cancellation
 /// tickets and other peers' contacts stay valid across restarts.
 async fn bind_transport(
     arguments: &Arguments,
+    limits: &NetworkOptions,
     environment: &Environment,
     identity: &Identity,
 ) -> anyhow::Result<Arc<dyn Transport>> {
@@ -119,6 +120,7 @@ async fn bind_transport(
             peer_key: identity.peer_key.clone(),
             listen_address: SocketAddr::new(requested.ip(), port),
             relay_urls: arguments.relay.clone(),
+            download_bytes_per_second: limits.download_bytes_per_second,
         })
     };
     let result = match previous.filter(|_| requested.port() == 0) {
