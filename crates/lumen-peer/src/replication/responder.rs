@@ -58,12 +58,24 @@ impl Drop for ServingPermit<'_> {
 
 /// Serves one round.
 pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
-    let request: Request = timeout(
+    let frame = timeout(
         REQUEST_TIMEOUT,
-        stream.receiver.receive_message(MAX_REQUEST_BYTES),
+        stream.receiver.receive_frame(MAX_REQUEST_BYTES),
     )
     .await
     .map_err(|_| NetError::Timeout)??;
+    match frame.first() {
+        None => return Ok(()),
+        Some(&PROTOCOL_VERSION) => {}
+        Some(_) => {
+            return stream
+                .sender
+                .send_message(&Response::Err(Refusal::UnsupportedVersion))
+                .await;
+        }
+    }
+    let request: Request = postcard::from_bytes(&frame)
+        .map_err(|error| NetError::Protocol(format!("malformed sync request: {error}")))?;
     let permit = check_request(node, &request, &node.slice.get_slice()).and_then(|()| {
         node.replication
             .served_rounds
@@ -87,9 +99,6 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
 }
 
 fn check_request(node: &Node, request: &Request, slice: &Slice) -> Result<(), Refusal> {
-    if request.version != PROTOCOL_VERSION {
-        return Err(Refusal::UnsupportedVersion);
-    }
     let is_ready = match request.purpose {
         Purpose::Full | Purpose::Handoff => true,
         Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),

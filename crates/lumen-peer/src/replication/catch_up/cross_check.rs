@@ -14,7 +14,7 @@ use lumen_store::StoreError;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::sources::{Link, Source, Sources, get_median_round_trip_time};
+use super::sources::{Link, Source, Sources, connect_peer, get_median_round_trip_time};
 use crate::node::Node;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
@@ -74,10 +74,7 @@ impl CrossCheck<'_> {
     async fn check_holder(&self, holder: &Source, range: AddressRange) -> Result<(), StoreError> {
         if let Link::Dialing { started_at } = holder.link {
             let deadline = started_at + 8 * self.round_trip_time + DIAL_MARGIN;
-            let dial = self
-                .node
-                .network
-                .open_stream(&holder.peer.address, lumen_net::Service::Sync);
+            let dial = connect_peer(&self.node.network, &holder.peer);
             let is_connected = tokio::select! {
                 biased;
                 result = tokio::time::timeout_at(deadline, dial) => matches!(result, Ok(Ok(_))),

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use lumen_core::{AddressRange, PeerId, Slice};
-use lumen_net::{Service, Task};
+use lumen_net::{NetError, Network, Service, Task};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -48,6 +48,12 @@ pub(super) fn get_median_round_trip_time(sources: &[Source]) -> Duration {
     let mut times: Vec<Duration> = sources.iter().filter_map(get_time).collect();
     times.sort_unstable();
     times.get(times.len() / 2).copied().unwrap_or_default()
+}
+
+/// Dials `peer` and sends an empty frame, because the pool soon closes a connection without a stream.
+pub(super) async fn connect_peer(network: &Network, peer: &PeerRecord) -> Result<(), NetError> {
+    let mut stream = network.open_stream(&peer.address, Service::Sync).await?;
+    stream.sender.send_frame(&[]).await
 }
 
 #[derive(Default)]
@@ -148,8 +154,7 @@ impl Sources {
             .dial_started_at = Some(Instant::now());
         let network = self.node.network.clone();
         self.dials.push(self.node.executor().spawn_task(async move {
-            let result = network.open_stream(&peer.address, Service::Sync).await;
-            (peer.peer_id(), result.is_ok())
+            (peer.peer_id(), connect_peer(&network, &peer).await.is_ok())
         }));
     }
 
