@@ -1,34 +1,54 @@
 //! Neighborhood, liveness, routing, contacts and network time. Independent of the store.
+//!
+//! A peer knows every peer in a range around its own position, and keeps that view current through
+//! a few links. It reaches the rest of the ring by an iterative search. The protocol is described
+//! in docs/protocol/membership.md.
+
+mod client;
+mod contacts;
+mod discovery;
+mod extent;
+mod gossip;
+mod holders;
+mod links;
+mod merge;
+mod message;
+mod network_time;
+mod partition;
+mod persistence;
+mod record;
+mod refresh;
+pub mod routing;
+mod search;
+mod server;
+mod state;
+mod view;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, PeerId, SecretKey, Slice, Timestamp};
-use lumen_net::{NetError, Network, NetworkSecret, PeerAddress, Stream, Ticket};
+use futures::future::join_all;
+pub use holders::{Freshness, Holders};
+use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
+use lumen_net::{NetError, Network, NetworkSecret, Stream, Task, Ticket};
 use lumen_store::StoreError;
-use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+pub use record::PeerRecord;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::{Instant, timeout};
 
+use self::holders::HolderCache;
+use self::message::{MAX_REQUEST_BYTES, Response};
+use self::state::State;
 use crate::Environment;
 
-/// What a peer advertises about itself. It travels with the peer's signature.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerRecord {
-    pub address: PeerAddress,
-    pub machine_id: Arc<str>,
-    pub version: u64,
-    /// How many addresses clockwise from its position the peer's quota lets it cover.
-    pub reach: u64,
-    pub slice: Slice,
-}
-
-impl PeerRecord {
-    pub fn peer_id(&self) -> PeerId {
-        self.address.peer_id
-    }
-    pub fn position(&self) -> Address {
-        self.address.peer_id.position()
-    }
-}
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
+const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_SEARCHES: usize = 64;
+/// The contacts in a ticket other than the peer that creates it.
+const TICKET_CONTACT_COUNT: usize = 3;
 
 /// The peers around this one.
 #[derive(Clone, Debug)]
@@ -41,9 +61,10 @@ pub struct Neighborhood {
     pub is_known: bool,
     /// Every online peer positioned in this range is in `neighbors`. It extends at least
     /// 2 x `replication` machines to each side, and several machines past the end of the own
-    /// advertised slice. It is the whole ring in a small network.
+    /// advertised slice. It is the whole ring in a small network. After failures or a growth of the
+    /// slice it can be shorter for the duration of a look-up.
     pub known_range: AddressRange,
-    /// The online peers in `known_range` and all others whose slices overlap the own slice,
+    /// The online peers in `known_range` and all others whose slices overlap that range,
     /// clockwise from the own position. Excludes this peer.
     pub neighbors: Vec<Arc<PeerRecord>>,
     /// Over a quarter of the neighbor machines, and at least 4, were lost within 5 minutes, and
@@ -51,34 +72,41 @@ pub struct Neighborhood {
     pub is_partition_suspected: bool,
 }
 
-/// The result of a look-up.
-#[derive(Clone, Debug)]
-pub struct Holders {
-    /// A range that contains the address. `peers` has every online holder of each of its addresses.
-    pub range: AddressRange,
-    /// Peers whose slices overlap `range`, this peer included. Filter by `slice.get_state_at`.
-    pub peers: Vec<Arc<PeerRecord>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Freshness {
-    /// A cached result is acceptable.
-    Cached,
-    /// Bypass the cache, as after a refusal by a cached holder.
-    Fresh,
-}
-
+/// The settings of [`Membership`].
 #[derive(Clone)]
 pub struct MembershipConfig {
+    /// Signs the own peer record.
     pub peer_key: SecretKey,
+    /// The machine that this peer runs on.
     pub machine_id: Arc<str>,
+    /// The secret that tickets carry.
     pub secret: NetworkSecret,
+    /// The number of machines that cover each address.
     pub replication: u8,
+    /// Whether this process created the network, so that no contacts are stored.
     pub is_founder: bool,
+    /// Tickets whose contacts and relays are added to the stored ones.
     pub tickets: Vec<Ticket>,
 }
 
-pub struct Membership {}
+/// One peer's knowledge of the other peers.
+pub struct Membership {
+    config: MembershipConfig,
+    environment: Arc<Environment>,
+    network: Arc<Network>,
+    state: Mutex<State>,
+    neighborhood: watch::Sender<Arc<Neighborhood>>,
+    cache: Mutex<HolderCache>,
+    search_permits: Semaphore,
+    /// A moving average over requests on open connections, the remote processing time included.
+    round_trip_time: Mutex<Duration>,
+    /// Wakes the maintenance loop.
+    maintenance_signal: Notify,
+    /// Signals an incoming request, which ends the retry delay of a failed discovery.
+    request_signal: Notify,
+    contacts_file_lock: Arc<tokio::sync::Mutex<()>>,
+    tasks: Mutex<Vec<Task<()>>>,
+}
 
 impl Membership {
     /// Loads the contacts, starts dialling them in parallel and returns without waiting for them.
@@ -87,60 +115,232 @@ impl Membership {
         environment: Arc<Environment>,
         network: Arc<Network>,
     ) -> Result<Arc<Self>, StoreError> {
-        todo!()
+        let stored = if config.is_founder {
+            Ok(Default::default())
+        } else {
+            persistence::read_contacts(&environment).await
+        };
+        let is_file_intact = stored.is_ok();
+        let stored = stored
+            .inspect_err(|error| tracing::warn!(%error, "the contacts file is unreadable: waiting for a ticket or an incoming connection"))
+            .unwrap_or_default();
+        let mut contacts = stored.clone();
+        for ticket in &config.tickets {
+            contacts.add_ticket(ticket, config.peer_key.peer_id());
+        }
+        let has_new_ticket = contacts.from_tickets != stored.from_tickets;
+        let may_join_other_ring =
+            has_new_ticket && (config.tickets.len() > 1 || stored != Default::default());
+        let merge_contacts = if may_join_other_ring {
+            contacts.from_tickets.clone()
+        } else {
+            Vec::new()
+        };
+
+        let wall_time = environment.clock.get_time();
+        let record = PeerRecord {
+            address: record::truncate_address(network.transport().get_local_address()),
+            machine_id: config.machine_id.clone(),
+            // Usually above every earlier version. If not, a neighbor returns the higher one.
+            version: wall_time.0.max(0).unsigned_abs() / 1000,
+            reach: 0,
+            slice: Slice::default(),
+        };
+        let mut state = State::new(
+            config.peer_key.clone(),
+            record,
+            config.replication,
+            contacts,
+            wall_time,
+        );
+        if is_file_intact {
+            state.form_ring_without_contacts();
+        }
+        let membership = Arc::new(Self {
+            config,
+            environment,
+            network,
+            neighborhood: watch::Sender::new(Arc::new(state.build_neighborhood())),
+            state: Mutex::new(state),
+            cache: Mutex::default(),
+            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            round_trip_time: Mutex::new(INITIAL_ROUND_TRIP_TIME),
+            maintenance_signal: Notify::new(),
+            request_signal: Notify::new(),
+            contacts_file_lock: Arc::default(),
+            tasks: Mutex::default(),
+        });
+        persistence::offer_relays(&membership).await;
+        let executor = &membership.environment.executor;
+        *membership.tasks.lock() = vec![
+            executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
+            executor.spawn_task(gossip::run_maintenance_loop(membership.clone())),
+            executor.spawn_task(refresh::run_refresh_loop(membership.clone())),
+            executor.spawn_task(merge::run_merge_loop(membership.clone(), merge_contacts)),
+            executor.spawn_task(persistence::run_persistence_loop(
+                membership.clone(),
+                has_new_ticket,
+            )),
+        ];
+        Ok(membership)
     }
-    pub async fn handle_stream(self: &Arc<Self>, stream: Stream) -> Result<(), NetError> {
-        todo!()
+
+    /// Locks the state, brings its clocks up to date, runs `update` and publishes any change.
+    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        state.advance_time(self.environment.clock.get_time(), Instant::now());
+        let result = update(&mut state);
+        let has_changed = std::mem::take(&mut state.has_changed);
+        if has_changed {
+            state.trim_view();
+            self.neighborhood
+                .send_replace(Arc::new(state.build_neighborhood()));
+        }
+        if std::mem::take(&mut state.links.has_pending_work) || has_changed {
+            self.maintenance_signal.notify_one();
+        }
+        result
     }
+
+    /// Serves one incoming stream of the membership service.
+    pub async fn handle_stream(self: &Arc<Self>, mut stream: Stream) -> Result<(), NetError> {
+        let request = timeout(
+            REQUEST_TIMEOUT,
+            stream.receiver.receive_message(MAX_REQUEST_BYTES),
+        );
+        let request = request.await.map_err(|_| NetError::Timeout)??;
+        self.request_signal.notify_waiters();
+        let response = self.update_state(|state| {
+            let reply = server::handle_request(state, stream.remote_id, request)?;
+            merge::record_message(state, stream.remote_id);
+            Ok::<_, NetError>(reply.map(|reply| Response {
+                machine: state.own.machine,
+                clock: self.environment.clock.get_time(),
+                known_range: state.view.known_range(),
+                reply,
+            }))
+        })?;
+        match response {
+            Some(response) => stream.sender.send_message(&response).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The number of machines that cover each address.
     pub fn replication(&self) -> u8 {
-        todo!()
+        self.config.replication
     }
+
+    /// The newest record of this peer.
     pub fn get_own_record(&self) -> Arc<PeerRecord> {
-        todo!()
+        self.state.lock().own.signed.record.clone()
     }
+
     /// Cheap. Detects a suspend before returning, so a caller never sees a stale epoch after resume.
     pub fn get_neighborhood(&self) -> Arc<Neighborhood> {
-        todo!()
+        self.update_state(|_| {});
+        self.neighborhood.borrow().clone()
     }
+
+    /// Reports every change of the neighborhood. Calling a method of `Membership` while the value
+    /// is borrowed, as in the predicate of `wait_for`, can deadlock.
     pub fn watch_neighborhood(&self) -> watch::Receiver<Arc<Neighborhood>> {
-        todo!()
+        self.neighborhood.subscribe()
     }
+
+    async fn wait_until_known(&self) -> Arc<Neighborhood> {
+        loop {
+            let neighborhood = self.get_neighborhood();
+            if neighborhood.is_known {
+                return neighborhood;
+            }
+            let _ = self
+                .watch_neighborhood()
+                .wait_for(|current| current.is_known)
+                .await;
+        }
+    }
+
     /// Publishes a new own record if anything changed. Cheap; rapid changes are coalesced.
     pub fn advertise_slice(&self, slice: Slice, reach: u64) {
-        todo!()
+        self.update_state(|state| {
+            let current = &state.own.signed.record;
+            if current.slice != slice || current.reach != reach {
+                state.update_own_record(|record| (record.slice, record.reach) = (slice, reach));
+            }
+        });
     }
-    /// Finds the holders of `address`, in bounded time. Concurrent look-ups of one range share work.
-    pub async fn find_holders(
-        self: &Arc<Self>,
-        address: Address,
-        freshness: Freshness,
-    ) -> Result<Arc<Holders>, NetError> {
-        todo!()
-    }
-    pub async fn find_peer(self: &Arc<Self>, peer_id: PeerId) -> Option<Arc<PeerRecord>> {
-        todo!()
-    }
+
     /// Reports a failed dial or a timeout: the peer leaves cached look-ups, and a neighbor is probed.
     pub fn report_unreachable(&self, peer_id: PeerId) {
-        todo!()
+        self.cache.lock().remove_peer(peer_id);
+        self.update_state(|state| {
+            state.table.remove_route(peer_id.position());
+            if state.view.is_online(peer_id) {
+                state.links.request_probe(peer_id, state.now);
+            }
+        });
     }
+
+    /// The median of the clocks of this machine and the machines that it recently contacted.
     pub fn get_network_time(&self) -> Timestamp {
-        todo!()
+        self.update_state(|state| state.time.get_time(state.now))
     }
+
     /// The latest admissible timestamp.
     pub fn get_admission_limit(&self) -> Timestamp {
         self.get_network_time()
             .saturating_add(lumen_core::MAX_FUTURE_OFFSET)
     }
+
+    /// A ticket that lists this peer and a few random neighbors.
     pub fn create_ticket(&self) -> Ticket {
-        todo!()
+        let own_address = record::truncate_address(self.network.transport().get_local_address());
+        self.update_state(|state| {
+            let neighbors = self
+                .environment
+                .with_rng(|rng| state.view.iter_online().sample(rng, TICKET_CONTACT_COUNT));
+            let addresses = neighbors
+                .into_iter()
+                .map(|member| member.signed.record.address.clone());
+            state.contacts.prefer_relays(&own_address.relay_urls);
+            Ticket {
+                secret: self.config.secret,
+                replication: self.config.replication,
+                contacts: std::iter::once(own_address).chain(addresses).collect(),
+                relay_urls: state.contacts.relay_urls.clone(),
+            }
+        })
     }
+
     /// Starts a new epoch and learns the neighborhood again, as after a restart.
     pub fn restart_discovery(&self) {
-        todo!()
+        self.update_state(State::restart_discovery);
     }
+
     /// Stores the contacts and tells connected neighbors that this peer goes offline, within a second.
     pub async fn announce_departure(&self) {
-        todo!()
+        self.tasks.lock().clear();
+        let (entry, link_ids) = self.update_state(|state| {
+            state.own.signed.has_departed = true;
+            state.update_own_record(|_| {});
+            (state.own.to_entry(state.now), state.links.list_peers())
+        });
+        let connected_ids = link_ids
+            .into_iter()
+            .filter(|peer_id| self.is_connected(*peer_id));
+        let addresses: Vec<_> = connected_ids
+            .map(record::create_connected_address)
+            .collect();
+        let pushes = join_all(
+            addresses
+                .iter()
+                .map(|address| gossip::push_entries(self, address, vec![entry.clone()])),
+        );
+        let _ = timeout(
+            DEPARTURE_TIMEOUT,
+            futures::future::join(pushes, persistence::write_contacts(self)),
+        )
+        .await;
     }
 }

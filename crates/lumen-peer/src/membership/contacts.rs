@@ -1,0 +1,186 @@
+//! The addresses that a peer remembers across restarts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lumen_core::{Address, PeerId, Timestamp};
+use lumen_net::{PeerAddress, Ticket};
+use serde::{Deserialize, Serialize};
+
+use super::record::{MachineHash, truncate_address};
+use super::routing::get_ring_distance;
+
+pub(super) const MAX_DISTANT_CONTACTS: usize = 24;
+const MAX_NEIGHBOR_CONTACTS: usize = 64;
+const MAX_TICKET_CONTACTS: usize = 32;
+const MAX_PUBLIC_CONTACTS: usize = 8;
+const MAX_LOST_CONTACTS: usize = 24;
+const MAX_RELAYS: usize = 8;
+/// The nearest remembered neighbors are dialled first: they are the likely sources of a catch-up.
+const FIRST_NEIGHBOR_SEEDS: usize = 20;
+const FIRST_TICKET_SEEDS: usize = 4;
+const FIRST_DISTANT_SEEDS: usize = 2;
+/// The seeds that discovery dials at the same time.
+pub(super) const SEED_BATCH_SIZE: usize =
+    FIRST_NEIGHBOR_SEEDS + FIRST_TICKET_SEEDS + FIRST_DISTANT_SEEDS;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Contacts {
+    /// The neighbors when the neighborhood was last known, nearest first, then earlier ones.
+    pub neighbors: Vec<PeerAddress>,
+    /// A sample of the routing table.
+    pub distant: Vec<PeerAddress>,
+    /// The contacts of tickets, newest first. Failures never evict them.
+    pub from_tickets: Vec<PeerAddress>,
+    /// The first peers that accepted a dial from this one. Failures never evict them.
+    pub public: Vec<PeerAddress>,
+    /// Neighbors that went offline without an announcement, newest first.
+    pub lost: Vec<PeerAddress>,
+    /// Neighbors lost in a suspected partition. Ordinary churn does not evict them.
+    pub partitioned: Vec<PeerAddress>,
+    pub relay_urls: Vec<String>,
+    /// The machines that were neighbors, or missing in a suspected partition, at `updated_at`.
+    /// Each is expected in every known range that contains its position.
+    pub expected_machines: BTreeMap<MachineHash, Address>,
+    /// The network time at which `neighbors` and `expected_machines` were current.
+    pub updated_at: Timestamp,
+}
+
+/// Puts `newest` before the other peers of `list`, and keeps the first `max_count`.
+fn prepend_addresses(list: &mut Vec<PeerAddress>, newest: Vec<PeerAddress>, max_count: usize) {
+    let older = std::mem::replace(list, newest);
+    list.extend(older);
+    remove_duplicates(list);
+    list.truncate(max_count);
+    list.shrink_to_fit();
+}
+
+fn remove_duplicates(list: &mut Vec<PeerAddress>) {
+    let mut peer_ids = BTreeSet::new();
+    list.retain(|address| peer_ids.insert(address.peer_id));
+}
+
+impl Contacts {
+    pub fn add_ticket(&mut self, ticket: &Ticket, own_id: PeerId) {
+        let others = ticket
+            .contacts
+            .iter()
+            .filter(|address| address.peer_id != own_id);
+        let addresses = others.cloned().map(truncate_address).collect();
+        prepend_addresses(&mut self.from_tickets, addresses, MAX_TICKET_CONTACTS);
+        self.prefer_relays(&ticket.relay_urls);
+    }
+
+    /// Puts `relay_urls` before the other relays, and keeps the first [`MAX_RELAYS`].
+    pub fn prefer_relays<'a>(&mut self, relay_urls: impl IntoIterator<Item = &'a String>) {
+        let earlier_urls = std::mem::take(&mut self.relay_urls);
+        for url in relay_urls.into_iter().cloned().chain(earlier_urls) {
+            if self.relay_urls.len() < MAX_RELAYS && !self.relay_urls.contains(&url) {
+                self.relay_urls.push(url);
+            }
+        }
+    }
+
+    /// Records a successful dial. A peer that needs no relay replaces one that has one.
+    pub fn add_reachable(&mut self, address: &PeerAddress) {
+        let is_listed = self
+            .public
+            .iter()
+            .any(|known| known.peer_id == address.peer_id);
+        if is_listed || address.socket_addresses.is_empty() {
+            return;
+        }
+        if self.public.len() < MAX_PUBLIC_CONTACTS {
+            self.public.push(address.clone());
+        } else if address.relay_urls.is_empty()
+            && let Some(relayed) = self
+                .public
+                .iter_mut()
+                .find(|known| !known.relay_urls.is_empty())
+        {
+            *relayed = address.clone();
+        }
+    }
+
+    pub fn add_lost(&mut self, addresses: Vec<PeerAddress>, is_mass_loss: bool) {
+        prepend_addresses(&mut self.lost, addresses, MAX_LOST_CONTACTS);
+        if is_mass_loss {
+            // Half of the list remains for an earlier partition that has not healed.
+            let newest = self
+                .lost
+                .iter()
+                .take(MAX_LOST_CONTACTS / 2)
+                .cloned()
+                .collect();
+            prepend_addresses(&mut self.partitioned, newest, MAX_LOST_CONTACTS);
+        }
+    }
+
+    pub fn remove_lost(&mut self, peer_id: PeerId) {
+        self.lost.retain(|lost| lost.peer_id != peer_id);
+        self.partitioned.retain(|lost| lost.peer_id != peer_id);
+    }
+
+    /// Records that a peer is online in the own ring at `address`.
+    pub fn record_return(&mut self, address: &PeerAddress) {
+        self.remove_lost(address.peer_id);
+        for known in self.from_tickets.iter_mut().chain(&mut self.public) {
+            if known.peer_id == address.peer_id {
+                known.clone_from(address);
+            }
+        }
+    }
+
+    /// Records the current neighbors and distant peers, and the relays that they use.
+    pub fn set_online_peers(
+        &mut self,
+        own_position: Address,
+        mut neighbors: Vec<PeerAddress>,
+        distant: Vec<PeerAddress>,
+    ) {
+        neighbors.sort_by_cached_key(|address| {
+            get_ring_distance(own_position, address.peer_id.position())
+        });
+        self.prefer_relays(neighbors.iter().flat_map(|address| &address.relay_urls));
+        prepend_addresses(&mut self.neighbors, neighbors, MAX_NEIGHBOR_CONTACTS);
+        prepend_addresses(&mut self.distant, distant, MAX_DISTANT_CONTACTS);
+    }
+
+    /// Every contact, in the order in which discovery dials them.
+    pub fn list_seeds(&self) -> Vec<PeerAddress> {
+        let lists = [
+            &self.from_tickets,
+            &self.public,
+            &self.neighbors,
+            &self.distant,
+            &self.partitioned,
+            &self.lost,
+        ];
+        let mut seeds: Vec<_> = (self.neighbors.iter().take(FIRST_NEIGHBOR_SEEDS))
+            .chain(self.from_tickets.iter().take(FIRST_TICKET_SEEDS))
+            .chain(self.distant.iter().take(FIRST_DISTANT_SEEDS))
+            .chain(lists.into_iter().flatten())
+            .cloned()
+            .collect();
+        remove_duplicates(&mut seeds);
+        seeds
+            .into_iter()
+            .map(|seed| self.add_ticket_addresses(seed))
+            .collect()
+    }
+
+    /// Adds what a ticket says about the same peer, because either source can be the newer one.
+    fn add_ticket_addresses(&self, mut seed: PeerAddress) -> PeerAddress {
+        let mut tickets = self.from_tickets.iter();
+        if let Some(other) = tickets.find(|other| other.peer_id == seed.peer_id) {
+            seed.socket_addresses
+                .retain(|address| !other.socket_addresses.contains(address));
+            seed.socket_addresses
+                .splice(..0, other.socket_addresses.iter().copied());
+            seed.relay_urls
+                .retain(|url| !other.relay_urls.contains(url));
+            seed.relay_urls
+                .splice(..0, other.relay_urls.iter().cloned());
+        }
+        truncate_address(seed)
+    }
+}

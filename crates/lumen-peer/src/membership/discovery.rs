@@ -1,0 +1,190 @@
+//! Learns the neighborhood at the start of an epoch, and extends the known range when it has too
+//! few machines.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use lumen_core::{Address, AddressRange};
+use lumen_net::{NetError, PeerAddress, Service};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::Membership;
+use super::contacts::SEED_BATCH_SIZE;
+use super::extent::find_missing_address;
+use super::message::{Entry, Query, Request, Scope};
+use super::search::{QUERY_TIMEOUT, Referrer, Search};
+use super::state::{Source, State};
+
+const SEED_BATCH_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_QUERY_COUNT: usize = 64;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// While no contact answers, the sockets are renewed after every this many searches.
+const SEARCHES_PER_REBIND: u32 = 3;
+/// If a ring exists, this many searches must fail before a gap in it counts as empty.
+const SEARCHES_BEFORE_CLAIM: u32 = 2;
+
+pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
+    let mut changes = membership.watch_neighborhood();
+    loop {
+        let generation = membership.update_state(|state| state.view_generation);
+        let wait_for_restart = async {
+            while membership.update_state(|state| state.view_generation) == generation {
+                let _ = changes.changed().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_restart => {}
+            () = maintain_known_range(&membership, generation) => {}
+        }
+        if !membership.network.is_paused() {
+            membership.network.transport().rebind().await;
+        }
+    }
+}
+
+/// Looks up the missing parts of the known range, for as long as the view is not discarded.
+async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
+    let mut changes = membership.watch_neighborhood();
+    let mut failure_count = 0;
+    loop {
+        let Some((target, known_range)) = membership.update_state(find_next_target) else {
+            failure_count = 0;
+            let _ = changes.changed().await;
+            continue;
+        };
+        let found = Box::pin(search_range(membership, target, known_range, failure_count)).await;
+        if let Some((range, entries)) = found {
+            membership.update_state(|state| {
+                // The entries omit `known_range`, so they suffice only if all of it is still known.
+                let is_current = state.view_generation == generation
+                    && state.view.known_range().contains_range(known_range);
+                if is_current && state.view.extend_range(range) {
+                    state.has_changed = true;
+                    state.links.request_heartbeats();
+                    // Verified entries cannot fail.
+                    let _ = state.apply_entries(entries, Source::Lookup);
+                }
+            });
+            failure_count = 0;
+            continue;
+        }
+        let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(failure_count));
+        failure_count += 1;
+        if failure_count % SEARCHES_PER_REBIND == 0
+            && !membership.network.is_paused()
+            && membership.network.get_connected_peers().is_empty()
+        {
+            membership.network.transport().rebind().await;
+        }
+        sleep(MIN_RETRY_DELAY).await;
+        let _ = timeout(
+            delay.min(MAX_RETRY_DELAY),
+            membership.request_signal.notified(),
+        )
+        .await;
+    }
+}
+
+/// Returns the next address to look up and the known range, or else finishes the discovery.
+fn find_next_target(state: &mut State) -> Option<(Address, AddressRange)> {
+    let target = find_missing_address(&state.view, &state.own, state.replication);
+    if target.is_none() && !state.is_discovered {
+        state.finish_discovery();
+    }
+    Some((target?, state.view.known_range()))
+}
+
+/// Finds a range that contains `target`, with its verified entries outside `known_range`.
+async fn search_range(
+    membership: &Arc<Membership>,
+    target: Address,
+    known_range: AddressRange,
+    failure_count: u32,
+) -> Option<(AddressRange, Vec<Entry>)> {
+    let scope = Scope::View {
+        excluded_range: known_range,
+    };
+    let mut search = Search::new(membership, Query { target, scope }, MAX_QUERY_COUNT);
+    search.add_local_candidates();
+    let mut seeds = Vec::new();
+    if known_range.is_empty() || failure_count > 0 {
+        seeds = membership.update_state(|state| state.contacts.list_seeds());
+    }
+    if let Some(answer) = search
+        .find_answer_with_seeds(dial_seeds(membership, seeds))
+        .await
+    {
+        return Some((answer.range, answer.entries));
+    }
+    let gap = find_unclaimed_range(target, known_range, &search.referrers)?;
+    let entries = search.referrers.into_iter().map(|referrer| referrer.entry);
+    let entries: Vec<_> = entries
+        .filter(|entry| entry.signed.verify_record().is_ok())
+        .collect();
+    let may_claim = gap == AddressRange::FULL || failure_count + 1 >= SEARCHES_BEFORE_CLAIM;
+    (may_claim && !entries.is_empty()).then_some((gap, entries))
+}
+
+/// The range around `target` that no reachable peer knows, as after a restart of the whole network
+/// or the loss of many adjacent peers. Its only reachable peers are those that responded.
+fn find_unclaimed_range(
+    target: Address,
+    known_range: AddressRange,
+    referrers: &[Referrer],
+) -> Option<AddressRange> {
+    referrers
+        .iter()
+        .try_fold(known_range.complement(), |gap, referrer| {
+            gap.subtract(referrer.known_range)
+                .find(|part| part.contains(target))
+        })
+}
+
+/// Dials `seeds` in batches and yields each one as its connection opens, so that no query waits for
+/// an offline peer. Dropping the stream cancels the batches that have not started.
+fn dial_seeds(
+    membership: &Arc<Membership>,
+    seeds: Vec<PeerAddress>,
+) -> impl Stream<Item = PeerAddress> {
+    let dials = FuturesUnordered::new();
+    for (index, address) in seeds.into_iter().enumerate() {
+        dials.push(async move {
+            if index >= SEED_BATCH_SIZE {
+                sleep(SEED_BATCH_INTERVAL * (index / SEED_BATCH_SIZE) as u32).await;
+            }
+            let (sender, receiver) = oneshot::channel();
+            let dial = timeout(
+                QUERY_TIMEOUT,
+                dial_seed(membership.clone(), address, sender),
+            );
+            membership
+                .environment
+                .executor
+                .spawn_detached(async move { drop(dial.await) });
+            receiver.await.ok()
+        });
+    }
+    dials.filter_map(std::future::ready)
+}
+
+/// Reports the open connection through `connected`, then takes a clock sample.
+async fn dial_seed(
+    membership: Arc<Membership>,
+    address: PeerAddress,
+    connected: oneshot::Sender<PeerAddress>,
+) -> Result<(), NetError> {
+    let stream = membership
+        .network
+        .open_stream(&address, Service::Membership)
+        .await?;
+    let _ = connected.send(address.clone());
+    membership
+        .exchange_messages(stream, &address, &Request::Ping)
+        .await?;
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! How far the known range extends to each side of the own position.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lumen_core::{Address, AddressRange, RING_LENGTH};
+
+use super::record::MachineHash;
+use super::view::{Member, View};
+
+/// The machines that must be known beyond each end of the own slice.
+const MACHINES_BEYOND_SLICE: usize = 4;
+/// The machines kept beyond the required ones, so that ordinary churn rarely needs a look-up.
+const SPARE_MACHINES: usize = 8;
+/// A side with this many peers is sufficient, however few machines they run on.
+const MAX_REQUIRED_PEERS: usize = 256;
+
+/// A direction from the own position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Side {
+    Clockwise,
+    Counterclockwise,
+}
+
+impl Side {
+    pub const BOTH: [Self; 2] = [Self::Clockwise, Self::Counterclockwise];
+
+    /// The distance from `origin` to `address` in this direction.
+    pub fn get_distance(self, origin: Address, address: Address) -> u32 {
+        match self {
+            Self::Clockwise => address.wrapping_sub(origin),
+            Self::Counterclockwise => origin.wrapping_sub(address),
+        }
+    }
+
+    /// The distance from `origin` to the last address of `range` in this direction; 0 if `range`
+    /// does not contain `origin`.
+    pub fn get_extent(self, origin: Address, range: AddressRange) -> u32 {
+        match self {
+            _ if range == AddressRange::FULL => u32::MAX,
+            _ if !range.contains(origin) => 0,
+            Self::Clockwise => self.get_distance(origin, range.end().wrapping_sub(1)),
+            Self::Counterclockwise => self.get_distance(origin, range.start()),
+        }
+    }
+
+    /// The members positioned in the known range in this direction, nearest first.
+    pub fn list_members(self, origin: Address, view: &View) -> Vec<&Member> {
+        let extent = self.get_extent(origin, view.known_range());
+        let get_distance = |member: &&Member| self.get_distance(origin, member.position);
+        let mut members: Vec<_> = view
+            .iter()
+            .filter(|member| get_distance(member) <= extent)
+            .collect();
+        members.sort_by_key(get_distance);
+        members
+    }
+}
+
+/// The distance at which `side` has the required machines and `spare_count` more; `None` if the
+/// known range ends first.
+fn find_sufficient_extent(
+    view: &View,
+    own: &Member,
+    replication: u8,
+    side: Side,
+    spare_count: usize,
+) -> Option<u32> {
+    let slice_extent = side.get_extent(own.position, own.slice_range);
+    let mut machines = BTreeSet::new();
+    let mut machines_beyond_slice = BTreeSet::new();
+    let members = side.list_members(own.position, view);
+    for (index, member) in members
+        .iter()
+        .filter(|member| member.is_online())
+        .enumerate()
+    {
+        let distance = side.get_distance(own.position, member.position);
+        if member.machine != own.machine {
+            machines.insert(member.machine);
+            if distance > slice_extent {
+                machines_beyond_slice.insert(member.machine);
+            }
+        }
+        let has_enough_machines = machines.len() >= 2 * usize::from(replication) + spare_count
+            && machines_beyond_slice.len() >= MACHINES_BEYOND_SLICE + spare_count;
+        if has_enough_machines || index + 1 >= MAX_REQUIRED_PEERS + spare_count {
+            return Some(distance);
+        }
+    }
+    None
+}
+
+/// The next address to look up, or `None` if the known range is sufficient on both sides.
+pub(super) fn find_missing_address(view: &View, own: &Member, replication: u8) -> Option<Address> {
+    let is_short = |side| find_sufficient_extent(view, own, replication, side, 0).is_none();
+    match view.known_range() {
+        AddressRange::FULL => None,
+        AddressRange::EMPTY => Some(own.position),
+        range if is_short(Side::Clockwise) => Some(range.end()),
+        range if is_short(Side::Counterclockwise) => Some(range.start().wrapping_sub(1)),
+        _ => None,
+    }
+}
+
+/// The part of the known range that has the required and the spare machines.
+pub(super) fn compute_retained_range(view: &View, own: &Member, replication: u8) -> AddressRange {
+    let [after, before] = Side::BOTH.map(|side| {
+        find_sufficient_extent(view, own, replication, side, SPARE_MACHINES)
+            .unwrap_or_else(|| side.get_extent(own.position, view.known_range()))
+    });
+    let length = (u64::from(before) + u64::from(after) + 1).min(RING_LENGTH);
+    AddressRange::new(own.position.wrapping_sub(before), length)
+}
+
+/// The other machines of the nearest 2 x `replication` peers on each side, each with the position of
+/// one of its peers.
+pub(super) fn list_nearest_machines(
+    view: &View,
+    own: &Member,
+    replication: u8,
+) -> BTreeMap<MachineHash, Address> {
+    let nearest = Side::BOTH.into_iter().flat_map(|side| {
+        let members = side.list_members(own.position, view).into_iter();
+        members
+            .filter(|member| member.is_online())
+            .take(2 * usize::from(replication))
+    });
+    nearest
+        .filter(|member| member.machine != own.machine)
+        .map(|member| (member.machine, member.position))
+        .collect()
+}

@@ -1,0 +1,208 @@
+//! The tasks that keep the view current: heartbeats, comparison of views, and pushes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId};
+use lumen_net::{NetError, PeerAddress, Service};
+use tokio::time::{sleep, timeout};
+
+use super::Membership;
+use super::client::is_remote_failure;
+use super::message::{Entry, Reply, Request, create_unexpected_reply_error};
+use super::record::{Fingerprint, create_connected_address, truncate_address};
+use super::state::{Source, State};
+use super::view::Liveness;
+
+/// The longest time between two runs of the maintenance loop.
+const TICK_INTERVAL: Duration = Duration::from_secs(2);
+/// The shortest time between two runs, and between two pushes to a link. Changes within it are
+/// sent together.
+const COALESCING_DELAY: Duration = Duration::from_millis(50);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Applies timeouts, follows the own address, and starts the heartbeats and pushes that are due.
+pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
+    let executor = &membership.environment.executor;
+    loop {
+        let address = truncate_address(membership.network.transport().get_local_address());
+        let (heartbeat_ids, push_ids) = membership.update_state(|state| {
+            if state.own.signed.record.address != address {
+                state.update_own_record(|record| record.address = address);
+            }
+            state.expire_timers();
+            state
+                .links
+                .select_links(state.own.position, &state.view, state.now);
+            (
+                state.links.start_heartbeats(state.now),
+                state.links.start_pushes(),
+            )
+        });
+        for peer_id in heartbeat_ids {
+            executor.spawn_detached(probe_link(membership.clone(), peer_id));
+        }
+        for peer_id in push_ids {
+            executor.spawn_detached(push_queued_entries(membership.clone(), peer_id));
+        }
+        if timeout(TICK_INTERVAL, membership.maintenance_signal.notified())
+            .await
+            .is_ok()
+        {
+            sleep(COALESCING_DELAY).await;
+        }
+    }
+}
+
+fn get_link_address(state: &State, peer_id: PeerId) -> PeerAddress {
+    match state
+        .view
+        .get_member(peer_id)
+        .filter(|member| member.is_online())
+    {
+        Some(member) => member.signed.record.address.clone(),
+        None => create_connected_address(peer_id),
+    }
+}
+
+pub(super) fn compute_digest(state: &State, remote_range: AddressRange) -> Fingerprint {
+    let shared = state.iter_shared(remote_range);
+    shared.fold(0, |digest, member| digest ^ member.signed.fingerprint())
+}
+
+/// Sends a heartbeat, and suspects the peer if it fails.
+async fn probe_link(membership: Arc<Membership>, peer_id: PeerId) {
+    let (address, started_at) =
+        membership.update_state(|state| (get_link_address(state, peer_id), state.now));
+    let is_silent = |state: &mut State| !state.links.was_heard_since(peer_id, started_at);
+    let was_connected = membership.is_connected(peer_id);
+    let mut result = send_heartbeat(&membership, &address).await;
+    if was_connected && is_remote_failure(&result) && membership.update_state(is_silent) {
+        // The connection may lead to an earlier process of the peer.
+        if matches!(result, Err(NetError::Timeout)) {
+            membership.network.disconnect_peer(&peer_id);
+        }
+        result = send_heartbeat(&membership, &address).await;
+    }
+    if let Ok(Some(remote_range)) = result
+        && let Err(error) = compare_views(&membership, &address, remote_range).await
+    {
+        tracing::debug!(?peer_id, %error, "the comparison of views failed");
+    }
+    membership.update_state(|state| {
+        state.links.finish_heartbeat(peer_id);
+        let is_unchanged = (state.view.get_member(peer_id)).is_some_and(|member| {
+            member.liveness == Liveness::Alive && member.changed_at <= started_at
+        });
+        if is_remote_failure(&result) && is_unchanged && is_silent(state) {
+            tracing::debug!(?peer_id, ?result, "suspecting a neighbor");
+            state.suspect_member(peer_id);
+        }
+    });
+}
+
+/// Returns the remote known range if the two views differ.
+async fn send_heartbeat(
+    membership: &Membership,
+    address: &PeerAddress,
+) -> Result<Option<AddressRange>, NetError> {
+    let known_range = membership.update_state(|state| state.view.known_range());
+    let request = Request::Heartbeat { known_range };
+    let response = membership
+        .send_request(address, &request, HEARTBEAT_TIMEOUT)
+        .await?;
+    let Reply::Digest(digest) = response.reply else {
+        return Err(create_unexpected_reply_error());
+    };
+    Ok(membership.update_state(|state| {
+        state
+            .links
+            .record_heartbeat(address.peer_id, response.known_range, state.now);
+        (digest != compute_digest(state, response.known_range)).then_some(response.known_range)
+    }))
+}
+
+/// Fetches the shared entries that this peer lacks, and queues those that the remote peer lacks.
+async fn compare_views(
+    membership: &Membership,
+    address: &PeerAddress,
+    remote_range: AddressRange,
+) -> Result<(), NetError> {
+    let request = membership.update_state(|state| Request::Compare {
+        known_range: state.view.known_range(),
+        fingerprints: state
+            .iter_shared(remote_range)
+            .map(|member| member.signed.fingerprint())
+            .collect(),
+    });
+    let response = membership
+        .send_request(address, &request, TRANSFER_TIMEOUT)
+        .await?;
+    let Reply::Difference {
+        entries,
+        unknown_fingerprints,
+    } = response.reply
+    else {
+        return Err(create_unexpected_reply_error());
+    };
+    membership.update_state(|state| {
+        state.apply_entries(entries, Source::Peer(address.peer_id))?;
+        let unknown_ids: Vec<_> = state
+            .iter_shared(remote_range)
+            .filter(|member| unknown_fingerprints.contains(&member.signed.fingerprint()))
+            .map(|member| member.peer_id())
+            .collect();
+        for subject_id in unknown_ids {
+            state.links.queue_for_link(address.peer_id, subject_id);
+        }
+        Ok(())
+    })
+}
+
+/// Sends the queue of one link. A lost push is repaired after the next heartbeat.
+async fn push_queued_entries(membership: Arc<Membership>, link_id: PeerId) {
+    while let Some((address, entries)) = membership.update_state(|state| take_push(state, link_id))
+    {
+        if let Err(error) = push_entries(&membership, &address, entries).await {
+            tracing::trace!(?link_id, %error, "a membership push failed");
+        }
+        sleep(COALESCING_DELAY).await;
+    }
+}
+
+fn take_push(state: &mut State, link_id: PeerId) -> Option<(PeerAddress, Vec<Entry>)> {
+    let subject_ids = state.links.take_queued_peers(link_id);
+    let members = subject_ids.iter().filter_map(|&peer_id| {
+        if peer_id == state.own.peer_id() {
+            Some(&state.own)
+        } else {
+            state.view.get_member(peer_id)
+        }
+    });
+    let entries = members.map(|member| member.to_entry(state.now));
+    (!subject_ids.is_empty()).then(|| (get_link_address(state, link_id), entries.collect()))
+}
+
+/// Sends one push, and waits until the remote side has applied it and closed the stream.
+pub(super) async fn push_entries(
+    membership: &Membership,
+    address: &PeerAddress,
+    entries: Vec<Entry>,
+) -> Result<(), NetError> {
+    let push = async {
+        let mut stream = membership
+            .network
+            .open_stream(address, Service::Membership)
+            .await?;
+        stream.sender.send_message(&Request::Push(entries)).await?;
+        drop(stream.sender);
+        match stream.receiver.receive_frame(0).await {
+            Ok(_) | Err(NetError::Closed) => Ok(()),
+            Err(error) => Err(error),
+        }
+    };
+    timeout(HEARTBEAT_TIMEOUT, push)
+        .await
+        .map_err(|_| NetError::Timeout)?
+}

@@ -1,0 +1,248 @@
+//! Links: the few neighbors with which a peer exchanges heartbeats and changed entries. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, PeerId};
+use tokio::time::Instant;
+
+use super::extent::Side;
+use super::message::MAX_PUSH_ENTRIES;
+use super::view::{Liveness, Member, View};
+
+/// The heartbeat interval of the nearest alive peer on each side, which detects failures.
+const MONITOR_INTERVAL: Duration = Duration::from_secs(5);
+/// The heartbeat interval of the other links, which shorten the paths of pushes.
+const SHORTCUT_INTERVAL: Duration = Duration::from_secs(15);
+/// Which online peers on each side are links, counted from 1. Both ends choose each other.
+const LINK_RANKS: [usize; 3] = [1, 3, 9];
+/// An incoming heartbeat replaces an outgoing one, but only a response carries a clock sample.
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a peer that was not selected receives pushes after its last heartbeat.
+const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(25);
+/// Each adjacent failure adds this many monitored peers, so that a run of n failed peers is
+/// detected in log n timeouts.
+const MONITORS_PER_FAILURE: usize = 3;
+const RECENT_FAILURE_PERIOD: Duration = Duration::from_secs(20);
+/// The bound on links, beyond which further subscriptions are ignored.
+const MAX_LINKS: usize = 96;
+
+#[derive(Default)]
+struct Link {
+    /// `None` for a subscriber that this peer did not select.
+    heartbeat_interval: Option<Duration>,
+    /// The remote known range; `None` before the first heartbeat.
+    known_range: Option<AddressRange>,
+    heard_at: Option<Instant>,
+    /// `None` if a heartbeat is due at once.
+    heartbeat_sent_at: Option<Instant>,
+    is_probe_requested: bool,
+    is_heartbeat_running: bool,
+    is_push_running: bool,
+    /// The peers whose entries the remote side may lack.
+    queued_peers: BTreeSet<PeerId>,
+}
+
+impl Link {
+    fn was_heard_within(&self, period: Duration, now: Instant) -> bool {
+        self.heard_at.is_some_and(|time| now - time < period)
+    }
+
+    fn is_heartbeat_due(&self, now: Instant) -> bool {
+        let is_scheduled = self.heartbeat_interval.is_some_and(|interval| {
+            self.heartbeat_sent_at.is_none_or(|sent_at| {
+                now - sent_at >= MAX_HEARTBEAT_INTERVAL
+                    || (now - sent_at >= interval && !self.was_heard_within(interval, now))
+            })
+        });
+        !self.is_heartbeat_running && (is_scheduled || self.is_probe_requested)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    links: BTreeMap<PeerId, Link>,
+    /// Whether the maintenance loop should run before its next tick.
+    pub has_pending_work: bool,
+}
+
+impl Links {
+    pub fn request_selection(&mut self) {
+        self.has_pending_work = true;
+    }
+
+    /// Chooses the links for the current view, and drops expired subscribers.
+    pub fn select_links(&mut self, own_position: Address, view: &View, now: Instant) {
+        for link in self.links.values_mut() {
+            link.heartbeat_interval = None;
+        }
+        for side in Side::BOTH {
+            let mut members = side.list_members(own_position, view);
+            self.select_monitored_peers(&members, now);
+            members.retain(|member| member.is_online());
+            self.select_shortcuts(own_position, side, &members);
+        }
+        self.links.retain(|_, link| {
+            link.heartbeat_interval.is_some()
+                || link.is_probe_requested
+                || link.is_heartbeat_running
+                || link.was_heard_within(SUBSCRIPTION_LIFETIME, now)
+        });
+    }
+
+    fn select_link(&mut self, member: &Member, interval: Duration) -> &Link {
+        let link = self.links.entry(member.peer_id()).or_default();
+        link.heartbeat_interval = Some(
+            link.heartbeat_interval
+                .map_or(interval, |other| other.min(interval)),
+        );
+        link
+    }
+
+    /// Monitors one side up to the nearest peer that answers.
+    fn select_monitored_peers(&mut self, members: &[&Member], now: Instant) {
+        let mut remaining_count = 1;
+        for member in members {
+            if member.liveness == Liveness::Alive {
+                let link = self.select_link(member, MONITOR_INTERVAL);
+                remaining_count -= 1;
+                if remaining_count == 0 || link.was_heard_within(MONITOR_INTERVAL * 3 / 2, now) {
+                    return;
+                }
+            } else if !member.signed.has_departed && now - member.changed_at < RECENT_FAILURE_PERIOD
+            {
+                remaining_count += MONITORS_PER_FAILURE;
+            }
+        }
+    }
+
+    /// Links to the peers at [`LINK_RANKS`], and further out wherever no link's known range has a
+    /// peer of the own known range: otherwise nobody would report its changes.
+    fn select_shortcuts(&mut self, own_position: Address, side: Side, online_members: &[&Member]) {
+        let mut covered_range = None;
+        for (index, member) in online_members.iter().enumerate() {
+            let is_uncovered = index >= LINK_RANKS[LINK_RANKS.len() - 1]
+                && side.get_distance(own_position, member.position) <= u32::MAX / 2
+                && covered_range
+                    .is_some_and(|range: AddressRange| !range.contains(member.position));
+            if is_uncovered || LINK_RANKS.contains(&(index + 1)) {
+                covered_range = self.select_link(member, SHORTCUT_INTERVAL).known_range;
+            }
+        }
+    }
+
+    /// Records a heartbeat from `peer_id`, or its response to one, and subscribes it to pushes.
+    pub fn record_heartbeat(&mut self, peer_id: PeerId, known_range: AddressRange, now: Instant) {
+        if self.links.len() < MAX_LINKS || self.links.contains_key(&peer_id) {
+            let link = self.links.entry(peer_id).or_default();
+            link.known_range = Some(known_range);
+            link.heard_at = Some(now);
+        }
+    }
+
+    /// Schedules one heartbeat to `peer_id`, unless it answered just now.
+    pub fn request_probe(&mut self, peer_id: PeerId, now: Instant) {
+        let link = self.links.entry(peer_id).or_default();
+        if !link.is_heartbeat_running && !link.was_heard_within(MONITOR_INTERVAL, now) {
+            link.is_probe_requested = true;
+            self.has_pending_work = true;
+        }
+    }
+
+    /// Schedules a heartbeat to every selected link, which tells it the own known range.
+    pub fn request_heartbeats(&mut self) {
+        for link in self.links.values_mut() {
+            link.heartbeat_sent_at = None;
+        }
+        self.has_pending_work = true;
+    }
+
+    /// Returns the peers whose heartbeat is due. Each needs a call of [`Self::finish_heartbeat`].
+    pub fn start_heartbeats(&mut self, now: Instant) -> Vec<PeerId> {
+        let due_links = self
+            .links
+            .iter_mut()
+            .filter(|(_, link)| link.is_heartbeat_due(now));
+        due_links
+            .map(|(peer_id, link)| {
+                link.is_heartbeat_running = true;
+                link.is_probe_requested = false;
+                link.heartbeat_sent_at = Some(now);
+                *peer_id
+            })
+            .collect()
+    }
+
+    pub fn finish_heartbeat(&mut self, peer_id: PeerId) {
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            link.is_heartbeat_running = false;
+            self.has_pending_work |= link.heartbeat_sent_at.is_none();
+        }
+    }
+
+    pub fn was_heard_since(&self, peer_id: PeerId, time: Instant) -> bool {
+        self.links
+            .get(&peer_id)
+            .is_some_and(|link| link.heard_at > Some(time))
+    }
+
+    pub fn list_peers(&self) -> Vec<PeerId> {
+        self.links.keys().copied().collect()
+    }
+
+    /// Queues the entry of `subject_id` for every link.
+    pub fn queue_for_all(&mut self, subject_id: PeerId) {
+        for link in self.links.values_mut() {
+            self.has_pending_work |= link.queued_peers.insert(subject_id);
+        }
+    }
+
+    /// Queues the entry of `member` for the links whose known range it is relevant to.
+    pub fn queue_where_relevant(&mut self, member: &Member) {
+        for link in self.links.values_mut() {
+            if link
+                .known_range
+                .is_none_or(|range| member.is_relevant_to(range))
+            {
+                self.has_pending_work |= link.queued_peers.insert(member.peer_id());
+            }
+        }
+    }
+
+    pub fn queue_for_link(&mut self, link_id: PeerId, subject_id: PeerId) {
+        if let Some(link) = self.links.get_mut(&link_id) {
+            self.has_pending_work |= link.queued_peers.insert(subject_id);
+        }
+    }
+
+    /// Records that `link_id` has the current entry of `subject_id`.
+    pub fn cancel_for_link(&mut self, link_id: PeerId, subject_id: PeerId) {
+        if let Some(link) = self.links.get_mut(&link_id) {
+            link.queued_peers.remove(&subject_id);
+        }
+    }
+
+    /// Returns the links that need a push task, which calls [`Self::take_queued_peers`] until the
+    /// result is empty.
+    pub fn start_pushes(&mut self) -> Vec<PeerId> {
+        let links = self.links.iter_mut();
+        links
+            .filter(|(_, link)| !link.is_push_running && !link.queued_peers.is_empty())
+            .map(|(peer_id, link)| {
+                link.is_push_running = true;
+                *peer_id
+            })
+            .collect()
+    }
+
+    /// Removes and returns the subjects of the next push to `link_id`.
+    pub fn take_queued_peers(&mut self, link_id: PeerId) -> Vec<PeerId> {
+        let Some(link) = self.links.get_mut(&link_id) else {
+            return Vec::new();
+        };
+        link.is_push_running = !link.queued_peers.is_empty();
+        std::iter::from_fn(|| link.queued_peers.pop_first())
+            .take(MAX_PUSH_ENTRIES)
+            .collect()
+    }
+}

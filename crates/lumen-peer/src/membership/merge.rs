@@ -1,0 +1,150 @@
+//! Finds other rings by looking up the own position through peers that are not in the view.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::{AddressRange, PeerId, RING_LENGTH};
+use lumen_net::PeerAddress;
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use tokio::time::sleep;
+
+use super::Membership;
+use super::message::{Query, Scope};
+use super::record::create_connected_address;
+use super::search::Search;
+use super::state::{Source, State};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// A lost contact and a permanent one are probed once in this many rounds.
+const ROUNDS_PER_CONTACT_PROBE: usize = 4;
+/// The own position is looked up through a distant peer once in this many rounds.
+const ROUNDS_PER_DISTANT_PROBE: usize = 60;
+const MAX_QUERY_COUNT: usize = 6;
+const MAX_UNLISTED_PEERS: usize = 4;
+/// A joining peer enters the view within this time of its first message.
+const JOIN_DELAY: Duration = Duration::from_secs(3);
+const FIRST_TICKET_PROBE_COUNT: usize = 4;
+
+/// Notes a message from `peer_id`. If the peer should be in the view and does not enter it soon, it
+/// belongs to another ring.
+pub(super) fn record_message(state: &mut State, peer_id: PeerId) {
+    if state.unlisted_peers.len() < MAX_UNLISTED_PEERS && state.is_unlisted(peer_id) {
+        state.unlisted_peers.entry(peer_id).or_insert(state.now);
+    }
+}
+
+/// `ticket_contacts` are probed first: a ticket given to a peer with stored contacts can lead to
+/// another ring than they do.
+pub(super) async fn run_merge_loop(
+    membership: Arc<Membership>,
+    mut ticket_contacts: Vec<PeerAddress>,
+) {
+    ticket_contacts.truncate(FIRST_TICKET_PROBE_COUNT);
+    let mut addresses = ticket_contacts;
+    let first_round: u16 = membership.environment.with_rng(|rng| rng.random());
+    for round in usize::from(first_round).. {
+        membership.wait_until_known().await;
+        let probes = join_all(
+            addresses
+                .into_iter()
+                .map(|address| probe_contact(&membership, address)),
+        );
+        tokio::join!(probes, sleep(ROUND_INTERVAL));
+        addresses = select_contacts(&membership, round);
+    }
+}
+
+fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
+    let is_partition_suspected = membership.get_neighborhood().is_partition_suspected;
+    let environment = &membership.environment;
+    membership.update_state(|state| {
+        let now = state.now;
+        let unlisted = state
+            .unlisted_peers
+            .extract_if(.., |_, heard_at| now - *heard_at >= JOIN_DELAY);
+        let mut addresses: Vec<_> = unlisted
+            .map(|(peer_id, _)| create_connected_address(peer_id))
+            .collect();
+        let contacts = &state.contacts;
+        let (cycle, phase) = (
+            round / ROUNDS_PER_CONTACT_PROBE,
+            round % ROUNDS_PER_CONTACT_PROBE,
+        );
+        if is_partition_suspected {
+            addresses.extend(select_in_rotation(
+                state,
+                contacts.partitioned.iter(),
+                round,
+            ));
+        }
+        if phase == 0 {
+            // The newest loss is the most likely one to be a partition, so it has every other turn.
+            let count = if cycle % 2 == 0 { 1 } else { usize::MAX };
+            let lost = contacts
+                .lost
+                .iter()
+                .take(count)
+                .chain(&contacts.partitioned);
+            addresses.extend(select_in_rotation(state, lost, cycle / 2));
+        }
+        // Many peers share the permanent contacts. Scaling by the known fraction of the ring keeps
+        // the load on each of those independent of the network size.
+        let known_fraction = state.view.known_range().length() as f64 / RING_LENGTH as f64;
+        if phase == ROUNDS_PER_CONTACT_PROBE / 2
+            && environment.with_rng(|rng| rng.random_bool(known_fraction))
+        {
+            let permanent = contacts.from_tickets.iter().chain(&contacts.public);
+            addresses.extend(select_in_rotation(state, permanent, cycle));
+        }
+        if round.is_multiple_of(ROUNDS_PER_DISTANT_PROBE) {
+            let route = environment.with_rng(|rng| state.table.iter().choose(rng));
+            addresses.extend(route.map(|route| route.address.clone()));
+        }
+        addresses
+    })
+}
+
+/// Selects among the `addresses` that are not online neighbors; consecutive turns visit them all.
+fn select_in_rotation<'a>(
+    state: &State,
+    addresses: impl Iterator<Item = &'a PeerAddress>,
+    turn: usize,
+) -> Option<PeerAddress> {
+    let absent: Vec<_> = addresses
+        .filter(|address| !state.view.is_online(address.peer_id))
+        .collect();
+    Some(absent[turn.checked_rem(absent.len())?].clone())
+}
+
+/// Looks up the own position through `address` alone, and merges the view that this finds.
+async fn probe_contact(membership: &Membership, address: PeerAddress) {
+    let query = Query {
+        target: membership.get_own_record().position(),
+        scope: Scope::View {
+            excluded_range: AddressRange::EMPTY,
+        },
+    };
+    let mut search = Search::new(membership, query, MAX_QUERY_COUNT);
+    search.stops_at_neighbor = true;
+    let peer_id = address.peer_id;
+    search.add_candidate(address);
+    let answer = search.find_answer().await;
+    membership.update_state(|state| {
+        let has_responded = answer.is_some() || !search.referrers.is_empty();
+        if has_responded && !state.is_unlisted(peer_id) {
+            state.contacts.remove_lost(peer_id);
+        }
+        if let Some(answer) = answer {
+            // Each ring may hold tombstones for the other. The link carries them to their subjects
+            // as suspicions, and carries the refutations back.
+            state.links.request_probe(answer.responder_id, state.now);
+            state
+                .links
+                .record_heartbeat(answer.responder_id, answer.range, state.now);
+            // Verified entries cannot fail.
+            let _ = state.apply_entries(answer.entries, Source::Peer(answer.responder_id));
+        }
+    });
+}

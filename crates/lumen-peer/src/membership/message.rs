@@ -1,0 +1,108 @@
+//! The messages of the membership service, documented in docs/protocol/membership.md.
+
+use std::collections::BTreeSet;
+
+use lumen_core::{Address, AddressRange, Timestamp};
+use lumen_net::PeerAddress;
+use serde::{Deserialize, Serialize};
+
+use super::record::{Fingerprint, MachineHash, SignedRecord};
+
+pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
+pub(super) const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// The most entries in one push. That many records of maximal size fit in a request.
+pub(super) const MAX_PUSH_ENTRIES: usize = 48;
+/// The most contacts in a referral.
+pub(super) const MAX_REFERRAL_CONTACTS: usize = 8;
+/// The most contacts in a sample of the routing table.
+pub(super) const MAX_SAMPLE_CONTACTS: usize = 64;
+
+/// A signed record with the sender's knowledge of that peer's liveness.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub signed: SignedRecord,
+    /// A probe of the peer failed while this was its newest record.
+    pub is_suspected: bool,
+    /// Zero once the peer has been part of a ring for too long to count as joining.
+    pub seconds_until_established: u8,
+}
+
+/// An unsigned routing hint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Contact {
+    /// How to dial the peer.
+    pub address: PeerAddress,
+    /// The time since the peer was last known to be online.
+    pub age_seconds: u32,
+}
+
+/// Asks for the peers around an address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Query {
+    pub target: Address,
+    pub scope: Scope,
+}
+
+/// Which entries answer a query.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Scope {
+    /// Those relevant to a short range around the target.
+    Holders,
+    /// Those relevant to the responder's known range and not to `excluded_range`.
+    View { excluded_range: AddressRange },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Answered by [`Reply::Pong`].
+    Ping,
+    /// Subscribes to changes relevant to `known_range`. Answered by [`Reply::Digest`].
+    Heartbeat { known_range: AddressRange },
+    /// Lists the records behind a digest that differed. Answered by [`Reply::Difference`].
+    Compare {
+        known_range: AddressRange,
+        fingerprints: BTreeSet<Fingerprint>,
+    },
+    /// Changed entries. Not answered.
+    Push(Vec<Entry>),
+    /// Answered by [`Reply::Found`] if the target is in the responder's known range, otherwise by
+    /// [`Reply::Referral`].
+    Query(Query),
+    /// Asks for contacts spread over a range. Answered by [`Reply::Sample`].
+    Sample(AddressRange),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Response {
+    pub machine: MachineHash,
+    /// The responder's raw wall clock.
+    pub clock: Timestamp,
+    pub known_range: AddressRange,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Pong,
+    /// The XOR of the fingerprints of the online peers relevant to both known ranges.
+    Digest(Fingerprint),
+    Difference {
+        /// The online peers that the requester did not list.
+        entries: Vec<Entry>,
+        /// The listed records that are not online in the responder's view.
+        unknown_fingerprints: BTreeSet<Fingerprint>,
+    },
+    Found {
+        range: AddressRange,
+        entries: Vec<Entry>,
+    },
+    Referral {
+        responder: Entry,
+        contacts: Vec<Contact>,
+    },
+    Sample(Vec<Contact>),
+}
+
+pub(super) fn create_unexpected_reply_error() -> lumen_net::NetError {
+    lumen_net::NetError::Protocol("the membership reply does not match the request".into())
+}

@@ -1,0 +1,154 @@
+//! Network time, and the detection of jumps of the own wall clock.
+//!
+//! A sample is a remote clock minus the own monotonic clock, so a step of the own wall clock leaves
+//! the samples valid. A suspend stops the monotonic clock and makes them all too low by its length.
+//! Locally both look like a forward jump of the wall clock; the next sample tells them apart.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::Timestamp;
+use tokio::time::Instant;
+
+use super::record::MachineHash;
+
+const MAX_SAMPLES: usize = 64;
+/// Samples expire only while more than this many remain.
+const MIN_RETAINED_SAMPLES: usize = 8;
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(900);
+/// A slower response gives no sample, because its error can be half of its round-trip time.
+const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// The smallest forward jump of the wall clock that is tracked.
+const MIN_JUMP: Duration = Duration::from_secs(1);
+/// A jump that no sample has explained within this time counts as a suspend until one does.
+const JUMP_TIMEOUT: Duration = Duration::from_secs(10);
+
+struct Sample {
+    offset_us: i64,
+    taken_at: Instant,
+}
+
+struct Jump {
+    length_us: i64,
+    detected_at: Instant,
+}
+
+pub(super) struct NetworkTime {
+    origin: Instant,
+    /// The own wall clock minus the monotonic time since `origin`.
+    own_offset_us: i64,
+    samples: BTreeMap<MachineHash, Sample>,
+    /// The two sample offsets between which the own clock is the median.
+    median_bounds_us: Option<(i64, i64)>,
+    unexplained_jump: Option<Jump>,
+}
+
+impl NetworkTime {
+    pub fn new(wall_time: Timestamp, now: Instant) -> Self {
+        Self {
+            origin: now,
+            own_offset_us: wall_time.0,
+            samples: BTreeMap::new(),
+            median_bounds_us: None,
+            unexplained_jump: None,
+        }
+    }
+
+    fn get_elapsed_us(&self, instant: Instant) -> i64 {
+        (instant - self.origin).as_micros() as i64
+    }
+
+    /// Records a reading of the own wall clock, and returns how far it jumped forward.
+    pub fn observe_own_clock(&mut self, wall_time: Timestamp, now: Instant) -> Duration {
+        let offset_us = wall_time.0.saturating_sub(self.get_elapsed_us(now));
+        let jump_us = offset_us.saturating_sub(self.own_offset_us).max(0);
+        self.own_offset_us = offset_us;
+        let jump = Duration::from_micros(jump_us.unsigned_abs());
+        if jump >= MIN_JUMP {
+            let earlier_us = self
+                .unexplained_jump
+                .take()
+                .map_or(0, |jump| jump.length_us);
+            self.unexplained_jump = Some(Jump {
+                length_us: jump_us.saturating_add(earlier_us),
+                detected_at: now,
+            });
+        }
+        jump
+    }
+
+    /// Records the clock of another machine, from the response to a request sent at `sent_at`.
+    pub fn add_sample(
+        &mut self,
+        machine: MachineHash,
+        clock: Timestamp,
+        sent_at: Instant,
+        now: Instant,
+    ) {
+        let spans_jump =
+            (self.unexplained_jump.as_ref()).is_some_and(|jump| sent_at < jump.detected_at);
+        if spans_jump || now - sent_at > MAX_SAMPLE_ROUND_TRIP {
+            return;
+        }
+        let offset_us = clock
+            .0
+            .saturating_sub(self.get_elapsed_us(sent_at + (now - sent_at) / 2));
+        if let Some(jump) = self.unexplained_jump.take() {
+            self.explain_jump(&jump, machine, offset_us);
+        }
+        self.samples.insert(
+            machine,
+            Sample {
+                offset_us,
+                taken_at: now,
+            },
+        );
+        while self.samples.len() > MIN_RETAINED_SAMPLES
+            && let Some((&oldest, sample)) = self
+                .samples
+                .iter()
+                .min_by_key(|(_, sample)| sample.taken_at)
+            && (self.samples.len() > MAX_SAMPLES || now - sample.taken_at > SAMPLE_LIFETIME)
+        {
+            self.samples.remove(&oldest);
+        }
+        let mut offsets: Vec<i64> = self
+            .samples
+            .values()
+            .map(|sample| sample.offset_us)
+            .collect();
+        offsets.sort_unstable();
+        let middle = offsets.len() / 2;
+        self.median_bounds_us = (middle > 0).then(|| (offsets[middle - 1], offsets[middle]));
+    }
+
+    /// Advances the samples by `jump` if the first offset measured after it shows a suspend.
+    fn explain_jump(&mut self, jump: &Jump, machine: MachineHash, offset_us: i64) {
+        let previous_us = self.samples.get(&machine).map(|sample| sample.offset_us);
+        let Some(previous_us) = previous_us.or(self.median_bounds_us.map(|(low, _)| low)) else {
+            self.samples.clear();
+            return;
+        };
+        if offset_us.saturating_sub(previous_us) > jump.length_us / 2 {
+            for sample in self.samples.values_mut() {
+                sample.offset_us = sample.offset_us.saturating_add(jump.length_us);
+            }
+        }
+    }
+
+    /// The lower median of the samples and the own clock; the own clock with fewer than 3 of them.
+    pub fn get_time(&self, now: Instant) -> Timestamp {
+        let suspend_us = (self.unexplained_jump.as_ref())
+            .filter(|jump| now - jump.detected_at >= JUMP_TIMEOUT)
+            .map_or(0, |jump| jump.length_us);
+        let offset_us = self
+            .median_bounds_us
+            .map_or(self.own_offset_us, |(low, high)| {
+                self.own_offset_us.clamp(
+                    low.saturating_add(suspend_us),
+                    high.saturating_add(suspend_us),
+                )
+            });
+        Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
+    }
+}

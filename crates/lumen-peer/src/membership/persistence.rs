@@ -1,0 +1,82 @@
+//! Reads and writes the contacts file, and passes the relays that it lists to the transport.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use lumen_store::{StateFiles, StoreError};
+use tokio::time::{sleep, timeout};
+
+use super::contacts::Contacts;
+use super::{Membership, Neighborhood};
+use crate::Environment;
+
+const CONTACTS_FILE: &str = "contacts";
+const FORMAT_VERSION: u16 = 1;
+const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(300);
+
+pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts, StoreError> {
+    let files = StateFiles::new(environment.file_system.clone());
+    let read = environment
+        .executor
+        .run_disk_job(move || files.read_value(CONTACTS_FILE, FORMAT_VERSION));
+    Ok(read.await?.unwrap_or_default())
+}
+
+/// Writes the current contacts. After a failure the earlier file remains.
+pub(super) async fn write_contacts(membership: &Membership) {
+    let guard = membership.contacts_file_lock.clone().lock_owned().await;
+    let contacts = membership.update_state(|state| {
+        state.update_contacts();
+        state.contacts.clone()
+    });
+    let files = StateFiles::new(membership.environment.file_system.clone());
+    let write = membership.environment.executor.run_disk_job(move || {
+        let _guard = guard;
+        files.write_value(CONTACTS_FILE, FORMAT_VERSION, &contacts)
+    });
+    if let Err(error) = write.await {
+        tracing::warn!(%error, "the contacts file cannot be written");
+    }
+}
+
+/// Writes the contacts periodically, and as soon as they differ substantially from the file.
+pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ticket: bool) {
+    let mut changes = membership.watch_neighborhood();
+    let mut written_ids: BTreeSet<PeerId> = BTreeSet::new();
+    let mut was_partition_suspected = false;
+    if has_new_ticket {
+        write_contacts(&membership).await;
+    }
+    loop {
+        let differs_from_file = |current: &Arc<Neighborhood>| {
+            let neighbors = current.neighbors.iter();
+            let new_count = neighbors
+                .filter(|peer| !written_ids.contains(&peer.peer_id()))
+                .count();
+            current.is_known
+                && (new_count * 4 > written_ids.len()
+                    || current.is_partition_suspected != was_partition_suspected)
+        };
+        let _ = timeout(MAX_WRITE_INTERVAL, changes.wait_for(differs_from_file)).await;
+        let neighborhood = membership.wait_until_known().await;
+        written_ids = neighborhood
+            .neighbors
+            .iter()
+            .map(|peer| peer.peer_id())
+            .collect();
+        was_partition_suspected = neighborhood.is_partition_suspected;
+        write_contacts(&membership).await;
+        offer_relays(&membership).await;
+        sleep(MIN_WRITE_INTERVAL).await;
+    }
+}
+
+pub(super) async fn offer_relays(membership: &Membership) {
+    let relay_urls = membership.update_state(|state| state.contacts.relay_urls.clone());
+    if !relay_urls.is_empty() {
+        membership.network.transport().add_relays(&relay_urls).await;
+    }
+}

@@ -1,0 +1,131 @@
+//! Peer records and their signatures.
+
+use std::sync::Arc;
+
+use lumen_core::{Address, PeerId, SecretKey, Signature, Slice};
+use lumen_net::{NetError, PeerAddress};
+use serde::{Deserialize, Serialize};
+
+use crate::PeerConfig;
+
+const SIGNATURE_CONTEXT: &[u8] = b"lumen-peer-record-v1";
+const MAX_SOCKET_ADDRESSES: usize = 16;
+const MAX_RELAY_URLS: usize = 4;
+const MAX_RELAY_URL_BYTES: usize = 256;
+const MAX_CHUNKS: usize = 256;
+
+/// What a peer advertises about itself. It travels with the peer's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerRecord {
+    /// How to dial the peer.
+    pub address: PeerAddress,
+    /// Peers with equal machine IDs count as one replica.
+    pub machine_id: Arc<str>,
+    /// A record supersedes the same peer's records of lower versions.
+    pub version: u64,
+    /// How many addresses clockwise from its position the peer's quota lets it cover.
+    pub reach: u64,
+    /// The addresses that the peer holds, with their states.
+    pub slice: Slice,
+}
+
+impl PeerRecord {
+    /// The peer's public key.
+    pub fn peer_id(&self) -> PeerId {
+        self.address.peer_id
+    }
+
+    /// The peer's position on the ring.
+    pub fn position(&self) -> Address {
+        self.address.peer_id.position()
+    }
+}
+
+/// A 64-bit hash of a machine ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct MachineHash([u8; 8]);
+
+impl MachineHash {
+    pub fn from_machine_id(machine_id: &str) -> Self {
+        let hash = blake3::hash(machine_id.as_bytes());
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// Identifies one signed record when two peers compare their views.
+pub(super) type Fingerprint = u64;
+
+/// A peer record with the signature of the peer that it describes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SignedRecord {
+    pub record: Arc<PeerRecord>,
+    /// The peer announces that it goes offline.
+    pub has_departed: bool,
+    pub signature: Signature,
+}
+
+impl SignedRecord {
+    pub fn sign_record(key: &SecretKey, record: PeerRecord, has_departed: bool) -> Self {
+        Self {
+            signature: key.sign_message(SIGNATURE_CONTEXT, &encode_record(&record, has_departed)),
+            record: Arc::new(record),
+            has_departed,
+        }
+    }
+
+    /// Checks the bound of every field, and the signature.
+    pub fn verify_record(&self) -> Result<(), NetError> {
+        let record = &self.record;
+        let is_valid = is_address_bounded(&record.address)
+            && (1..=PeerConfig::MAX_MACHINE_ID_BYTES).contains(&record.machine_id.len())
+            && record.slice.chunks().len() <= MAX_CHUNKS
+            && record.peer_id().public_key().verify_message(
+                SIGNATURE_CONTEXT,
+                &encode_record(record, self.has_departed),
+                self.signature,
+            );
+        let create_error =
+            || NetError::Protocol(format!("invalid peer record for {}", record.peer_id()));
+        is_valid.then_some(()).ok_or_else(create_error)
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::from_le_bytes(std::array::from_fn(|index| self.signature.0[1][index]))
+    }
+
+    /// Orders the records of one peer. The fingerprint decides between equal versions, which a
+    /// peer can sign before and after a restart.
+    pub fn precedence(&self) -> (u64, Fingerprint) {
+        (self.record.version, self.fingerprint())
+    }
+}
+
+fn encode_record(record: &PeerRecord, has_departed: bool) -> Vec<u8> {
+    postcard::to_vec(&(record, has_departed)).expect("a peer record is serializable")
+}
+
+/// Whether `address` is small enough to store and forward.
+pub(super) fn is_address_bounded(address: &PeerAddress) -> bool {
+    address.socket_addresses.len() <= MAX_SOCKET_ADDRESSES
+        && address.relay_urls.len() <= MAX_RELAY_URLS
+        && (address.relay_urls.iter()).all(|url| url.len() <= MAX_RELAY_URL_BYTES)
+}
+
+/// Drops the parts of `address` that exceed the bounds of [`is_address_bounded`].
+pub(super) fn truncate_address(mut address: PeerAddress) -> PeerAddress {
+    address.socket_addresses.truncate(MAX_SOCKET_ADDRESSES);
+    address
+        .relay_urls
+        .retain(|url| url.len() <= MAX_RELAY_URL_BYTES);
+    address.relay_urls.truncate(MAX_RELAY_URLS);
+    address
+}
+
+/// An address that reaches `peer_id` only over an open connection.
+pub(super) fn create_connected_address(peer_id: PeerId) -> PeerAddress {
+    PeerAddress {
+        peer_id,
+        socket_addresses: Vec::new(),
+        relay_urls: Vec::new(),
+    }
+}

@@ -1,0 +1,211 @@
+//! The iterative search for a peer whose known range contains an address.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::stream::{FusedStream, FuturesUnordered};
+use futures::{Stream, StreamExt};
+use lumen_core::{Address, AddressRange, PeerId};
+use lumen_net::PeerAddress;
+use tokio::time::sleep;
+
+use super::Membership;
+use super::message::{Entry, MAX_REFERRAL_CONTACTS, Query, Reply, Request, Response, Scope};
+use super::record::{create_connected_address, is_address_bounded};
+use super::routing::{get_ring_distance, rank_candidate, select_nearest};
+use super::view::MAX_MEMBERS;
+
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_PARALLEL_QUERIES: usize = 8;
+/// The routes nearest to the target with which a search starts.
+const INITIAL_ROUTE_COUNT: usize = 16;
+/// A query on a new connection takes 2.2 round trips. After 3, a further peer is asked.
+const HEDGE_ROUND_TRIPS: u32 = 3;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// The reply of a peer whose known range contains the target. Every record is verified.
+pub(super) struct Answer {
+    pub responder_id: PeerId,
+    pub range: AddressRange,
+    pub entries: Vec<Entry>,
+}
+
+/// A peer that responded without knowing the target. Its record is not verified.
+pub(super) struct Referrer {
+    pub entry: Entry,
+    pub known_range: AddressRange,
+}
+
+pub(super) struct Search<'a> {
+    membership: &'a Membership,
+    query: Query,
+    known_length: u64,
+    /// The position of the ideal responder.
+    preferred_position: Address,
+    candidates: BTreeMap<((bool, u32), PeerId), PeerAddress>,
+    seen_ids: BTreeSet<PeerId>,
+    remaining_query_count: usize,
+    /// The queries that may run at once. It grows while no response arrives.
+    parallelism: usize,
+    /// Ends the search once the best candidate is an online neighbor.
+    pub stops_at_neighbor: bool,
+    pub referrers: Vec<Referrer>,
+}
+
+impl<'a> Search<'a> {
+    /// A search without candidates that sends at most `max_query_count` queries.
+    pub fn new(membership: &'a Membership, query: Query, max_query_count: usize) -> Self {
+        let (own_id, known_length) = membership
+            .update_state(|state| (state.own.peer_id(), state.view.known_range().length()));
+        // Holders precede their addresses. If one answers, the caller reuses its connection.
+        let offset = match query.scope {
+            Scope::Holders => (known_length / 10) as u32,
+            Scope::View { .. } => 0,
+        };
+        Self {
+            membership,
+            query,
+            known_length,
+            preferred_position: query.target.wrapping_sub(offset),
+            candidates: BTreeMap::new(),
+            seen_ids: BTreeSet::from([own_id]),
+            remaining_query_count: max_query_count,
+            parallelism: 1,
+            stops_at_neighbor: false,
+            referrers: Vec::new(),
+        }
+    }
+
+    pub fn add_candidate(&mut self, address: PeerAddress) {
+        let peer_id = address.peer_id;
+        if is_address_bounded(&address) && self.seen_ids.insert(peer_id) {
+            let distance = get_ring_distance(peer_id.position(), self.preferred_position);
+            let rank = rank_candidate(
+                distance,
+                self.membership.is_connected(peer_id),
+                self.known_length,
+            );
+            self.candidates.insert((rank, peer_id), address);
+        }
+    }
+
+    /// Adds the nearest routes and every connected peer.
+    pub fn add_local_candidates(&mut self) {
+        let addresses: Vec<_> = self.membership.update_state(|state| {
+            let routes = select_nearest(
+                state.iter_routes(),
+                self.preferred_position,
+                INITIAL_ROUTE_COUNT,
+            );
+            routes
+                .into_iter()
+                .map(|route| route.address.clone())
+                .collect()
+        });
+        let connected_ids = self.membership.network.get_connected_peers();
+        for address in addresses
+            .into_iter()
+            .chain(connected_ids.into_iter().map(create_connected_address))
+        {
+            self.add_candidate(address);
+        }
+    }
+
+    fn take_candidate(&mut self) -> Option<PeerAddress> {
+        let remaining_query_count = self.remaining_query_count.checked_sub(1)?;
+        let (_, address) = self.candidates.pop_first()?;
+        self.remaining_query_count = remaining_query_count;
+        if self.stops_at_neighbor
+            && self
+                .membership
+                .update_state(|state| state.view.is_online(address.peer_id))
+        {
+            self.remaining_query_count = 0;
+            return None;
+        }
+        Some(address)
+    }
+
+    /// Asks the candidates, best first, until one knows the target or none is left.
+    pub async fn find_answer(&mut self) -> Option<Answer> {
+        self.find_answer_with_seeds(futures::stream::empty()).await
+    }
+
+    /// Like [`Self::find_answer`], with further candidates that arrive during the search.
+    pub async fn find_answer_with_seeds(
+        &mut self,
+        seeds: impl Stream<Item = PeerAddress>,
+    ) -> Option<Answer> {
+        let mut seeds = std::pin::pin!(seeds.fuse());
+        let (membership, request) = (self.membership, &Request::Query(self.query));
+        let mut queries = FuturesUnordered::new();
+        loop {
+            while queries.len() < self.parallelism
+                && let Some(address) = self.take_candidate()
+            {
+                queries.push(async move {
+                    (
+                        address.peer_id,
+                        membership
+                            .send_request(&address, request, QUERY_TIMEOUT)
+                            .await,
+                    )
+                });
+            }
+            if queries.is_empty() && seeds.is_terminated() {
+                return None;
+            }
+            let round_trip_time = *membership.round_trip_time.lock();
+            let hedge_delay =
+                (round_trip_time * HEDGE_ROUND_TRIPS).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+            let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
+            tokio::select! {
+                biased;
+                Some((peer_id, result)) = queries.next() => {
+                    let answer = result.ok().and_then(|response| self.handle_response(peer_id, response));
+                    if answer.is_some() {
+                        return answer;
+                    }
+                }
+                seed = seeds.next(), if !seeds.is_terminated() => {
+                    if let Some(address) = seed {
+                        self.add_candidate(address);
+                    }
+                }
+                () = sleep(hedge_delay), if can_hedge => self.parallelism += 1,
+            }
+        }
+    }
+
+    fn handle_response(&mut self, responder_id: PeerId, response: Response) -> Option<Answer> {
+        match response.reply {
+            Reply::Found { range, entries } => {
+                let is_valid = range.contains(self.query.target)
+                    && entries.len() <= MAX_MEMBERS + 1
+                    && entries
+                        .iter()
+                        .all(|entry| entry.signed.verify_record().is_ok());
+                return is_valid.then_some(Answer {
+                    responder_id,
+                    range,
+                    entries,
+                });
+            }
+            Reply::Referral {
+                responder,
+                contacts,
+            } if responder.signed.record.peer_id() == responder_id => {
+                self.referrers.push(Referrer {
+                    entry: responder,
+                    known_range: response.known_range,
+                });
+                for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {
+                    self.add_candidate(contact.address);
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,113 @@
+//! Answers membership requests.
+
+use std::collections::BTreeSet;
+
+use lumen_core::{Address, AddressRange, PeerId};
+use lumen_net::{NetError, PeerAddress};
+
+use super::gossip::compute_digest;
+use super::message::{
+    Contact, MAX_PUSH_ENTRIES, MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Query, Reply, Request,
+    Scope,
+};
+use super::record::Fingerprint;
+use super::routing::{Route, select_nearest, select_spread};
+use super::state::{Source, State};
+
+/// The range of a holders reply extends this fraction of the known range to each side of the
+/// target. The reply then has about 35 records and fits in the initial congestion window.
+const HOLDERS_RADIUS_DIVISOR: u64 = 8;
+
+/// Applies `request` and returns its reply, if it has one.
+pub(super) fn handle_request(
+    state: &mut State,
+    remote_id: PeerId,
+    request: Request,
+) -> Result<Option<Reply>, NetError> {
+    Ok(Some(match request {
+        Request::Ping => Reply::Pong,
+        Request::Heartbeat { known_range } => {
+            state
+                .links
+                .record_heartbeat(remote_id, known_range, state.now);
+            Reply::Digest(compute_digest(state, known_range))
+        }
+        Request::Compare {
+            known_range,
+            fingerprints,
+        } => compute_difference(state, known_range, fingerprints),
+        Request::Push(entries) if entries.len() > MAX_PUSH_ENTRIES => {
+            let message = format!(
+                "a push has {} entries, but the maximum is {MAX_PUSH_ENTRIES}",
+                entries.len()
+            );
+            return Err(NetError::Protocol(message));
+        }
+        Request::Push(entries) => {
+            state.apply_entries(entries, Source::Peer(remote_id))?;
+            return Ok(None);
+        }
+        Request::Query(query) => answer_query(state, query),
+        Request::Sample(range) => {
+            let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
+            Reply::Sample(convert_routes(state, routes))
+        }
+    }))
+}
+
+fn compute_difference(
+    state: &State,
+    remote_range: AddressRange,
+    mut fingerprints: BTreeSet<Fingerprint>,
+) -> Reply {
+    let entries = state
+        .iter_shared(remote_range)
+        .filter(|member| !fingerprints.remove(&member.signed.fingerprint()))
+        .map(|member| member.to_entry(state.now))
+        .collect();
+    Reply::Difference {
+        entries,
+        unknown_fingerprints: fingerprints,
+    }
+}
+
+fn answer_query(state: &State, query: Query) -> Reply {
+    let known_range = state.view.known_range();
+    if !known_range.contains(query.target) {
+        let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
+        return Reply::Referral {
+            responder: state.own.to_entry(state.now),
+            contacts: convert_routes(state, routes),
+        };
+    }
+    let (range, excluded_range) = match query.scope {
+        Scope::Holders => (
+            compute_holders_range(known_range, query.target),
+            AddressRange::EMPTY,
+        ),
+        Scope::View { excluded_range } => (known_range, excluded_range),
+    };
+    let entries = state
+        .iter_online()
+        .filter(|member| member.is_relevant_to(range) && !member.is_relevant_to(excluded_range))
+        .map(|member| member.to_entry(state.now))
+        .collect();
+    Reply::Found { range, entries }
+}
+
+fn compute_holders_range(known_range: AddressRange, target: Address) -> AddressRange {
+    let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
+    AddressRange::new(target.wrapping_sub(radius as u32), 2 * radius + 1)
+        .intersect(known_range)
+        .find(|part| part.contains(target))
+        .unwrap_or(known_range)
+}
+
+fn convert_routes(state: &State, routes: Vec<Route<&PeerAddress>>) -> Vec<Contact> {
+    let now_seconds = state.get_uptime_seconds();
+    let convert_route = |route: Route<&PeerAddress>| Contact {
+        address: route.address.clone(),
+        age_seconds: u32::try_from(now_seconds - route.seen_at_seconds).unwrap_or(u32::MAX),
+    };
+    routes.into_iter().map(convert_route).collect()
+}

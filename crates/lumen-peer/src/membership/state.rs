@@ -1,0 +1,395 @@
+//! The membership state of one peer and its transitions. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
+use lumen_net::{NetError, PeerAddress};
+use tokio::time::Instant;
+
+use super::contacts::{Contacts, MAX_DISTANT_CONTACTS};
+use super::links::Links;
+use super::message::{Contact, Entry};
+use super::network_time::NetworkTime;
+use super::partition::{LOSS_WINDOW, MergeDetector, PartitionDetector};
+use super::record::{MachineHash, SignedRecord, is_address_bounded};
+use super::routing::{self, Route, RoutingTable};
+use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
+use super::{Neighborhood, PeerRecord, extent};
+
+/// A process that did not run for this long may be offline in its neighbors' views.
+const SUSPEND_THRESHOLD: Duration = Duration::from_secs(20);
+/// A peer that returns within this time was suspected wrongly; it does not indicate another ring.
+const MIN_SEPARATION: Duration = Duration::from_secs(60);
+/// The time for the records of another ring to arrive, during which the neighborhood is unknown.
+const MERGE_SETTLING_TIME: Duration = Duration::from_secs(2);
+
+/// Where entries come from.
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    /// A look-up, which has verified them. The neighbors know them, so they are not forwarded.
+    Lookup,
+    /// A peer that reports changes. They are forwarded, and its outdated entries are corrected.
+    Peer(PeerId),
+}
+
+pub(super) struct State {
+    /// The time at which the state was last locked.
+    pub now: Instant,
+    started_at: Instant,
+    peer_key: SecretKey,
+    pub replication: u8,
+    pub own: Member,
+    pub view: View,
+    pub links: Links,
+    pub table: RoutingTable<PeerAddress>,
+    pub contacts: Contacts,
+    pub time: NetworkTime,
+    partition: PartitionDetector,
+    merge: MergeDetector,
+    /// Peers that were heard from while absent from the view, with the time of the first message.
+    pub unlisted_peers: BTreeMap<PeerId, Instant>,
+    epoch: u64,
+    /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
+    pub view_generation: u64,
+    /// Whether the known range has been sufficient since the view was last discarded.
+    pub is_discovered: bool,
+    merge_settles_at: Option<Instant>,
+    /// Whether anything changed that the published neighborhood or the links depend on.
+    pub has_changed: bool,
+}
+
+impl State {
+    pub fn new(
+        peer_key: SecretKey,
+        record: PeerRecord,
+        replication: u8,
+        contacts: Contacts,
+        wall_time: Timestamp,
+    ) -> Self {
+        let now = Instant::now();
+        let own = Member::new(
+            SignedRecord::sign_record(&peer_key, record, false),
+            now + JOINING_PERIOD,
+            now,
+        );
+        Self {
+            now,
+            started_at: now,
+            peer_key,
+            replication,
+            view: View::new(own.position),
+            links: Links::default(),
+            table: RoutingTable::new(own.position),
+            own,
+            contacts,
+            time: NetworkTime::new(wall_time, now),
+            partition: PartitionDetector::default(),
+            merge: MergeDetector::default(),
+            unlisted_peers: BTreeMap::new(),
+            epoch: 0,
+            view_generation: 0,
+            is_discovered: false,
+            merge_settles_at: None,
+            has_changed: false,
+        }
+    }
+
+    /// Reads both clocks. A gap in the monotonic one means that the process was stopped, and a
+    /// forward jump of the wall clock can mean that the machine was suspended.
+    pub fn advance_time(&mut self, wall_time: Timestamp, now: Instant) {
+        let gap = (now - self.now).saturating_add(self.time.observe_own_clock(wall_time, now));
+        if gap >= SUSPEND_THRESHOLD {
+            tracing::info!(?gap, "resuming after a suspend or a clock step");
+            self.restart_discovery();
+        }
+        self.now = now;
+        if !self.is_discovered {
+            self.own.established_at = now + JOINING_PERIOD;
+        }
+    }
+
+    /// Starts an epoch with an empty view.
+    pub fn restart_discovery(&mut self) {
+        self.update_contacts();
+        self.view = View::new(self.own.position);
+        self.table = RoutingTable::new(self.own.position);
+        self.links = Links::default();
+        self.epoch += 1;
+        self.view_generation += 1;
+        self.is_discovered = false;
+        // The neighbors may hold a tombstone for the current version.
+        self.update_own_record(|_| {});
+        self.form_ring_without_contacts();
+    }
+
+    /// A peer that never had a contact is the whole ring.
+    pub fn form_ring_without_contacts(&mut self) {
+        if self.contacts.list_seeds().is_empty() {
+            self.view.extend_range(AddressRange::FULL);
+            self.is_discovered = true;
+        }
+    }
+
+    /// Marks the neighborhood as known. Remembered neighbors that are absent from it count as lost,
+    /// so that a restart or a short suspend does not hide a partition.
+    pub fn finish_discovery(&mut self) {
+        self.is_discovered = true;
+        self.has_changed = true;
+        let downtime = self
+            .time
+            .get_time(self.now)
+            .saturating_duration_since(self.contacts.updated_at);
+        let expected = &self.contacts.expected_machines;
+        let (present, known_range) = (self.list_neighbor_machines(), self.view.known_range());
+        let missing = expected.iter().filter_map(|(machine, position)| {
+            (known_range.contains(*position) && !present.contains(machine)).then_some(*machine)
+        });
+        let is_mass_loss = downtime <= 2 * LOSS_WINDOW
+            && self
+                .partition
+                .record_losses(missing, expected.len(), self.now);
+        let absent = self
+            .contacts
+            .neighbors
+            .iter()
+            .filter(|address| self.is_unlisted(address.peer_id));
+        self.contacts
+            .add_lost(absent.cloned().collect(), is_mass_loss);
+    }
+
+    /// Whether `peer_id` is positioned in the known range without being online in the view.
+    pub fn is_unlisted(&self, peer_id: PeerId) -> bool {
+        self.view.known_range().contains(peer_id.position()) && !self.view.is_online(peer_id)
+    }
+
+    fn list_neighbor_machines(&self) -> BTreeSet<MachineHash> {
+        let machines = self.view.iter_online().map(|member| member.machine);
+        machines
+            .filter(|machine| *machine != self.own.machine)
+            .collect()
+    }
+
+    /// Copies the current neighbors and a sample of the routing table to the contacts.
+    pub fn update_contacts(&mut self) {
+        if !self.is_discovered {
+            return;
+        }
+        let neighbors = self
+            .view
+            .iter_online()
+            .map(|member| member.signed.record.address.clone());
+        let distant =
+            routing::select_spread(self.table.iter(), AddressRange::FULL, MAX_DISTANT_CONTACTS);
+        let distant = distant.into_iter().map(|route| route.address.clone());
+        self.contacts
+            .set_online_peers(self.own.position, neighbors.collect(), distant.collect());
+        self.contacts.expected_machines =
+            extent::list_nearest_machines(&self.view, &self.own, self.replication);
+        let missing = self.partition.iter_missing_machines();
+        self.contacts
+            .expected_machines
+            .extend(missing.map(|machine| (*machine, self.own.position)));
+        self.contacts.updated_at = self.time.get_time(self.now);
+    }
+
+    /// Signs and announces the own record with `change` applied and the next version.
+    pub fn update_own_record(&mut self, change: impl FnOnce(&mut PeerRecord)) {
+        let mut record = PeerRecord::clone(&self.own.signed.record);
+        change(&mut record);
+        record.version = record.version.saturating_add(1);
+        let signed =
+            SignedRecord::sign_record(&self.peer_key, record, self.own.signed.has_departed);
+        self.own = Member::new(signed, self.own.established_at, self.now);
+        self.links.queue_for_all(self.own.peer_id());
+        self.has_changed = true;
+    }
+
+    /// The own peer and the online members.
+    pub fn iter_online(&self) -> impl Iterator<Item = &Member> {
+        std::iter::once(&self.own).chain(self.view.iter_online())
+    }
+
+    /// The online peers that both this peer and one with `remote_range` must know.
+    pub fn iter_shared(&self, remote_range: AddressRange) -> impl Iterator<Item = &Member> {
+        self.iter_online().filter(move |member| {
+            member.is_relevant_to(remote_range) && member.is_relevant_to(self.view.known_range())
+        })
+    }
+
+    /// Merges `entries` into the view, up to the first one with an invalid record.
+    pub fn apply_entries(&mut self, entries: Vec<Entry>, source: Source) -> Result<(), NetError> {
+        for entry in entries {
+            let peer_id = entry.signed.record.peer_id();
+            if peer_id == self.own.peer_id() {
+                self.apply_own_entry(&entry)?;
+                continue;
+            }
+            match (self.view.classify_entry(&entry), source) {
+                (Novelty::NewRecord, _) => self.insert_entry(entry, source)?,
+                (Novelty::NewSuspicion, _) => self.suspect_member(peer_id),
+                (Novelty::Outdated, Source::Peer(sender_id)) => {
+                    self.links.queue_for_link(sender_id, peer_id);
+                    continue;
+                }
+                _ => {}
+            }
+            if let Source::Peer(sender_id) = source {
+                self.links.cancel_for_link(sender_id, peer_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Supersedes a suspicion of this peer, or a record that an earlier process signed.
+    fn apply_own_entry(&mut self, entry: &Entry) -> Result<(), NetError> {
+        if (entry.signed.precedence(), entry.is_suspected)
+            > (self.own.signed.precedence(), self.own.signed.has_departed)
+        {
+            entry.signed.verify_record()?;
+            self.update_own_record(|record| record.version = entry.signed.record.version);
+        }
+        Ok(())
+    }
+
+    fn insert_entry(&mut self, entry: Entry, source: Source) -> Result<(), NetError> {
+        if let Source::Peer(_) = source {
+            entry.signed.verify_record()?;
+            // A link must also learn of a slice that no longer overlaps its range.
+            if let Some(previous) = self.view.get_member(entry.signed.record.peer_id()) {
+                self.links.queue_where_relevant(previous);
+            }
+        }
+        let (transition, member) = self.view.insert_entry(entry, self.now);
+        if transition == Transition::StayedOffline {
+            return Ok(());
+        }
+        self.has_changed = true;
+        self.table.remove_route(member.position);
+        if member.is_online() {
+            self.partition.record_return(member.machine);
+            self.contacts.record_return(&member.signed.record.address);
+        }
+        if let Source::Peer(_) = source {
+            self.links.queue_where_relevant(&member);
+            if transition == Transition::CameOnline {
+                self.detect_merge(&member);
+            }
+        }
+        Ok(())
+    }
+
+    fn detect_merge(&mut self, arrived: &Member) {
+        let is_from_other_ring = self.is_discovered
+            && arrived.established_at <= self.now
+            && self.view.known_range().contains(arrived.position)
+            && arrived
+                .went_offline_at
+                .is_none_or(|time| self.now - time >= MIN_SEPARATION);
+        if is_from_other_ring && self.merge.record_arrival(arrived.machine, self.now) {
+            tracing::info!("merging with another ring");
+            self.epoch += 1;
+            self.merge_settles_at = Some(self.now + MERGE_SETTLING_TIME);
+        }
+    }
+
+    /// Starts the suspicion timeout of `peer_id` and reports it, so that the peer can refute it.
+    pub fn suspect_member(&mut self, peer_id: PeerId) {
+        self.view.suspect_member(peer_id, self.now);
+        if let Some(member) = self.view.get_member(peer_id) {
+            self.links.queue_where_relevant(member);
+            self.links.request_selection();
+        }
+    }
+
+    /// Applies every timeout that has expired.
+    pub fn expire_timers(&mut self) {
+        let now = self.now;
+        self.has_changed |= self.merge_settles_at.take_if(|time| *time <= now).is_some();
+        self.has_changed |= self.partition.expire_suspicion(now);
+        let failed_members = self.view.expire_members(now);
+        if failed_members.is_empty() {
+            return;
+        }
+        self.has_changed = true;
+        let remaining = self.list_neighbor_machines();
+        let failed_machines = failed_members.iter().map(|member| member.machine);
+        let lost: BTreeSet<_> = failed_machines
+            .filter(|machine| *machine != self.own.machine && !remaining.contains(machine))
+            .collect();
+        let machine_count = remaining.len() + lost.len();
+        let is_mass_loss = self.partition.record_losses(lost, machine_count, now);
+        let addresses = failed_members
+            .iter()
+            .map(|member| member.signed.record.address.clone());
+        self.contacts.add_lost(addresses.collect(), is_mass_loss);
+        if self.view.iter_online().next().is_none() {
+            tracing::info!("no neighbor is reachable");
+            self.restart_discovery();
+        }
+    }
+
+    /// Shrinks the known range to what is needed. Removed peers remain as routes.
+    pub fn trim_view(&mut self) {
+        let range = extent::compute_retained_range(&self.view, &self.own, self.replication);
+        if self.view.known_range().is_empty() {
+            return;
+        }
+        self.table.set_known_length(range.length());
+        for member in self.view.restrict_range(range) {
+            if member.is_online() {
+                self.add_contact(Contact {
+                    address: member.signed.record.address.clone(),
+                    age_seconds: 0,
+                });
+            }
+        }
+    }
+
+    pub fn build_neighborhood(&self) -> Neighborhood {
+        Neighborhood {
+            epoch: self.epoch,
+            is_known: self.is_discovered && self.merge_settles_at.is_none(),
+            known_range: self.view.known_range(),
+            neighbors: self
+                .view
+                .iter_online()
+                .map(|member| member.signed.record.clone())
+                .collect(),
+            is_partition_suspected: self.partition.is_partition_suspected(),
+        }
+    }
+
+    /// The time scale of the routing table.
+    pub fn get_uptime_seconds(&self) -> i64 {
+        (self.now - self.started_at).as_secs() as i64
+    }
+
+    /// Offers `contact` to the routing table, which holds the peers outside the view.
+    pub fn add_contact(&mut self, contact: Contact) {
+        let position = contact.address.peer_id.position();
+        if is_address_bounded(&contact.address) && !self.view.known_range().contains(position) {
+            self.table.insert_route(Route {
+                position,
+                seen_at_seconds: self.get_uptime_seconds() - i64::from(contact.age_seconds),
+                address: contact.address,
+            });
+        }
+    }
+
+    /// The online members, and the routing table outside the known range.
+    pub fn iter_routes(&self) -> impl Iterator<Item = Route<&PeerAddress>> {
+        let seen_at_seconds = self.get_uptime_seconds();
+        let members = self.view.iter_online().map(move |member| Route {
+            position: member.position,
+            seen_at_seconds,
+            address: &member.signed.record.address,
+        });
+        let known_range = self.view.known_range();
+        members.chain(
+            self.table
+                .iter()
+                .filter(move |route| !known_range.contains(route.position)),
+        )
+    }
+}

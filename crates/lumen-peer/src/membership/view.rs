@@ -1,0 +1,246 @@
+//! The peers around the own position, and the rules by which their entries supersede each other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, PeerId};
+use tokio::time::Instant;
+
+use super::message::Entry;
+use super::record::{MachineHash, SignedRecord};
+
+/// The most members, offline ones included.
+pub(super) const MAX_MEMBERS: usize = 2048;
+/// How long a suspected peer has to sign a newer record before it counts as offline.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the last record of an offline peer is kept to reject delayed copies of it.
+const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(300);
+/// How long a peer counts as joining. It enters the view of every neighbor within this time, so
+/// a peer that first appears later comes from another ring.
+pub(super) const JOINING_PERIOD: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Liveness {
+    Alive,
+    Suspected,
+    Offline,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Member {
+    pub signed: SignedRecord,
+    pub position: Address,
+    pub slice_range: AddressRange,
+    pub machine: MachineHash,
+    pub liveness: Liveness,
+    /// When `liveness` or the record last changed.
+    pub changed_at: Instant,
+    /// The end of the peer's [`JOINING_PERIOD`].
+    pub established_at: Instant,
+    /// When the peer last went from online to offline in this view.
+    pub went_offline_at: Option<Instant>,
+}
+
+impl Member {
+    /// An alive member.
+    pub fn new(signed: SignedRecord, established_at: Instant, now: Instant) -> Self {
+        Self {
+            position: signed.record.position(),
+            slice_range: signed.record.slice.range(),
+            machine: MachineHash::from_machine_id(&signed.record.machine_id),
+            signed,
+            liveness: Liveness::Alive,
+            changed_at: now,
+            established_at,
+            went_offline_at: None,
+        }
+    }
+
+    pub fn peer_id(&self) -> PeerId {
+        self.signed.record.peer_id()
+    }
+
+    pub fn is_online(&self) -> bool {
+        self.liveness != Liveness::Offline
+    }
+
+    /// Whether the peer is positioned in `range` or holds a part of it.
+    pub fn is_relevant_to(&self, range: AddressRange) -> bool {
+        range.contains(self.position) || range.overlaps(self.slice_range)
+    }
+
+    /// An offline member is sent as suspected: the receiver may be able to reach it.
+    pub fn to_entry(&self, now: Instant) -> Entry {
+        let until_established = self.established_at.saturating_duration_since(now);
+        Entry {
+            signed: self.signed.clone(),
+            is_suspected: self.liveness != Liveness::Alive,
+            seconds_until_established: until_established.as_secs_f32().ceil() as u8,
+        }
+    }
+}
+
+/// How an entry relates to the view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Novelty {
+    /// The view would store this record.
+    NewRecord,
+    /// The view has this record as alive, and the entry suspects it.
+    NewSuspicion,
+    /// The entry adds nothing.
+    Redundant,
+    /// The view has newer information than the sender.
+    Outdated,
+}
+
+/// The effect of a new record on whether its peer is online.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Transition {
+    CameOnline,
+    StayedOnline,
+    WentOffline,
+    StayedOffline,
+}
+
+/// Every peer other than the own one that is relevant to `known_range`.
+pub(super) struct View {
+    own_position: Address,
+    known_range: AddressRange,
+    /// Keyed by the clockwise distance from `own_position`.
+    members: BTreeMap<(u32, PeerId), Box<Member>>,
+}
+
+impl View {
+    pub fn new(own_position: Address) -> Self {
+        Self {
+            own_position,
+            known_range: AddressRange::EMPTY,
+            members: BTreeMap::new(),
+        }
+    }
+
+    pub fn known_range(&self) -> AddressRange {
+        self.known_range
+    }
+
+    fn get_key(&self, peer_id: PeerId) -> (u32, PeerId) {
+        (peer_id.position().wrapping_sub(self.own_position), peer_id)
+    }
+
+    pub fn get_member(&self, peer_id: PeerId) -> Option<&Member> {
+        self.members.get(&self.get_key(peer_id)).map(Box::as_ref)
+    }
+
+    pub fn is_online(&self, peer_id: PeerId) -> bool {
+        self.get_member(peer_id).is_some_and(Member::is_online)
+    }
+
+    /// All members, clockwise from the own position.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Member> + Clone {
+        self.members.values().map(Box::as_ref)
+    }
+
+    /// The online members, clockwise from the own position.
+    pub fn iter_online(&self) -> impl DoubleEndedIterator<Item = &Member> + Clone {
+        self.iter().filter(|member| member.is_online())
+    }
+
+    pub fn classify_entry(&self, entry: &Entry) -> Novelty {
+        let record = &entry.signed.record;
+        let Some(member) = self.get_member(record.peer_id()) else {
+            let is_relevant = self.known_range.overlaps(record.slice.range())
+                || self.known_range.contains(record.position());
+            return if is_relevant && self.members.len() < MAX_MEMBERS {
+                Novelty::NewRecord
+            } else {
+                Novelty::Redundant
+            };
+        };
+        let ordering = entry.signed.precedence().cmp(&member.signed.precedence());
+        match (entry.is_suspected, member.liveness == Liveness::Alive) {
+            _ if ordering.is_gt() => Novelty::NewRecord,
+            _ if ordering.is_lt() => Novelty::Outdated,
+            (true, true) => Novelty::NewSuspicion,
+            (false, false) => Novelty::Outdated,
+            _ => Novelty::Redundant,
+        }
+    }
+
+    /// Stores a verified entry that was classified as [`Novelty::NewRecord`].
+    pub fn insert_entry(&mut self, entry: Entry, now: Instant) -> (Transition, Member) {
+        let key = self.get_key(entry.signed.record.peer_id());
+        let previous = self.members.get(&key);
+        let was_online = previous.is_some_and(|member| member.is_online());
+        let until_established = Duration::from_secs(entry.seconds_until_established.into());
+        let mut member = Member::new(entry.signed, now + until_established, now);
+        member.went_offline_at = previous.and_then(|member| member.went_offline_at);
+        // A suspected entry never brings a peer online. Otherwise two views whose timeouts expire
+        // at different times could revive a dead peer in each other indefinitely.
+        if member.signed.has_departed || (entry.is_suspected && !was_online) {
+            member.liveness = Liveness::Offline;
+        } else if entry.is_suspected {
+            member.liveness = Liveness::Suspected;
+        }
+        let transition = match (was_online, member.is_online()) {
+            (false, true) => Transition::CameOnline,
+            (true, true) => Transition::StayedOnline,
+            (true, false) => Transition::WentOffline,
+            (false, false) => Transition::StayedOffline,
+        };
+        if transition == Transition::WentOffline {
+            member.went_offline_at = Some(now);
+        }
+        self.members.insert(key, Box::new(member.clone()));
+        (transition, member)
+    }
+
+    /// Starts the suspicion timeout of an alive member.
+    pub fn suspect_member(&mut self, peer_id: PeerId, now: Instant) {
+        if let Some(member) = self.members.get_mut(&self.get_key(peer_id))
+            && member.liveness == Liveness::Alive
+        {
+            member.liveness = Liveness::Suspected;
+            member.changed_at = now;
+        }
+    }
+
+    /// Applies the timeouts and returns the members that went offline.
+    pub fn expire_members(&mut self, now: Instant) -> Vec<Member> {
+        let mut failed_members = Vec::new();
+        self.members.retain(|_, member| {
+            if member.liveness == Liveness::Suspected
+                && now >= member.changed_at + SUSPICION_TIMEOUT
+            {
+                member.liveness = Liveness::Offline;
+                member.changed_at = now;
+                member.went_offline_at = Some(now);
+                failed_members.push(Member::clone(member));
+            }
+            member.is_online() || now < member.changed_at + TOMBSTONE_LIFETIME
+        });
+        failed_members
+    }
+
+    /// Adds `range` to the known range. Returns false, changing nothing, unless the union is one
+    /// range that contains the own position.
+    pub fn extend_range(&mut self, range: AddressRange) -> bool {
+        let mut unknown_parts = self.known_range.complement().subtract(range);
+        let union = unknown_parts
+            .next()
+            .map_or(AddressRange::FULL, AddressRange::complement);
+        let is_contiguous = unknown_parts.next().is_none() && union.contains(self.own_position);
+        if is_contiguous {
+            self.known_range = union;
+        }
+        is_contiguous
+    }
+
+    /// Reduces the known range to `range`, and returns the members that are not relevant to it.
+    pub fn restrict_range(&mut self, range: AddressRange) -> Vec<Member> {
+        self.known_range = range;
+        self.members
+            .extract_if(.., |_, member| !member.is_relevant_to(range))
+            .map(|(_, member)| *member)
+            .collect()
+    }
+}
