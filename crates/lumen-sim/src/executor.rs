@@ -1,0 +1,134 @@
+//! The tasks of one simulated process.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use lumen_net::{Executor, Job};
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use slab::Slab;
+use tokio::task::AbortHandle;
+use tracing::Span;
+
+const DEFAULT_DISK_LATENCY: Duration = Duration::from_millis(2);
+const COMPUTE_THREAD_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RunState {
+    Running,
+    Suspended,
+    Killed,
+}
+
+/// Runs tasks on the simulation's runtime. A job is atomic; a compute job takes no virtual time.
+#[derive(Clone)]
+pub(crate) struct SimulatedExecutor {
+    span: Span,
+    state: Arc<Mutex<ExecutorState>>,
+}
+
+struct ExecutorState {
+    run_state: RunState,
+    tasks: Slab<AbortHandle>,
+    /// The tasks woken during a suspend, by their key in `tasks`.
+    deferred_wakers: BTreeMap<usize, Waker>,
+    disk_latency: Duration,
+    rng: Xoshiro256PlusPlus,
+}
+
+impl SimulatedExecutor {
+    pub fn new(span: Span, seed: u64) -> Self {
+        let state = ExecutorState {
+            run_state: RunState::Running,
+            tasks: Slab::new(),
+            deferred_wakers: BTreeMap::new(),
+            disk_latency: DEFAULT_DISK_LATENCY,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+        };
+        Self {
+            span,
+            state: Arc::new(Mutex::new(state)),
+        }
+    }
+
+    pub fn span(&self) -> &Span {
+        &self.span
+    }
+
+    pub fn get_run_state(&self) -> RunState {
+        self.state.lock().run_state
+    }
+
+    pub fn set_run_state(&self, run_state: RunState) {
+        let mut state = self.state.lock();
+        state.run_state = run_state;
+        if run_state == RunState::Killed {
+            for (_, task) in std::mem::take(&mut state.tasks) {
+                task.abort();
+            }
+        }
+        std::mem::take(&mut state.deferred_wakers)
+            .into_values()
+            .for_each(Waker::wake);
+    }
+
+    pub fn set_disk_latency(&self, disk_latency: Duration) {
+        self.state.lock().disk_latency = disk_latency;
+    }
+}
+
+impl Executor for SimulatedExecutor {
+    fn spawn_boxed(&self, mut future: BoxFuture<'static, ()>) {
+        let mut state = self.state.lock();
+        if state.run_state == RunState::Killed {
+            return;
+        }
+        let entry = state.tasks.vacant_entry();
+        let (key, executor) = (entry.key(), self.clone());
+        let task = tokio::spawn(poll_fn(move |context| {
+            match executor.get_run_state() {
+                RunState::Killed => {}
+                RunState::Suspended => {
+                    executor
+                        .state
+                        .lock()
+                        .deferred_wakers
+                        .insert(key, context.waker().clone());
+                    return Poll::Pending;
+                }
+                RunState::Running => {
+                    std::task::ready!(executor.span.in_scope(|| future.as_mut().poll(context)));
+                    executor.state.lock().tasks.try_remove(key);
+                }
+            }
+            Poll::Ready(())
+        }));
+        entry.insert(task.abort_handle());
+    }
+
+    fn spawn_disk_job(&self, job: Job) {
+        let delay = {
+            let state = &mut *self.state.lock();
+            state.disk_latency.mul_f64(state.rng.random_range(0.0..2.0))
+        };
+        self.spawn_boxed(Box::pin(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            job();
+        }));
+    }
+
+    fn spawn_compute_job(&self, job: Job) {
+        self.spawn_boxed(Box::pin(async move { job() }));
+    }
+
+    fn compute_thread_count(&self) -> usize {
+        COMPUTE_THREAD_COUNT
+    }
+}

@@ -1,0 +1,333 @@
+//! The state that both sides of a connection share: frame delivery, silence and the idle timeout.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_net::Traffic;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::endpoint::{Endpoint, HANDSHAKE_BYTES_PER_SIDE};
+use super::stream::{StreamFrame, StreamId, StreamState};
+use super::{IDLE_TIMEOUT, LinkProfile, PACKET_BYTES, SimulatedNetwork};
+use crate::executor::RunState;
+
+/// [`CLIENT`] or [`SERVER`]. The other side is `1 - side`.
+pub(super) type Side = usize;
+pub(super) const CLIENT: Side = 0;
+pub(super) const SERVER: Side = 1;
+
+const PACKET_OVERHEAD_BYTES: u64 = 30;
+const FRAME_OVERHEAD_BYTES: u64 = 5;
+const ACK_PACKET_BYTES: u64 = 35;
+/// Frames up to this size use link capacity without waiting behind bulk data, which approximates
+/// fair scheduling between streams.
+const MAX_UNQUEUED_FRAME_BYTES: u64 = 4 * PACKET_BYTES;
+
+pub(super) enum Frame {
+    HandshakeDone,
+    Stream(StreamId, StreamFrame),
+    Close,
+}
+
+pub(super) enum LinkEvent {
+    Arrival {
+        receiver: Side,
+        departed_at: Instant,
+        frame: Frame,
+    },
+    Retransmission {
+        receiver: Side,
+    },
+    IdleTimeout {
+        side: Side,
+    },
+}
+
+pub(super) struct Link {
+    pub id: u64,
+    pub endpoints: [Arc<Endpoint>; 2],
+    pub latency: Duration,
+    pub state: Mutex<LinkState>,
+    pub accept_notifies: [Notify; 2],
+    addresses: [SocketAddr; 2],
+    profiles: [LinkProfile; 2],
+}
+
+#[derive(Default)]
+pub(super) struct LinkState {
+    pub sides: [SideState; 2],
+    pub streams: BTreeMap<StreamId, Box<StreamState>>,
+}
+
+#[derive(Default)]
+pub(super) struct SideState {
+    pub closed_at: Option<Instant>,
+    pub traffic: Traffic,
+    pub opened_stream_count: u64,
+    /// The number of remote streams of which this side knows.
+    pub announced_stream_count: u64,
+    pub accepted_stream_count: u64,
+    /// Whether packets toward this side are lost.
+    is_blocked: bool,
+    /// Since when this side receives no keep-alives.
+    silent_since: Option<Instant>,
+    /// Frames that wait for a retransmission toward this side.
+    lost_frames: Vec<Frame>,
+    last_sent_at: Option<Instant>,
+}
+
+impl Link {
+    /// Creates the link at the moment when the client completes the handshake.
+    pub fn establish(endpoints: [Arc<Endpoint>; 2]) -> Arc<Self> {
+        let network = endpoints[CLIENT].network.clone();
+        network.state.lock().handshake_count += 1;
+        let link = Arc::new(Self {
+            id: network.get_handshake_count(),
+            latency: endpoints[CLIENT].get_latency_to(&endpoints[SERVER]),
+            addresses: endpoints
+                .each_ref()
+                .map(|endpoint| endpoint.state.lock().address),
+            profiles: endpoints
+                .each_ref()
+                .map(|endpoint| network.get_link_profile(endpoint.machine)),
+            endpoints,
+            state: Mutex::default(),
+            accept_notifies: Default::default(),
+        });
+        {
+            let state = &mut *link.state.lock();
+            for side in [CLIENT, SERVER] {
+                link.endpoints[side].state.lock().insert_link(&link, side);
+                link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE);
+            }
+            link.send_frame(state, CLIENT, Frame::HandshakeDone, None);
+        }
+        link
+    }
+
+    /// Schedules the arrival of `frame`, not before `earliest_arrival`, and returns its time.
+    pub fn send_frame(
+        self: &Arc<Self>,
+        state: &mut LinkState,
+        sender: Side,
+        frame: Frame,
+        earliest_arrival: Option<Instant>,
+    ) -> Instant {
+        let (now, receiver) = (Instant::now(), 1 - sender);
+        let payload_bytes = match &frame {
+            Frame::Stream(_, StreamFrame::Data(data)) => data.len() as u64,
+            _ => 0,
+        };
+        // Frames sent at one instant share packets.
+        let is_new_packet = state.sides[sender].last_sent_at.replace(now) != Some(now);
+        let packet_count = payload_bytes / PACKET_BYTES + u64::from(is_new_packet);
+        let frame_bytes =
+            payload_bytes + FRAME_OVERHEAD_BYTES + packet_count * PACKET_OVERHEAD_BYTES;
+        let (fault_delay, fault_bytes) = self
+            .network()
+            .draw_fault_cost(frame_bytes, 2 * self.latency);
+        let wire_bytes = frame_bytes + fault_bytes;
+        self.count_bytes(state, sender, wire_bytes);
+        if packet_count > 0 && state.sides[sender].silent_since.is_none() {
+            self.count_bytes(state, receiver, packet_count.div_ceil(2) * ACK_PACKET_BYTES);
+        }
+        let mut departed_at = now;
+        if let Some(rate) = self.profiles[sender].upload_bytes_per_second {
+            let free_at = &mut self.endpoints[sender].state.lock().upload_free_at;
+            departed_at = reserve_capacity(free_at, now, wire_bytes, rate);
+        }
+        if let Some(rate) = self.profiles[receiver].download_bytes_per_second {
+            let free_at = &mut self.endpoints[receiver].state.lock().download_free_at;
+            departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
+        }
+        let arrival =
+            (departed_at + self.latency + fault_delay).max(earliest_arrival.unwrap_or(now));
+        self.network().schedule_event(
+            arrival,
+            self,
+            LinkEvent::Arrival {
+                receiver,
+                departed_at,
+                frame,
+            },
+        );
+        arrival
+    }
+
+    pub fn handle_event(self: &Arc<Self>, event: LinkEvent) {
+        let state = &mut *self.state.lock();
+        match event {
+            LinkEvent::Arrival {
+                receiver,
+                frame: Frame::Close,
+                ..
+            } => {
+                if !state.sides[receiver].is_blocked {
+                    self.close_side(state, receiver);
+                }
+            }
+            LinkEvent::Arrival {
+                receiver,
+                departed_at,
+                frame,
+            } => {
+                if state.sides[1 - receiver]
+                    .closed_at
+                    .is_some_and(|closed_at| closed_at <= departed_at)
+                {
+                    return;
+                }
+                let side = &mut state.sides[receiver];
+                if side.is_blocked || !side.lost_frames.is_empty() {
+                    side.lost_frames.push(frame);
+                } else {
+                    self.deliver_frame(state, receiver, frame);
+                }
+            }
+            LinkEvent::Retransmission { receiver } => {
+                if state.sides[receiver].silent_since.is_none() {
+                    for frame in std::mem::take(&mut state.sides[receiver].lost_frames) {
+                        self.deliver_frame(state, receiver, frame);
+                    }
+                }
+            }
+            LinkEvent::IdleTimeout { side } => {
+                if state.sides[side]
+                    .silent_since
+                    .is_some_and(|since| since.elapsed() >= IDLE_TIMEOUT)
+                {
+                    self.close_side(state, side);
+                }
+            }
+        }
+    }
+
+    /// Closes `side` and sends one close frame, which is not retransmitted.
+    pub fn close(self: &Arc<Self>, side: Side) {
+        let state = &mut *self.state.lock();
+        if state.sides[side].closed_at.is_none() {
+            self.send_frame(state, side, Frame::Close, None);
+            self.close_side(state, side);
+        }
+    }
+
+    pub fn close_silently(self: &Arc<Self>, side: Side) {
+        self.close_side(&mut self.state.lock(), side);
+    }
+
+    /// Starts or cancels the idle timers after a change to a partition or an endpoint. Keep-alives
+    /// are implied, so an undisturbed connection has no timer.
+    pub fn refresh_reachability(self: &Arc<Self>) {
+        let state = &mut *self.state.lock();
+        self.refresh_side(state, CLIENT);
+        self.refresh_side(state, SERVER);
+    }
+
+    fn network(&self) -> &SimulatedNetwork {
+        &self.endpoints[CLIENT].network
+    }
+
+    fn count_bytes(&self, state: &mut LinkState, sender: Side, byte_count: u64) {
+        state.sides[sender].traffic.bytes_sent += byte_count;
+        self.endpoints[sender].state.lock().traffic.bytes_sent += byte_count;
+        if !state.sides[1 - sender].is_blocked {
+            state.sides[1 - sender].traffic.bytes_received += byte_count;
+            self.endpoints[1 - sender]
+                .state
+                .lock()
+                .traffic
+                .bytes_received += byte_count;
+        }
+    }
+
+    fn deliver_frame(self: &Arc<Self>, state: &mut LinkState, receiver: Side, frame: Frame) {
+        let side = &mut state.sides[receiver];
+        if side.closed_at.is_some() {
+            return;
+        }
+        match frame {
+            Frame::HandshakeDone => {
+                let endpoint = &self.endpoints[receiver];
+                endpoint.state.lock().incoming_links.push_back(self.clone());
+                endpoint.accept_notify.notify_waiters();
+            }
+            Frame::Stream(stream_id, frame) => {
+                if stream_id.opener != receiver && stream_id.index >= side.announced_stream_count {
+                    side.announced_stream_count = stream_id.index + 1;
+                    self.accept_notifies[receiver].notify_waiters();
+                }
+                if let Some(stream) = state.streams.get_mut(&stream_id) {
+                    stream.handle_frame(receiver, frame);
+                }
+            }
+            Frame::Close => self.close_side(state, receiver),
+        }
+    }
+
+    fn close_side(self: &Arc<Self>, state: &mut LinkState, side: Side) {
+        if state.sides[side].closed_at.is_some() {
+            return;
+        }
+        state.sides[side].closed_at = Some(Instant::now());
+        self.endpoints[side].state.lock().remove_link(self);
+        self.accept_notifies[side].notify_waiters();
+        state
+            .streams
+            .values_mut()
+            .for_each(|stream| stream.wake_side(side));
+        self.refresh_side(state, 1 - side);
+    }
+
+    fn refresh_side(self: &Arc<Self>, state: &mut LinkState, receiver: Side) {
+        if state.sides[receiver].closed_at.is_some() {
+            return;
+        }
+        let (source, destination) = (&self.endpoints[1 - receiver], &self.endpoints[receiver]);
+        let is_sender_active = state.sides[1 - receiver].closed_at.is_none()
+            && source.state.lock().run_state == RunState::Running;
+        let (now, side) = (Instant::now(), &mut state.sides[receiver]);
+        side.is_blocked = !destination.is_listening_at(self.addresses[receiver])
+            || !self
+                .network()
+                .is_path_open(source.machine, destination.machine);
+        match (is_sender_active && !side.is_blocked, side.silent_since) {
+            (false, None) => {
+                side.silent_since = Some(now);
+                self.network().schedule_event(
+                    now + IDLE_TIMEOUT,
+                    self,
+                    LinkEvent::IdleTimeout { side: receiver },
+                );
+            }
+            (true, Some(silent_since)) => {
+                side.silent_since = None;
+                // Under exponential backoff, the next probe is due within the length of the outage.
+                let due_at =
+                    now + self.latency + self.network().draw_delay((now - silent_since) / 2);
+                self.network()
+                    .schedule_event(due_at, self, LinkEvent::Retransmission { receiver });
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Occupies a link of `bytes_per_second` with `byte_count` bytes and returns when they have left.
+fn reserve_capacity(
+    free_at: &mut Instant,
+    now: Instant,
+    byte_count: u64,
+    bytes_per_second: u64,
+) -> Instant {
+    let duration = Duration::from_nanos(byte_count * 1_000_000_000 / bytes_per_second);
+    *free_at = now.max(*free_at) + duration;
+    if byte_count <= MAX_UNQUEUED_FRAME_BYTES {
+        now + duration
+    } else {
+        *free_at
+    }
+}

@@ -1,0 +1,3 @@
+//! Tests that run in the deterministic simulator.
+
+mod transport;
