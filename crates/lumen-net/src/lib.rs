@@ -31,4 +31,4 @@ pub use transport::{ByteStream, Connection, PeerAddress, StreamWriter, Traffic, 
 #[cfg(feature = "iroh")]
 mod iroh_transport;
 #[cfg(feature = "iroh")]
-pub use iroh_transport::{IrohOptions, bind_iroh_transport};
+pub use iroh_transport::{IrohOptions, RelayOptions, RelayServer, bind_iroh_transport};

@@ -201,6 +201,7 @@ impl Pool {
             Phase::Unauthenticated => {
                 entries[index].is_replacement = entries.iter().any(Entry::is_active);
                 entries[index].set_phase(Phase::Active);
+                connection.transport.expand_receive_window();
                 entries[index..].rotate_left(1);
                 self.dials
                     .retain(|dial| dial.address.peer_id != connection.remote_id);

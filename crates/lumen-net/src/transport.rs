@@ -73,6 +73,8 @@ pub trait Connection: Send + Sync + 'static {
     async fn open_stream(&self) -> Result<ByteStream, NetError>;
     /// Waits for a stream from the remote side; fails once the connection is closed or timed out.
     async fn accept_stream(&self) -> Result<ByteStream, NetError>;
+    /// Lifts the small bound on buffered bytes that applies while the remote side is unknown.
+    fn expand_receive_window(&self) {}
     /// The traffic of this connection.
     fn get_traffic(&self) -> Traffic;
     /// The current estimate of the round-trip time.

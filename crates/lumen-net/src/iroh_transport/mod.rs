@@ -1,15 +1,216 @@
-#![allow(unused_variables, missing_docs)]
-use crate::{NetError, Transport};
+//! The [`Transport`] over iroh's QUIC endpoint, and the relay server.
+
+mod connection;
+mod endpoint;
+mod relay_address;
+mod relay_server;
+mod relay_table;
+mod supervisor;
+mod tls;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use iroh::{Endpoint, EndpointAddr, EndpointId, TransportAddr};
+use lumen_core::SecretKey;
+use tokio::sync::{Mutex, Notify, mpsc, watch};
+
+use self::connection::IrohConnection;
+use self::endpoint::{ALPN, bind_endpoint, read_traffic};
+pub use self::relay_server::{RelayOptions, RelayServer};
+use self::relay_table::RelayTable;
+use self::supervisor::Supervisor;
+use crate::{Connection, NetError, PeerAddress, Traffic, Transport};
+
+const ACCEPT_QUEUE_LENGTH: usize = 64;
+/// Bounds on the destinations that one address advertises or one dial contacts.
+const MAX_SOCKET_ADDRESSES: usize = 8;
+const MAX_RELAYS_PER_DIAL: usize = 2;
+/// How long a closing endpoint keeps notifying remote peers.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The configuration of an iroh transport.
 #[derive(Clone, Debug)]
 pub struct IrohOptions {
-    pub peer_key: lumen_core::SecretKey,
-    pub listen_address: std::net::SocketAddr,
+    /// The key that authenticates this endpoint.
+    pub peer_key: SecretKey,
+    /// The UDP address to bind. Port 0 picks a free port.
+    pub listen_address: SocketAddr,
+    /// Relay URLs as printed by [`RelayServer::url`]. An invalid one is an error.
     pub relay_urls: Vec<String>,
+    /// The network's download limit, which scales down the flow-control window of each stream.
     pub download_bytes_per_second: Option<u64>,
 }
 
-pub async fn bind_iroh_transport(
-    options: IrohOptions,
-) -> Result<std::sync::Arc<dyn Transport>, NetError> {
-    todo!()
+/// Binds an endpoint that contacts only the peers and relays that it is given. Its tasks run on
+/// the current tokio runtime until the transport is closed or dropped.
+pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Transport>, NetError> {
+    let relays = Arc::new(RelayTable::new(&options.relay_urls)?);
+    let endpoint = bind_endpoint(&options, &relays).await?;
+    if let Some(bound_address) = endpoint.bound_sockets().first() {
+        options.listen_address.set_port(bound_address.port());
+    }
+    let (binding_sender, binding) = watch::channel(Binding {
+        endpoint: Some(endpoint.clone()),
+        earlier_traffic: Traffic::default(),
+    });
+    let (mode, mode_receiver) = watch::channel(Mode::Running);
+    let (incoming_sender, incoming) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
+    let transport = IrohTransport {
+        last_address: describe_address(&endpoint).into(),
+        binding,
+        mode,
+        relays: relays.clone(),
+        rebind_request: Arc::default(),
+        incoming: incoming.into(),
+    };
+    let supervisor = Supervisor {
+        options,
+        binding: binding_sender,
+        mode: mode_receiver,
+        relays,
+        rebind_request: transport.rebind_request.clone(),
+        incoming: incoming_sender,
+    };
+    tokio::spawn(supervisor.run_endpoints(endpoint));
+    Ok(Arc::new(transport))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Running,
+    Paused,
+    Closed,
+}
+
+struct Binding {
+    /// `None` while the endpoint is being replaced, and after closing.
+    endpoint: Option<Endpoint>,
+    /// The traffic of replaced endpoints.
+    earlier_traffic: Traffic,
+}
+
+impl Binding {
+    fn get_traffic(&self) -> Traffic {
+        let current = self.endpoint.as_ref().map(read_traffic).unwrap_or_default();
+        Traffic {
+            bytes_sent: self.earlier_traffic.bytes_sent + current.bytes_sent,
+            bytes_received: self.earlier_traffic.bytes_received + current.bytes_received,
+        }
+    }
+}
+
+struct IrohTransport {
+    binding: watch::Receiver<Binding>,
+    last_address: parking_lot::Mutex<PeerAddress>,
+    mode: watch::Sender<Mode>,
+    relays: Arc<RelayTable>,
+    rebind_request: Arc<Notify>,
+    incoming: Mutex<mpsc::Receiver<iroh::endpoint::Connection>>,
+}
+
+impl IrohTransport {
+    async fn wait_for_endpoint(&self) -> Result<Endpoint, NetError> {
+        let mut receiver = self.binding.clone();
+        let binding = receiver
+            .wait_for(|binding| binding.endpoint.is_some())
+            .await;
+        binding
+            .ok()
+            .and_then(|binding| binding.endpoint.clone())
+            .ok_or(NetError::Closed)
+    }
+}
+
+#[async_trait]
+impl Transport for IrohTransport {
+    fn get_local_address(&self) -> PeerAddress {
+        let mut address = self.last_address.lock();
+        if let Some(endpoint) = &self.binding.borrow().endpoint {
+            *address = describe_address(endpoint);
+        }
+        address.clone()
+    }
+
+    async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {
+        let endpoint_id = EndpointId::from_bytes(&address.peer_id.0).map_err(|_| {
+            NetError::Unreachable(format!("peer ID {} is not a public key", address.peer_id))
+        })?;
+        let endpoint = self.wait_for_endpoint().await?;
+        // iroh takes a relay's access token from the relay map.
+        let relay_urls = self
+            .relays
+            .learn_relays(address.relay_urls.iter().take(MAX_RELAYS_PER_DIAL));
+        self.relays.update_endpoint(&endpoint).await;
+        let socket_addresses = address
+            .socket_addresses
+            .iter()
+            .take(MAX_SOCKET_ADDRESSES)
+            .copied();
+        let destinations = socket_addresses
+            .map(TransportAddr::Ip)
+            .chain(relay_urls.into_iter().map(TransportAddr::Relay));
+        let dial = endpoint.connect(EndpointAddr::from_parts(endpoint_id, destinations), ALPN);
+        match endpoint.closed().run_until(dial).await {
+            Some(Ok(connection)) => Ok(Arc::new(IrohConnection(connection))),
+            Some(Err(error)) => Err(NetError::Unreachable(format!("{error:#}"))),
+            None => Err(NetError::Closed),
+        }
+    }
+
+    async fn accept(&self) -> Option<Arc<dyn Connection>> {
+        Some(Arc::new(IrohConnection(
+            self.incoming.lock().await.recv().await?,
+        )))
+    }
+
+    fn get_traffic(&self) -> Traffic {
+        self.binding.borrow().get_traffic()
+    }
+
+    async fn add_relays(&self, relay_urls: &[String]) {
+        self.relays.learn_relays(relay_urls);
+        let endpoint = self.binding.borrow().endpoint.clone();
+        if let Some(endpoint) = endpoint {
+            self.relays.update_endpoint(&endpoint).await;
+        }
+    }
+
+    async fn rebind(&self) {
+        self.rebind_request.notify_one();
+    }
+
+    fn set_paused(&self, is_paused: bool) {
+        self.mode.send_modify(|mode| {
+            if *mode != Mode::Closed {
+                *mode = if is_paused {
+                    Mode::Paused
+                } else {
+                    Mode::Running
+                };
+            }
+        });
+    }
+
+    async fn close(&self) {
+        self.mode.send_replace(Mode::Closed);
+        self.mode.closed().await;
+    }
+}
+
+fn describe_address(endpoint: &Endpoint) -> PeerAddress {
+    let address = endpoint.addr();
+    let mut socket_addresses: Vec<SocketAddr> = address.ip_addrs().copied().collect();
+    // On a host with many virtual interfaces, truncation must not drop the public address.
+    socket_addresses.sort_by_key(
+        |address| matches!(address, SocketAddr::V4(address) if address.ip().is_private()),
+    );
+    socket_addresses.truncate(MAX_SOCKET_ADDRESSES);
+    PeerAddress {
+        peer_id: lumen_core::PeerId(*address.id.as_bytes()),
+        socket_addresses,
+        relay_urls: address.relay_urls().map(ToString::to_string).collect(),
+    }
 }

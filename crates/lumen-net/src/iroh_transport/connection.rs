@@ -1,0 +1,66 @@
+//! [`Connection`] over an iroh connection.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use iroh::endpoint::{ConnectionError, RecvStream, SendStream, VarInt};
+use lumen_core::PeerId;
+
+use super::endpoint::{CONNECTION_WINDOW_BYTES, INITIAL_ROUND_TRIP_TIME};
+use crate::{ByteStream, Connection, NetError, StreamWriter, Traffic};
+
+/// The default priority is 0.
+const LOW_PRIORITY: i32 = -1;
+
+pub(super) struct IrohConnection(pub iroh::endpoint::Connection);
+
+impl StreamWriter for SendStream {
+    fn lower_priority(&mut self) {
+        // This fails only on a closed stream, which the next write reports.
+        self.set_priority(LOW_PRIORITY).ok();
+    }
+}
+
+fn box_stream(
+    result: Result<(SendStream, RecvStream), ConnectionError>,
+) -> Result<ByteStream, NetError> {
+    let (writer, reader) = result.map_err(|_| NetError::Closed)?;
+    Ok((Box::new(writer), Box::new(reader)))
+}
+
+#[async_trait]
+impl Connection for IrohConnection {
+    fn remote_id(&self) -> PeerId {
+        PeerId(*self.0.remote_id().as_bytes())
+    }
+
+    async fn open_stream(&self) -> Result<ByteStream, NetError> {
+        box_stream(self.0.open_bi().await)
+    }
+
+    async fn accept_stream(&self) -> Result<ByteStream, NetError> {
+        box_stream(self.0.accept_bi().await)
+    }
+
+    fn expand_receive_window(&self) {
+        self.0.set_receive_window(CONNECTION_WINDOW_BYTES.into());
+    }
+
+    fn get_traffic(&self) -> Traffic {
+        let statistics = self.0.stats();
+        Traffic {
+            bytes_sent: statistics.udp_tx.bytes,
+            bytes_received: statistics.udp_rx.bytes,
+        }
+    }
+
+    fn get_round_trip_time(&self) -> Duration {
+        let paths = self.0.paths();
+        let path = paths.iter().max_by_key(|path| path.is_selected());
+        path.map_or(INITIAL_ROUND_TRIP_TIME, |path| path.rtt())
+    }
+
+    fn close(&self) {
+        self.0.close(VarInt::from_u32(0), b"");
+    }
+}

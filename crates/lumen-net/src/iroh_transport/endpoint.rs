@@ -1,0 +1,106 @@
+//! The settings of the iroh endpoint. `journal/transport.md` has the measurements behind them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use iroh::dns::DnsResolver;
+use iroh::endpoint::{
+    BindError, NetReportConfig, PortmapperConfig, QuicTransportConfig, VarInt, presets,
+};
+use iroh::{Endpoint, RelayMap, RelayMode};
+use noq_proto::congestion::Bbr3Config;
+use tokio::time::{Instant, sleep};
+
+use super::IrohOptions;
+use super::relay_table::RelayTable;
+use super::tls::{create_crypto_provider, create_relay_trust};
+use crate::{NetError, Traffic};
+
+pub(super) const ALPN: &[u8] = b"lumen/1";
+/// A lost handshake packet is sent again after three times this.
+pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
+/// Eight stream windows, so that blocked bulk streams do not block the connection's other streams.
+pub(super) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// The connection window until the remote side has proved the network secret.
+const UNAUTHENTICATED_WINDOW_BYTES: u32 = 64 << 10;
+/// Twice the bandwidth-delay product of 100 Mbit/s at 80 ms.
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const MIN_STREAM_WINDOW_BYTES: u32 = 8 << 10;
+/// Under a download limit, a stream's window holds this fraction of a second.
+const STREAM_WINDOWS_PER_SECOND: u64 = 8;
+const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 * 1200;
+const MAX_STREAMS_PER_CONNECTION: u32 = 128;
+const IDLE_TIMEOUT_MS: u32 = 15_000;
+/// A killed process holds its port until the kernel has released its memory.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Binds an endpoint with none of iroh's public relays, name servers or port mapping protocols.
+pub(super) async fn bind_endpoint(
+    options: &IrohOptions,
+    relays: &Arc<RelayTable>,
+) -> Result<Endpoint, NetError> {
+    let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+    loop {
+        let builder = Endpoint::builder(presets::Minimal)
+            .secret_key(iroh::SecretKey::from_bytes(&options.peer_key.to_bytes()))
+            .alpns(vec![ALPN.to_vec()])
+            .crypto_provider(create_crypto_provider())
+            .ca_tls_config(create_relay_trust(relays.clone()))
+            .transport_config(create_transport_config(options))
+            .relay_mode(RelayMode::Custom(RelayMap::empty()))
+            .clear_address_lookup()
+            .portmapper_config(PortmapperConfig::Disabled)
+            .net_report_config(NetReportConfig::minimal())
+            // The system's name servers are asked only for a relay URL that has a host name.
+            .dns_resolver(
+                DnsResolver::builder()
+                    .with_system_defaults()
+                    .disable_fallback()
+                    .build(),
+            )
+            .clear_ip_transports()
+            .bind_addr(options.listen_address)
+            .map_err(|error| NetError::Setup(format!("{error:#}")))?;
+        match builder.bind().await {
+            Err(BindError::Sockets { source, .. })
+                if source.kind() == std::io::ErrorKind::AddrInUse && Instant::now() < deadline =>
+            {
+                sleep(BIND_RETRY_INTERVAL).await;
+            }
+            result => return result.map_err(|error| NetError::Setup(format!("{error:#}"))),
+        }
+    }
+}
+
+fn create_transport_config(options: &IrohOptions) -> QuicTransportConfig {
+    let stream_window =
+        (options.download_bytes_per_second.unwrap_or(u64::MAX) / STREAM_WINDOWS_PER_SECOND)
+            .clamp(MIN_STREAM_WINDOW_BYTES.into(), STREAM_WINDOW_BYTES.into()) as u32;
+    let mut congestion_control = Bbr3Config::default();
+    congestion_control.initial_window(INITIAL_CONGESTION_WINDOW_BYTES);
+    QuicTransportConfig::builder()
+        // MTU discovery costs 11.6 kB per connection.
+        .mtu_discovery_config(None)
+        .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
+        .initial_rtt(INITIAL_ROUND_TRIP_TIME)
+        .congestion_controller_factory(Arc::new(congestion_control))
+        .max_concurrent_bidi_streams(MAX_STREAMS_PER_CONNECTION.into())
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .datagram_receive_buffer_size(None)
+        .stream_receive_window(stream_window.into())
+        .receive_window(UNAUTHENTICATED_WINDOW_BYTES.into())
+        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .build()
+}
+
+/// The QUIC datagram bytes of `endpoint`, direct and relayed.
+pub(super) fn read_traffic(endpoint: &Endpoint) -> Traffic {
+    let socket = &endpoint.metrics().socket;
+    Traffic {
+        bytes_sent: socket.send_ipv4.get() + socket.send_ipv6.get() + socket.send_relay.get(),
+        bytes_received: socket.recv_data_ipv4.get()
+            + socket.recv_data_ipv6.get()
+            + socket.recv_data_relay.get(),
+    }
+}

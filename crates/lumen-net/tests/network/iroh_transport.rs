@@ -1,0 +1,228 @@
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::SecretKey;
+use lumen_net::{
+    IrohOptions, MAX_FRAME_BYTES, NetError, Network, PeerAddress, RelayOptions, RelayServer,
+    Service, bind_iroh_transport,
+};
+
+use crate::support::{get_address, request_echo, serve_echo, start_network, wait_until};
+
+fn create_options(key_byte: u8) -> IrohOptions {
+    IrohOptions {
+        peer_key: SecretKey::from_bytes([key_byte; 32]),
+        listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+        relay_urls: Vec::new(),
+        download_bytes_per_second: None,
+    }
+}
+
+async fn start_peer(key_byte: u8) -> Arc<Network> {
+    let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+    serve_echo(start_network(transport, Default::default()))
+}
+
+async fn start_relay(seed_byte: u8) -> RelayServer {
+    let options = RelayOptions {
+        seed: [seed_byte; 32],
+        listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+        public_address: None,
+        peer_bytes_per_second: None,
+    };
+    RelayServer::start(options).await.unwrap()
+}
+
+fn create_relayed_address(network: &Network, relay_url: &str) -> PeerAddress {
+    PeerAddress {
+        socket_addresses: Vec::new(),
+        relay_urls: vec![relay_url.into()],
+        ..get_address(network)
+    }
+}
+
+#[tokio::test]
+async fn handshake_and_small_round_cost_under_16_kilobytes() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let address = get_address(&server);
+    assert_eq!(address.peer_id, create_options(2).peer_key.peer_id());
+    let mut costs = Vec::new();
+    for _ in 0..2 {
+        let mut stream = client.open_stream(&address, Service::Sync).await.unwrap();
+        stream.sender.send_frame(&[0; 1200]).await.unwrap();
+        stream.receiver.receive_frame(1200).await.unwrap();
+        // Path validation follows the handshake.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let traffic = stream.meter.get_traffic();
+        costs.push(traffic.bytes_sent + traffic.bytes_received);
+    }
+    assert!((6000..16_000).contains(&costs[0]), "{costs:?}");
+    assert!((2400..4000).contains(&costs[1]), "{costs:?}");
+    let total = client.transport().get_traffic();
+    eprintln!("{costs:?} {total:?}");
+    assert!(total.bytes_sent + total.bytes_received >= costs[0] + costs[1]);
+    assert!(client.get_round_trip_time(&address.peer_id).is_some());
+}
+
+#[tokio::test]
+async fn largest_frame_passes_as_the_first_frame_of_a_connection() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let frame: Vec<u8> = (0..MAX_FRAME_BYTES)
+        .map(|index| (index % 251) as u8)
+        .collect();
+    let mut stream = client
+        .open_stream(&get_address(&server), Service::Sync)
+        .await
+        .unwrap();
+    stream.sender.send_frame(&frame).await.unwrap();
+    assert!(
+        stream
+            .receiver
+            .receive_frame(MAX_FRAME_BYTES)
+            .await
+            .unwrap()
+            == frame
+    );
+}
+
+#[tokio::test]
+async fn killed_peer_is_reachable_over_its_new_connection() {
+    let survivor = start_peer(1).await;
+    let survivor_address = get_address(&survivor);
+    // Stopping a runtime ends its endpoint without a close packet.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()
+        .unwrap();
+    let killed = runtime.spawn(start_peer(2)).await.unwrap();
+    let stale_address = get_address(&killed);
+    request_echo(&survivor, &stale_address).await.unwrap();
+    tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
+
+    let restarted = start_peer(2).await;
+    request_echo(&restarted, &survivor_address).await.unwrap();
+    request_echo(&survivor, &stale_address).await.unwrap();
+}
+
+#[tokio::test]
+async fn bind_waits_for_a_port_that_is_being_released() {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let listen_address: SocketAddr = socket.local_addr().unwrap();
+    let options = IrohOptions {
+        listen_address,
+        ..create_options(1)
+    };
+    let error = bind_iroh_transport(options.clone()).await.err().unwrap();
+    assert!(error.to_string().contains("in use"), "{error}");
+
+    let (transport, ()) =
+        tokio::join!(biased; bind_iroh_transport(options), async { drop(socket) });
+    assert_eq!(
+        transport.unwrap().get_local_address().socket_addresses,
+        [listen_address]
+    );
+}
+
+#[tokio::test]
+async fn paused_peer_refuses_handshakes_until_resumed() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    server.set_paused(true);
+    let result = request_echo(&client, &get_address(&server)).await;
+    assert!(
+        matches!(result, Err(NetError::Unreachable(_))),
+        "{result:?}"
+    );
+    server.set_paused(false);
+    request_echo(&client, &get_address(&server)).await.unwrap();
+    server.close().await;
+    wait_until(async || client.get_connected_peers().is_empty()).await;
+}
+
+#[tokio::test]
+async fn rebind_of_an_isolated_peer_keeps_its_port_and_counters() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let address = get_address(&server);
+    let relay = start_relay(1).await;
+    server
+        .transport()
+        .add_relays(&[replace_key_character(relay.url(), 10)])
+        .await;
+    wait_until(async || !get_address(&server).relay_urls.is_empty()).await;
+    drop(relay);
+    let bytes_sent = server.transport().get_traffic().bytes_sent;
+
+    server.transport().rebind().await;
+    // Only a new endpoint forgets its home relay.
+    wait_until(async || get_address(&server).relay_urls.is_empty()).await;
+    assert!(bytes_sent > 0 && server.transport().get_traffic().bytes_sent >= bytes_sent);
+    request_echo(&client, &address).await.unwrap();
+}
+
+#[tokio::test]
+async fn peer_moves_to_another_relay_when_its_home_relay_stops() {
+    let mut relays = vec![start_relay(1).await, start_relay(2).await];
+    let urls: Vec<String> = relays.iter().map(|relay| relay.url().into()).collect();
+    let server = start_peer(1).await;
+    server.transport().add_relays(&urls).await;
+    for key_byte in [2, 3] {
+        let find_home = || {
+            relays
+                .iter()
+                .position(|relay| get_address(&server).relay_urls == [relay.url()])
+        };
+        wait_until(async || find_home().is_some()).await;
+        let home = relays.remove(find_home().unwrap());
+        let client = start_peer(key_byte).await;
+        request_echo(&client, &create_relayed_address(&server, home.url()))
+            .await
+            .unwrap();
+    }
+}
+
+fn replace_key_character(url: &str, offset_from_end: usize) -> String {
+    let mut bytes = url.as_bytes().to_vec();
+    let byte = &mut bytes[url.len() - offset_from_end];
+    *byte = if *byte == b'0' { b'1' } else { b'0' };
+    String::from_utf8(bytes).unwrap()
+}
+
+#[tokio::test]
+async fn relay_is_unusable_with_a_wrong_token_or_pin() {
+    let relay = start_relay(1).await;
+    let server = start_peer(1).await;
+    server.transport().add_relays(&[relay.url().into()]).await;
+    let request_through = async |key_byte, url: &str| {
+        request_echo(
+            &*start_peer(key_byte).await,
+            &create_relayed_address(&server, url),
+        )
+        .await
+    };
+    request_through(2, relay.url()).await.unwrap();
+    let [wrong_token, wrong_pin] =
+        [10, 50].map(|offset| replace_key_character(relay.url(), offset));
+    let results = tokio::join!(
+        request_through(3, &wrong_token),
+        request_through(4, &wrong_pin)
+    );
+    assert!(results.0.is_err() && results.1.is_err(), "{results:?}");
+}
+
+#[tokio::test]
+async fn configured_relay_url_without_a_key_is_refused() {
+    for url in [
+        "",
+        "127.0.0.1:1",
+        "https://127.0.0.1:1/",
+        "https://127.0.0.1:1/#1abc",
+    ] {
+        let options = IrohOptions {
+            relay_urls: vec![url.into()],
+            ..create_options(1)
+        };
+        let error = bind_iroh_transport(options).await.err().unwrap();
+        assert!(error.to_string().contains("lumen relay"), "{error}");
+    }
+}
