@@ -19,7 +19,8 @@ const FILE_MODE: u32 = 0o600;
 /// A directory of the operating system, exclusively locked until dropped.
 pub struct OsFileSystem {
     directory: PathBuf,
-    _lock_file: fs::File,
+    /// `None` if the directory is open for reading only.
+    lock_file: Option<fs::File>,
 }
 
 impl OsFileSystem {
@@ -46,8 +47,23 @@ impl OsFileSystem {
         })?;
         Ok(Arc::new(Self {
             directory,
-            _lock_file: lock_file,
+            lock_file: Some(lock_file),
         }))
+    }
+
+    /// Opens a directory that a running peer may use. Every modification fails.
+    pub fn open_without_lock(directory: &Path) -> Result<Arc<dyn FileSystem>, StoreError> {
+        Ok(Arc::new(Self {
+            directory: std::path::absolute(directory)?,
+            lock_file: None,
+        }))
+    }
+
+    fn get_writable_path(&self, name: &str) -> io::Result<PathBuf> {
+        self.lock_file
+            .as_ref()
+            .ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
+        Ok(self.directory.join(name))
     }
 }
 
@@ -61,7 +77,7 @@ impl FileSystem for OsFileSystem {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         // Truncation would keep the mode of the old file and change it under its open handles.
         remove_file_if_present(self, name)?;
-        let path = self.directory.join(name);
+        let path = self.get_writable_path(name)?;
         Ok(Arc::new(OsFile(
             create_open_options().create_new(true).open(path)?,
         )))
@@ -69,7 +85,11 @@ impl FileSystem for OsFileSystem {
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.directory.join(name);
-        Ok(Arc::new(OsFile(create_open_options().open(path)?)))
+        Ok(Arc::new(OsFile(
+            create_open_options()
+                .write(self.lock_file.is_some())
+                .open(path)?,
+        )))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -85,11 +105,14 @@ impl FileSystem for OsFileSystem {
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.directory.join(old_name), self.directory.join(new_name))
+        fs::rename(
+            self.get_writable_path(old_name)?,
+            self.get_writable_path(new_name)?,
+        )
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.directory.join(name))
+        fs::remove_file(self.get_writable_path(name)?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {

@@ -1,0 +1,220 @@
+//! The in-memory state that derives from the log: index, outbox, receipts and space accounting.
+
+mod damage;
+mod file_table;
+
+use lumen_core::{IdPrefix, Timestamp};
+use lumen_sync::{IndexEntry, RegionIndex};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::damage::Damage;
+pub(crate) use self::file_table::{FileState, FileTable};
+use crate::Origin;
+use crate::frame::{ControlEntry, Frame, LogEntry, read_record_timestamp};
+use crate::id_map::IdMap;
+use crate::location::Location;
+
+/// Bounds the memory of replay. Larger batches insert faster.
+const MAX_STAGED_ENTRY_COUNT: usize = 1 << 17;
+
+/// The newest receipt of a saved own record.
+#[derive(Clone, Copy)]
+pub(crate) struct ReceiptEntry {
+    pub location: Location,
+    pub saved_at: Timestamp,
+}
+
+/// Sums over the indexed records.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct RecordTotals {
+    pub record_bytes: u64,
+    pub own_record_count: u64,
+    pub own_record_bytes: u64,
+}
+
+impl RecordTotals {
+    /// Adds the record at `location` if `sign` is 1, and subtracts it if `sign` is -1.
+    fn add_record(&mut self, location: Location, sign: i64) {
+        let bytes = sign * location.content_bytes() as i64;
+        self.record_bytes = self.record_bytes.saturating_add_signed(bytes);
+        if location.origin() == Origin::Own {
+            self.own_record_count = self.own_record_count.saturating_add_signed(sign);
+            self.own_record_bytes = self.own_record_bytes.saturating_add_signed(bytes);
+        }
+    }
+}
+
+/// The result of applying durable frames in log order. `clone` is copy-on-write.
+#[derive(Clone, Default)]
+pub(crate) struct Catalog {
+    pub index: RegionIndex,
+    /// The indexed own records without a receipt.
+    pub outbox: IdMap<()>,
+    /// An entry outlives damage to its record, so the record is an own record when it returns.
+    pub receipts: IdMap<ReceiptEntry>,
+    pub files: FileTable,
+    pub totals: RecordTotals,
+    /// Not part of a snapshot.
+    pub damage: Damage,
+    /// The record, tombstone and receipt IDs applied by this process.
+    pub applied_id_count: u64,
+    /// The frame bytes applied by this process.
+    pub applied_bytes: u64,
+    staged_entries: Vec<IndexEntry>,
+}
+
+impl Catalog {
+    pub fn get_location(&self, id: &IdPrefix) -> Option<Location> {
+        self.index.get(id).as_ref().map(Location::from_entry)
+    }
+
+    pub fn get_receipt_location(&self, id: &IdPrefix) -> Option<Location> {
+        self.receipts.get(id).map(|receipt| receipt.location)
+    }
+
+    /// Applies one frame. Records take effect at the next [`Catalog::index_staged_records`].
+    pub fn apply_frame(&mut self, file_number: u32, frame: &Frame) {
+        self.applied_bytes += frame.length;
+        let control = match &frame.entry {
+            LogEntry::Control(control) => control,
+            LogEntry::Record { id, origin, bytes } => {
+                self.staged_entries.push(IndexEntry {
+                    id: *id,
+                    timestamp: read_record_timestamp(bytes),
+                    location: Location::new(file_number, frame.offset, bytes.len() as u64, *origin)
+                        .0,
+                });
+                if self.staged_entries.len() == MAX_STAGED_ENTRY_COUNT {
+                    self.index_staged_records();
+                }
+                return;
+            }
+        };
+        match control {
+            ControlEntry::Tombstones {
+                file_number: target_file_number,
+                records,
+            } => {
+                self.apply_tombstones(*target_file_number, records);
+                self.files
+                    .add_tombstone_bytes(file_number, *target_file_number, frame.length);
+            }
+            ControlEntry::Receipt { ids, saved_at, .. } => {
+                let location = Location::new(file_number, frame.offset, frame.length, Origin::Own);
+                self.apply_receipt(
+                    ids,
+                    ReceiptEntry {
+                        location,
+                        saved_at: *saved_at,
+                    },
+                );
+            }
+            ControlEntry::FileRemoved {
+                file_number: removed_file_number,
+            } => {
+                self.index_staged_records();
+                self.remove_file(*removed_file_number);
+                self.files.add_garbage(file_number, frame.length);
+            }
+            ControlEntry::FileHeader { .. }
+            | ControlEntry::Commit
+            | ControlEntry::CommitAfterTornWrite => {
+                self.files.add_garbage(file_number, frame.length);
+            }
+        }
+    }
+
+    /// Inserts the records of the preceding [`Catalog::apply_frame`] calls as one batch.
+    pub fn index_staged_records(&mut self) {
+        let mut entries = std::mem::take(&mut self.staged_entries);
+        self.applied_id_count += entries.len() as u64;
+        entries.sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
+        let mut unique_count = 0;
+        for index in 0..entries.len() {
+            let entry = entries[index];
+            let previous = if entries[..unique_count]
+                .last()
+                .is_some_and(|last| last.id == entry.id)
+            {
+                unique_count -= 1;
+                Some(Location::from_entry(&entries[unique_count]))
+            } else {
+                self.get_location(&entry.id)
+            };
+            self.account_for_record(entry.id, Location::from_entry(&entry), previous);
+            entries[unique_count] = entry;
+            unique_count += 1;
+        }
+        self.index.insert_batch(&entries[..unique_count]);
+    }
+
+    /// Updates everything but the index for a record that replaces `previous`.
+    fn account_for_record(&mut self, id: IdPrefix, location: Location, previous: Option<Location>) {
+        if let Some(previous) = previous {
+            self.release_record(&id, previous);
+            if location.origin() == Origin::Replica {
+                self.files.mark_stale(previous.file_number());
+            }
+        }
+        if location.origin() == Origin::Own && self.receipts.get(&id).is_none() {
+            self.outbox.insert(id, ());
+        }
+        self.totals.add_record(location, 1);
+        self.files.add_reference(location.file_number());
+    }
+
+    fn release_record(&mut self, id: &IdPrefix, location: Location) {
+        self.outbox.remove(id);
+        self.totals.add_record(location, -1);
+        self.files
+            .release_reference(location.file_number(), location.record_frame_bytes());
+    }
+
+    fn remove_records(&mut self, ids: &[IdPrefix]) {
+        for entry in self.index.remove_batch(ids) {
+            self.release_record(&entry.id, Location::from_entry(&entry));
+        }
+    }
+
+    fn apply_tombstones(&mut self, file_number: u32, records: &[(IdPrefix, u64)]) {
+        self.index_staged_records();
+        self.applied_id_count += records.len() as u64;
+        let is_deleted = |(id, offset): &&(IdPrefix, u64)| {
+            self.get_location(id)
+                .is_some_and(|location| location.position() <= (file_number, *offset))
+        };
+        let ids: Vec<_> = records
+            .iter()
+            .filter(is_deleted)
+            .map(|(id, _)| *id)
+            .collect();
+        self.remove_records(&ids);
+    }
+
+    /// Compaction can move a record past its receipt, so the records need not be indexed yet.
+    fn apply_receipt(&mut self, ids: &[IdPrefix], receipt: ReceiptEntry) {
+        self.applied_id_count += ids.len() as u64;
+        for id in ids {
+            self.outbox.remove(id);
+            self.files.add_reference(receipt.location.file_number());
+            if let Some(previous) = self.receipts.insert(*id, receipt) {
+                // The ID count of the previous frame is unknown; the new frame's share estimates it.
+                let garbage_bytes = receipt.location.content_bytes() / ids.len() as u64;
+                self.files
+                    .release_reference(previous.location.file_number(), garbage_bytes);
+            }
+        }
+    }
+
+    /// Forgets a file. Any record or receipt that is still located in it is lost.
+    pub fn remove_file(&mut self, file_number: u32) {
+        if self
+            .files
+            .get(file_number)
+            .is_some_and(|file| file.reference_count > 0)
+        {
+            self.discard_range(file_number, 0..u64::MAX);
+        }
+        self.files.remove(file_number);
+    }
+}

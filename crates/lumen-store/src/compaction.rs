@@ -1,0 +1,101 @@
+//! Copies the live frames of a log file to the end of the log.
+//!
+//! The copies are ordinary commits, and a frame may exist twice, so a crash at any step loses nothing.
+
+use std::io;
+
+use lumen_core::MIN_RECORD_BYTES;
+
+use crate::Store;
+use crate::catalog::{Catalog, FileState};
+use crate::frame::{ControlEntry, Frame, LogEntry, RECORD_OVERHEAD_BYTES};
+use crate::location::Location;
+use crate::scanner::{LogItem, scan_log_file};
+
+/// Bounds the memory of a compaction and the time for which it delays appends.
+const BATCH_BYTES: u64 = 2 << 20;
+/// A file is compacted when this fraction of it is garbage.
+const GARBAGE_DIVISOR: u64 = 2;
+/// The same fraction when the quota or the disk is nearly full.
+const LOW_SPACE_GARBAGE_DIVISOR: u64 = 16;
+/// More than the control frames that a compaction leaves in a new file, so that compaction terminates.
+const MIN_GARBAGE_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
+
+impl Store {
+    /// Selects a stale file, or else the file with the most garbage among those that are due.
+    pub(crate) fn select_compaction_file(&self) -> Option<u32> {
+        let is_append_failing = self.append_error.lock().is_some();
+        let catalog = self.catalog.read();
+        let is_space_low = is_append_failing
+            || self.get_available_bytes(&catalog)
+                < self.options.quota_bytes / LOW_SPACE_GARBAGE_DIVISOR;
+        let is_due = |&(file_number, file): &(u32, &FileState)| {
+            let is_newest = file_number == catalog.files.get_replay_start();
+            let threshold_bytes = match (is_space_low, is_newest) {
+                (true, _) => file.length / LOW_SPACE_GARBAGE_DIVISOR,
+                (false, true) => self.options.log_file_bytes / GARBAGE_DIVISOR,
+                (false, false) => file.length / GARBAGE_DIVISOR,
+            };
+            file.is_stale || file.garbage_bytes >= threshold_bytes.max(MIN_GARBAGE_BYTES)
+        };
+        let due_files = catalog.files.iter().filter(is_due);
+        due_files
+            .max_by_key(|(_, file)| (file.is_stale, file.garbage_bytes))
+            .map(|(file_number, _)| file_number)
+    }
+
+    /// Copies the live frames of a file that takes no more appends, and removes it from the catalog.
+    pub(crate) fn evacuate_file(&self, file_number: u32) -> io::Result<()> {
+        let file_length = self.catalog.read().files.get_length(file_number);
+        let mut frames = Vec::new();
+        for item in scan_log_file(&self.log_files, file_number, 0..file_length) {
+            // Entries in gaps stay located in the file, so its removal reports them as damaged.
+            let LogItem::Frame(frame) = item? else {
+                continue;
+            };
+            let end_offset = frame.offset + frame.length;
+            frames.push(frame);
+            if end_offset - frames[0].offset >= BATCH_BYTES {
+                self.copy_live_frames(file_number, std::mem::take(&mut frames))?;
+            }
+        }
+        self.copy_live_frames(file_number, frames)?;
+        // A separate commit: a torn write must not keep this frame and lose a copy.
+        let removal = LogEntry::Control(ControlEntry::FileRemoved { file_number });
+        self.writer
+            .lock()
+            .commit_entries(vec![removal], &self.catalog)
+    }
+
+    fn copy_live_frames(&self, file_number: u32, frames: Vec<Frame>) -> io::Result<()> {
+        // The writer's lock keeps a deletion from falling between the selection and the commit.
+        let mut writer = self.writer.lock();
+        let catalog = self.catalog.read();
+        let entries = frames
+            .into_iter()
+            .filter_map(|frame| extract_live_entry(&catalog, file_number, frame))
+            .collect();
+        drop(catalog);
+        writer.commit_entries(entries, &self.catalog)
+    }
+}
+
+/// Returns the part of `frame` that the catalog or a replay still depends on.
+fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> Option<LogEntry> {
+    let position = Some((file_number, frame.offset));
+    let is_live = match &mut frame.entry {
+        LogEntry::Record { id, .. } => catalog.get_location(id).map(Location::position) == position,
+        LogEntry::Control(ControlEntry::Receipt { ids, .. }) => {
+            ids.retain(|id| catalog.get_receipt_location(id).map(Location::position) == position);
+            !ids.is_empty()
+        }
+        LogEntry::Control(ControlEntry::Tombstones {
+            file_number: target_file_number,
+            ..
+        }) => catalog
+            .files
+            .requires_tombstones(file_number, *target_file_number),
+        LogEntry::Control(_) => false,
+    };
+    is_live.then_some(frame.entry)
+}

@@ -1,0 +1,145 @@
+//! Decides when a snapshot or a compaction is due.
+
+use std::sync::atomic::Ordering;
+
+use crate::catalog::Catalog;
+use crate::quota::measure_other_files;
+use crate::snapshot::write_snapshot;
+use crate::{Store, StoreError};
+
+/// A shorter tail replays in about a millisecond.
+const MIN_TAIL_BYTES: u64 = 1 << 20;
+/// During a bulk ingest, a snapshot is due when the tail has this fraction of the index's IDs.
+const BUSY_TAIL_DIVISOR: u64 = 8;
+/// The same fraction while the store is nearly idle.
+const IDLE_TAIL_DIVISOR: u64 = 32;
+/// The store is nearly idle if less than this fraction of the IDs changed since the previous call.
+const IDLE_CHANGE_DIVISOR: u64 = 4096;
+/// This many log bytes replay in about the time of one ID, which matters for large records.
+const REPLAY_BYTES_PER_ID: u64 = 1024;
+/// The other files of the directory are measured once in this many maintenance calls.
+const MEASUREMENT_INTERVAL_CALLS: u64 = 32;
+
+/// Counters of the catalog at one moment.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    applied_id_count: u64,
+    applied_bytes: u64,
+    damage_event_count: u64,
+}
+
+impl Progress {
+    fn from_catalog(catalog: &Catalog) -> Self {
+        Self {
+            applied_id_count: catalog.applied_id_count,
+            applied_bytes: catalog.applied_bytes,
+            damage_event_count: catalog.damage.event_count,
+        }
+    }
+
+    /// The cost of replaying the log since `earlier`, in IDs.
+    fn get_replay_cost(self, earlier: Self) -> u64 {
+        (self.applied_id_count - earlier.applied_id_count)
+            .max((self.applied_bytes - earlier.applied_bytes) / REPLAY_BYTES_PER_ID)
+    }
+}
+
+/// Its mutex serializes snapshots and compactions.
+#[derive(Default)]
+pub(crate) struct MaintenanceState {
+    /// The first file that the durable snapshot does not cover completely.
+    replay_start: u32,
+    snapshot_progress: Progress,
+    previous_call_progress: Progress,
+    call_count: u64,
+    /// A compacted file whose removal is not durable yet.
+    obsolete_file_number: Option<u32>,
+}
+
+impl MaintenanceState {
+    pub fn new(replay_start: u32) -> Self {
+        Self {
+            replay_start,
+            ..Self::default()
+        }
+    }
+}
+
+impl Store {
+    /// Blocks. Writes an index snapshot and compacts one log file, where due. Call about once a second.
+    pub fn run_maintenance(&self) -> Result<(), StoreError> {
+        let mut state = self.maintenance.lock();
+        state.call_count += 1;
+        if state.call_count.is_multiple_of(MEASUREMENT_INTERVAL_CALLS) {
+            self.other_file_bytes.store(
+                measure_other_files(&*self.log_files.file_system)?,
+                Ordering::Relaxed,
+            );
+        }
+        let compaction_result = self.run_compaction(&mut state);
+        if self.check_snapshot_due(&mut state) {
+            self.replace_snapshot(&mut state)?;
+        }
+        compaction_result
+    }
+
+    /// Blocks. Writes an index snapshot now, as before a clean exit.
+    pub fn write_snapshot(&self) -> Result<(), StoreError> {
+        self.replace_snapshot(&mut self.maintenance.lock())
+    }
+
+    fn check_snapshot_due(&self, state: &mut MaintenanceState) -> bool {
+        let catalog = self.catalog.read();
+        let progress = Progress::from_catalog(&catalog);
+        let previous_call_progress = std::mem::replace(&mut state.previous_call_progress, progress);
+        let id_count = (catalog.index.len() + catalog.receipts.len()) as u64;
+        let is_idle =
+            progress.get_replay_cost(previous_call_progress) <= id_count / IDLE_CHANGE_DIVISOR;
+        let divisor = if is_idle {
+            IDLE_TAIL_DIVISOR
+        } else {
+            BUSY_TAIL_DIVISOR
+        };
+        let tail_bytes = progress.applied_bytes - state.snapshot_progress.applied_bytes;
+        progress.damage_event_count > state.snapshot_progress.damage_event_count
+            || tail_bytes >= MIN_TAIL_BYTES.min(self.options.log_file_bytes)
+                && progress.get_replay_cost(state.snapshot_progress) >= id_count / divisor
+    }
+
+    fn replace_snapshot(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
+        // Recovery discards a snapshot that does not list an existing file.
+        self.remove_obsolete_file(state)?;
+        let catalog = self.catalog.read().clone();
+        let length = write_snapshot(&*self.log_files.file_system, &catalog)?;
+        self.snapshot_bytes.store(length, Ordering::Relaxed);
+        state.replay_start = catalog.files.get_replay_start();
+        state.snapshot_progress = Progress::from_catalog(&catalog);
+        Ok(())
+    }
+
+    fn run_compaction(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
+        // The next compaction may drop the tombstones for the obsolete file.
+        self.remove_obsolete_file(state)?;
+        let Some(file_number) = self.select_compaction_file() else {
+            return Ok(());
+        };
+        if file_number == self.catalog.read().files.get_replay_start() {
+            self.writer.lock().rotate_file(&self.catalog)?;
+        }
+        // Replay after the durable snapshot must not depend on the file.
+        if file_number >= state.replay_start {
+            self.replace_snapshot(state)?;
+        }
+        self.evacuate_file(file_number)?;
+        state.obsolete_file_number = Some(file_number);
+        self.remove_obsolete_file(state)
+    }
+
+    fn remove_obsolete_file(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
+        if let Some(file_number) = state.obsolete_file_number {
+            self.log_files.remove_file(file_number)?;
+            state.obsolete_file_number = None;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! Accounts for the whole directory against the quota.
+//!
+//! Only new records are refused. They leave room for two snapshots, two log files and the
+//! receipts of the outbox, so snapshots, compaction, deletions and receipts work at the quota.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use crate::catalog::Catalog;
+use crate::frame::{RECORD_OVERHEAD_BYTES, get_max_escape_bytes};
+use crate::log_files::parse_log_name;
+use crate::snapshot::SNAPSHOT_NAME;
+use crate::writer::MAX_TRAILER_BYTES;
+use crate::{FileSystem, Origin, Store, StoreOptions};
+
+/// The snapshot bytes of one index, outbox or receipt entry.
+const SNAPSHOT_ENTRY_BYTES: u64 = 33;
+/// The old and the new snapshot coexist during a replacement.
+const SNAPSHOT_RESERVE_BYTES: u64 = 2 * SNAPSHOT_ENTRY_BYTES;
+/// A receipt frame for one record with three replicas.
+const RECEIPT_RESERVE_BYTES: u64 = 256;
+/// One for the copies of a compaction, and one for tombstones and the growth of other files.
+const RESERVED_LOG_FILE_COUNT: u64 = 2;
+const REPLICA_OVERHEAD_BYTES: u64 = RECORD_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES;
+
+/// The part of the quota that appending the record `bytes` takes.
+pub(crate) fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
+    let replica_cost = bytes.len() as u64 + get_max_escape_bytes(bytes) + REPLICA_OVERHEAD_BYTES;
+    match origin {
+        Origin::Replica => replica_cost,
+        Origin::Own => replica_cost + SNAPSHOT_RESERVE_BYTES + RECEIPT_RESERVE_BYTES,
+    }
+}
+
+impl StoreOptions {
+    /// The number of replicas of `mean_record_bytes` that fit the quota, after frames, snapshots,
+    /// the reserve (1/16 of the quota at most) and garbage too sparse to compact (likewise).
+    pub fn get_record_capacity(&self, mean_record_bytes: u64) -> u64 {
+        self.quota_bytes / 8 * 7 / (mean_record_bytes + REPLICA_OVERHEAD_BYTES)
+    }
+}
+
+/// Sums the lengths of the files other than log files and the snapshot.
+pub(crate) fn measure_other_files(file_system: &dyn FileSystem) -> io::Result<u64> {
+    let names = file_system.list_files()?;
+    let other_names = names
+        .iter()
+        .filter(|name| *name != SNAPSHOT_NAME && parse_log_name(name).is_none());
+    // A temporary file can disappear after the listing.
+    Ok(other_names
+        .filter_map(|name| file_system.open_file(name).ok()?.get_length().ok())
+        .sum())
+}
+
+impl Store {
+    pub(crate) fn get_directory_bytes(&self, catalog: &Catalog) -> u64 {
+        let log_bytes: u64 = catalog
+            .files
+            .iter()
+            .map(|(_, file)| file.length + MAX_TRAILER_BYTES)
+            .sum();
+        log_bytes
+            + self.snapshot_bytes.load(Ordering::Relaxed)
+            + self.other_file_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The part of the quota that new records may take.
+    pub(crate) fn get_available_bytes(&self, catalog: &Catalog) -> u64 {
+        let entry_count =
+            (catalog.index.len() + catalog.outbox.len() + catalog.receipts.len()) as u64;
+        let next_snapshot_bytes = entry_count * SNAPSHOT_ENTRY_BYTES;
+        let snapshot_growth_bytes =
+            next_snapshot_bytes.saturating_sub(self.snapshot_bytes.load(Ordering::Relaxed));
+        let reserved_bytes = next_snapshot_bytes
+            + snapshot_growth_bytes
+            + catalog.outbox.len() as u64 * RECEIPT_RESERVE_BYTES
+            + RESERVED_LOG_FILE_COUNT * self.options.log_file_bytes;
+        self.options
+            .quota_bytes
+            .saturating_sub(self.get_directory_bytes(catalog) + reserved_bytes)
+    }
+}

@@ -1,0 +1,118 @@
+//! Reads records and receipts. No lock is held during I/O.
+//!
+//! Compaction can remove a file between the look-up of a location and the read. A failed read is
+//! therefore damage only if the catalog still has that location, and is repeated otherwise.
+
+use std::io;
+
+use lumen_core::{IdPrefix, Record, RecordId};
+use lumen_sync::IndexEntry;
+use parking_lot::RwLock;
+
+use crate::catalog::Catalog;
+use crate::frame::{ControlEntry, LogEntry, decode_frame};
+use crate::location::Location;
+use crate::log_files::LogFiles;
+use crate::{Store, StoreError, WriteState};
+
+/// Frames at most this far apart share one read. The returned records keep the whole buffer alive.
+const MAX_MERGED_GAP_BYTES: u64 = 1024;
+/// Only frames that start in the same aligned block of this size share one read.
+const MERGED_BLOCK_BYTES: u64 = 64 << 10;
+
+impl Store {
+    /// Blocks. Checks the hash; a damaged record leaves the index and gives `None`.
+    pub fn read_record(&self, id: &RecordId) -> Result<Option<Record>, StoreError> {
+        let mut records = read_indexed_records(&self.log_files, &self.catalog, vec![id.prefix()])?;
+        Ok(records.pop().filter(|record| record.id() == *id))
+    }
+
+    /// Blocks. Like `read_record`, in any order, omitting absent and damaged records. Entries may
+    /// come from an old snapshot. Sorting entries by `location` before batching lets reads merge.
+    pub fn read_records(&self, entries: &[IndexEntry]) -> Result<Vec<Record>, StoreError> {
+        let ids = entries.iter().map(|entry| entry.id).collect();
+        Ok(read_indexed_records(&self.log_files, &self.catalog, ids)?)
+    }
+
+    /// Blocks. `None` unless the record is an own record. A record whose receipt is damaged
+    /// returns to the outbox, and a saved record stays saved after its local copy is damaged.
+    pub fn get_write_state(&self, id: &IdPrefix) -> Result<Option<WriteState>, StoreError> {
+        loop {
+            let catalog = self.catalog.read();
+            let Some(location) = catalog.get_receipt_location(id) else {
+                return Ok(catalog.outbox.get(id).map(|()| WriteState::Pending));
+            };
+            drop(catalog);
+            let (file_number, offset) = location.position();
+            let range = offset..offset + location.content_bytes();
+            let buffer = self.log_files.read_range(file_number, range.clone())?;
+            if let Some(frame) = decode_frame(&buffer, 0, file_number, offset)
+                && let LogEntry::Control(ControlEntry::Receipt {
+                    replicas, saved_at, ..
+                }) = frame.entry
+            {
+                return Ok(Some(WriteState::Saved { replicas, saved_at }));
+            }
+            let mut catalog = self.catalog.write();
+            if catalog.get_receipt_location(id) == Some(location) {
+                tracing::warn!(file_number, offset, "a receipt is damaged");
+                catalog.discard_receipts(file_number, range);
+            }
+        }
+    }
+}
+
+pub(crate) fn read_indexed_records(
+    log_files: &LogFiles,
+    catalog: &RwLock<Catalog>,
+    mut ids: Vec<IdPrefix>,
+) -> io::Result<Vec<Record>> {
+    let mut records = Vec::with_capacity(ids.len());
+    while !ids.is_empty() {
+        let guard = catalog.read();
+        let mut targets: Vec<_> = ids
+            .drain(..)
+            .filter_map(|id| Some((id, guard.get_location(&id)?)))
+            .collect();
+        drop(guard);
+        targets.sort_unstable_by_key(|(_, location)| location.0);
+        for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1)) {
+            let (file_number, start_offset) = run[0].1.position();
+            let end_offset = run
+                .iter()
+                .map(|(_, location)| location.enclosing_range().end)
+                .fold(0, u64::max);
+            let buffer = log_files.read_range(file_number, start_offset..end_offset)?;
+            for &(id, location) in run {
+                let frame = decode_frame(
+                    &buffer,
+                    (location.offset() - start_offset) as usize,
+                    file_number,
+                    location.offset(),
+                );
+                match frame.and_then(|frame| frame.entry.into_record()) {
+                    Some(record) if record.id().prefix() == id => records.push(record),
+                    _ => {
+                        discard_unless_moved(&mut catalog.write(), id, location);
+                        ids.push(id);
+                    }
+                }
+            }
+        }
+    }
+    Ok(records)
+}
+
+fn can_merge_reads(first: Location, second: Location) -> bool {
+    first.file_number() == second.file_number()
+        && first.offset() / MERGED_BLOCK_BYTES == second.offset() / MERGED_BLOCK_BYTES
+        && second.offset() <= first.enclosing_range().end + MAX_MERGED_GAP_BYTES
+}
+
+fn discard_unless_moved(catalog: &mut Catalog, id: IdPrefix, location: Location) {
+    if catalog.get_location(&id) == Some(location) {
+        let (file_number, offset) = location.position();
+        tracing::warn!(file_number, offset, %id, "a record is damaged");
+        catalog.discard_records(file_number, &[id]);
+    }
+}

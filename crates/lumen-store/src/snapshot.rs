@@ -1,0 +1,188 @@
+//! The snapshot file, a cache of the catalog that bounds replay.
+//!
+//! The content is: version (u16), metadata length (u64), postcard metadata, outbox, receipts,
+//! region index. It is cut into blocks, each followed by its CRC-32, so that the streaming reader
+//! never parses unchecked bytes.
+
+use std::io::{self, Read, Write};
+
+use lumen_core::{IdPrefix, Timestamp};
+use lumen_sync::RegionIndex;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Catalog, FileTable, ReceiptEntry, RecordTotals};
+use crate::file_system::replace_file;
+use crate::id_map::IdMap;
+use crate::location::Location;
+use crate::{File, FileSystem};
+
+pub(crate) const SNAPSHOT_NAME: &str = "index.snapshot";
+const SNAPSHOT_VERSION: u16 = 1;
+const BLOCK_BYTES: usize = 64 << 10;
+const CHECKSUM_BYTES: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Metadata {
+    files: FileTable,
+    totals: RecordTotals,
+    outbox_length: usize,
+    receipt_count: usize,
+}
+
+/// Durably replaces the snapshot. Returns its length.
+pub(crate) fn write_snapshot(file_system: &dyn FileSystem, catalog: &Catalog) -> io::Result<u64> {
+    let metadata = Metadata {
+        files: catalog.files.clone(),
+        totals: catalog.totals,
+        outbox_length: catalog.outbox.len(),
+        receipt_count: catalog.receipts.len(),
+    };
+    let mut encoded_metadata = Vec::new();
+    postcard::to_extend(&metadata, &mut encoded_metadata).map_err(io::Error::other)?;
+    replace_file(file_system, SNAPSHOT_NAME, |file| {
+        let mut writer = BlockWriter {
+            file,
+            offset: 0,
+            block: Vec::new(),
+        };
+        writer.write_all(&SNAPSHOT_VERSION.to_le_bytes())?;
+        writer.write_all(&(encoded_metadata.len() as u64).to_le_bytes())?;
+        writer.write_all(&encoded_metadata)?;
+        for (id, ()) in catalog.outbox.iter_after(None) {
+            writer.write_all(&id.0)?;
+        }
+        for (id, receipt) in catalog.receipts.iter_after(None) {
+            writer.write_all(&id.0)?;
+            writer.write_all(
+                [
+                    receipt.location.0.to_le_bytes(),
+                    receipt.saved_at.0.to_le_bytes(),
+                ]
+                .as_flattened(),
+            )?;
+        }
+        catalog.index.write_to(&mut writer)?;
+        writer.write_block()?;
+        Ok(writer.offset)
+    })
+}
+
+/// Returns the catalog and the length of the snapshot.
+pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<(Catalog, u64)> {
+    let file = file_system.open_file(SNAPSHOT_NAME)?;
+    let file_length = file.get_length()?;
+    let mut reader = BlockReader {
+        file: &*file,
+        file_length,
+        offset: 0,
+        block: Vec::new(),
+        consumed_bytes: 0,
+    };
+    let version = u16::from_le_bytes(reader.read_field()?);
+    if version != SNAPSHOT_VERSION {
+        return Err(io::Error::other(format!(
+            "snapshot version {version} is not supported"
+        )));
+    }
+    let mut encoded_metadata = vec![0; u64::from_le_bytes(reader.read_field()?) as usize];
+    reader.read_exact(&mut encoded_metadata)?;
+    let metadata: Metadata = postcard::from_bytes(&encoded_metadata).map_err(io::Error::other)?;
+    let mut catalog = Catalog::default();
+    catalog.files = metadata.files;
+    catalog.totals = metadata.totals;
+    catalog.outbox = IdMap::from_sorted(
+        (0..metadata.outbox_length).map(|_| reader.read_field().map(|id| (IdPrefix(id), ()))),
+    )?;
+    catalog.receipts =
+        IdMap::from_sorted((0..metadata.receipt_count).map(|_| read_receipt(&mut reader)))?;
+    catalog.index = RegionIndex::read_from(&mut reader)?;
+    Ok((catalog, file_length))
+}
+
+fn read_receipt(reader: &mut BlockReader) -> io::Result<(IdPrefix, ReceiptEntry)> {
+    let id = IdPrefix(reader.read_field()?);
+    let location = Location(u64::from_le_bytes(reader.read_field()?));
+    let saved_at = Timestamp(i64::from_le_bytes(reader.read_field()?));
+    Ok((id, ReceiptEntry { location, saved_at }))
+}
+
+fn compute_checksum(block: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
+    (crc32fast::hash(block) ^ offset as u32).to_le_bytes()
+}
+
+struct BlockWriter<'a> {
+    file: &'a dyn File,
+    offset: u64,
+    block: Vec<u8>,
+}
+
+impl BlockWriter<'_> {
+    fn write_block(&mut self) -> io::Result<()> {
+        self.block
+            .extend(compute_checksum(&self.block, self.offset));
+        self.file.write_all_at(&self.block, self.offset)?;
+        self.offset += self.block.len() as u64;
+        self.block.clear();
+        Ok(())
+    }
+}
+
+impl Write for BlockWriter<'_> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        if self.block.len() == BLOCK_BYTES {
+            self.write_block()?;
+        }
+        self.block
+            .write(&data[..data.len().min(BLOCK_BYTES - self.block.len())])
+    }
+
+    /// Does nothing, because only the last block may be short.
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct BlockReader<'a> {
+    file: &'a dyn File,
+    file_length: u64,
+    offset: u64,
+    block: Vec<u8>,
+    consumed_bytes: usize,
+}
+
+impl BlockReader<'_> {
+    fn read_block(&mut self) -> io::Result<()> {
+        let length = (self.file_length - self.offset).min((BLOCK_BYTES + CHECKSUM_BYTES) as u64);
+        self.block.resize(length as usize, 0);
+        self.file.read_exact_at(&mut self.block, self.offset)?;
+        let checksum = self
+            .block
+            .split_off(self.block.len().saturating_sub(CHECKSUM_BYTES));
+        if checksum != compute_checksum(&self.block, self.offset) {
+            return Err(io::Error::other(format!(
+                "the snapshot block at offset {} is damaged",
+                self.offset
+            )));
+        }
+        self.offset += length;
+        self.consumed_bytes = 0;
+        Ok(())
+    }
+
+    fn read_field<const LENGTH: usize>(&mut self) -> io::Result<[u8; LENGTH]> {
+        let mut field = [0; LENGTH];
+        self.read_exact(&mut field)?;
+        Ok(field)
+    }
+}
+
+impl Read for BlockReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.consumed_bytes == self.block.len() && self.offset < self.file_length {
+            self.read_block()?;
+        }
+        let length = (&self.block[self.consumed_bytes..]).read(buffer)?;
+        self.consumed_bytes += length;
+        Ok(length)
+    }
+}

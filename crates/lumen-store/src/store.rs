@@ -1,0 +1,188 @@
+//! The store's state and the queries that need no I/O.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use lumen_core::{AddressRange, IdPrefix, PeerId, Timestamp};
+use lumen_sync::{IndexEntry, RegionIndex};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Catalog;
+use crate::location::Location;
+use crate::log_files::LogFiles;
+use crate::maintenance::MaintenanceState;
+use crate::quota::measure_other_files;
+use crate::recovery::recover_store;
+use crate::writer::LogWriter;
+use crate::writes::AppendQueue;
+use crate::{FileSystem, StoreError, StoreOptions};
+
+/// How a record reached this peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// From a client of this peer. Never deleted, and in the outbox until marked saved.
+    Own,
+    /// From another peer.
+    Replica,
+}
+
+/// A peer that acknowledged a write.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Replica {
+    /// The acknowledging peer.
+    pub peer_id: PeerId,
+    /// The machine on which it runs.
+    pub machine_id: Arc<str>,
+}
+
+/// The state of an own record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriteState {
+    /// In the outbox.
+    Pending,
+    /// Acknowledged by enough replicas.
+    Saved {
+        /// The peers that acknowledged the record.
+        replicas: Vec<Replica>,
+        /// The time passed to [`Store::mark_saved`].
+        saved_at: Timestamp,
+    },
+}
+
+/// The sizes and the health of a store.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoreStatistics {
+    /// The number of indexed records.
+    pub record_count: u64,
+    /// The number of indexed own records.
+    pub own_record_count: u64,
+    /// The length of the outbox.
+    pub pending_write_count: u64,
+    /// The size of the indexed records.
+    pub record_bytes: u64,
+    /// The size of the indexed own records.
+    pub own_record_bytes: u64,
+    /// The size of all files in the directory.
+    pub directory_bytes: u64,
+    /// The records lost to damage since `open`. A loss of unknown size counts as one.
+    pub damaged_record_count: u64,
+    /// Why the latest append failed; `None` after a new record was stored.
+    pub append_error: Option<String>,
+}
+
+/// The records, the outbox and the write receipts of one peer.
+// Lock order: `maintenance`, `writer`, `catalog`. Only the first two are held during I/O.
+pub struct Store {
+    pub(crate) options: StoreOptions,
+    pub(crate) log_files: LogFiles,
+    pub(crate) maintenance: Mutex<MaintenanceState>,
+    pub(crate) writer: Mutex<LogWriter>,
+    pub(crate) catalog: RwLock<Catalog>,
+    pub(crate) append_queue: AppendQueue,
+    pub(crate) append_error: Mutex<Option<String>>,
+    pub(crate) snapshot_bytes: AtomicU64,
+    pub(crate) other_file_bytes: AtomicU64,
+    is_new: bool,
+}
+
+impl Store {
+    /// Blocks. Loads the index snapshot and replays the log after it.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        options: StoreOptions,
+    ) -> Result<Self, StoreError> {
+        let options = options.apply_limits();
+        let log_files = LogFiles::new(file_system.clone());
+        let recovery = recover_store(&log_files)?;
+        let store = Self {
+            is_new: recovery.catalog.files.next_file_number() == 0,
+            other_file_bytes: measure_other_files(&*file_system)?.into(),
+            snapshot_bytes: recovery.snapshot_bytes.into(),
+            maintenance: MaintenanceState::new(recovery.replay_start).into(),
+            writer: LogWriter::new(file_system, options.log_file_bytes, recovery.active_file)?
+                .into(),
+            catalog: recovery.catalog.into(),
+            append_queue: AppendQueue::new(),
+            append_error: Mutex::default(),
+            log_files,
+            options,
+        };
+        if store.is_new {
+            store.writer.lock().rotate_file(&store.catalog)?;
+        }
+        Ok(store)
+    }
+
+    /// Whether `open` found no earlier store in the directory.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// A snapshot of the index, which holds only durable records.
+    pub fn get_index(&self) -> RegionIndex {
+        self.catalog.read().index.clone()
+    }
+
+    /// Whether the record is durable and indexed.
+    pub fn contains_record(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().index.get(id).is_some()
+    }
+
+    /// The origin of an entry of this store's index.
+    pub fn get_origin(entry: &IndexEntry) -> Origin {
+        Location::from_entry(entry).origin()
+    }
+
+    /// The size of an entry's record, to build batches of bounded size.
+    pub fn get_size_bound(entry: &IndexEntry) -> usize {
+        Location::from_entry(entry).content_bytes() as usize
+    }
+
+    /// Up to `limit` outbox entries after `after`, in ID order.
+    pub fn list_pending_writes(&self, after: Option<IdPrefix>, limit: usize) -> Vec<IndexEntry> {
+        let catalog = self.catalog.read();
+        catalog
+            .outbox
+            .iter_after(after)
+            .filter_map(|(id, ())| catalog.index.get(&id))
+            .take(limit)
+            .collect()
+    }
+
+    /// Blocks for a scan of all receipts. The own records saved at or after `since`, in ID order.
+    pub fn list_saved_writes(&self, since: Timestamp) -> Result<Vec<IdPrefix>, StoreError> {
+        let receipts = self.catalog.read().receipts.clone();
+        Ok(receipts
+            .iter_after(None)
+            .filter(|(_, receipt)| receipt.saved_at >= since)
+            .map(|(id, _)| id)
+            .collect())
+    }
+
+    /// Returns and clears the addresses at which records were lost to damage, at `open` or later.
+    /// Damage at unknown addresses gives the whole ring. Damage is listed no later than the
+    /// record leaves the index.
+    pub fn take_damaged_ranges(&self) -> Vec<AddressRange> {
+        if self.catalog.read().damage.unreported_ranges.is_empty() {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.catalog.write().damage.unreported_ranges)
+    }
+
+    /// The current counts and sizes.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let append_error = self.append_error.lock().clone();
+        let catalog = self.catalog.read();
+        StoreStatistics {
+            record_count: catalog.index.len() as u64,
+            own_record_count: catalog.totals.own_record_count,
+            pending_write_count: catalog.outbox.len() as u64,
+            record_bytes: catalog.totals.record_bytes,
+            own_record_bytes: catalog.totals.own_record_bytes,
+            directory_bytes: self.get_directory_bytes(&catalog),
+            damaged_record_count: catalog.damage.record_count,
+            append_error,
+        }
+    }
+}

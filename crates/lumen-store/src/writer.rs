@@ -1,0 +1,218 @@
+//! Appends frames to the newest log file, makes them durable and applies them to the catalog.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use crate::catalog::Catalog;
+use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
+use crate::location::MAX_FILE_NUMBER;
+use crate::log_files::format_log_name;
+use crate::{File, FileSystem};
+
+/// A batch is written in parts of about this size.
+pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+/// An upper bound of the length of a file header or commit frame.
+pub(crate) const MAX_TRAILER_BYTES: u64 = 20;
+
+/// The log file that takes appends.
+pub(crate) struct ActiveFile {
+    file_number: u32,
+    file: Arc<dyn File>,
+    /// The durable length.
+    length: u64,
+    /// The frame at `length`. It is written after each fsync, to distinguish later damage from a
+    /// torn write, and again as the start of the next batch, which makes it durable.
+    trailer: ControlEntry,
+    has_sync_failed: bool,
+}
+
+impl ActiveFile {
+    /// `commit` is the commit frame for the first `length` bytes, which must be durable.
+    pub fn new(file_number: u32, file: Arc<dyn File>, length: u64, commit: ControlEntry) -> Self {
+        let trailer = match length {
+            0 => ControlEntry::FileHeader {
+                version: LOG_VERSION,
+            },
+            _ => commit,
+        };
+        Self {
+            file_number,
+            file,
+            length,
+            trailer,
+            has_sync_failed: false,
+        }
+    }
+
+    /// Returns the end offset of the trailer.
+    fn write_trailer(&self) -> u64 {
+        let mut buffer = Vec::new();
+        encode_frame(
+            LogEntry::Control(self.trailer.clone()),
+            self.file_number,
+            self.length,
+            &mut buffer,
+        );
+        // No acknowledgement depends on the trailer, and the next batch writes it again.
+        let _ = self.file.write_all_at(&buffer, self.length);
+        self.length + buffer.len() as u64
+    }
+
+    fn sync_data(&mut self) -> io::Result<()> {
+        self.file
+            .sync_data()
+            .inspect_err(|_| self.has_sync_failed = true)
+    }
+
+    /// Durably removes everything after the trailer.
+    fn truncate_tail(&mut self) -> io::Result<()> {
+        let end_offset = self.write_trailer();
+        if self.file.get_length()? > end_offset {
+            self.file.set_length(end_offset)?;
+        }
+        self.sync_data()
+    }
+
+    /// Writes and syncs at least one of `entries`, and more until the file has `max_length` bytes.
+    /// Returns the frames and their end offset.
+    fn write_batch(
+        &mut self,
+        entries: &mut impl Iterator<Item = LogEntry>,
+        max_length: u64,
+    ) -> io::Result<(Vec<Frame>, u64)> {
+        let mut frames = Vec::new();
+        let mut buffer = Vec::new();
+        let mut end_offset = self.length;
+        for entry in std::iter::once(LogEntry::Control(self.trailer.clone())).chain(entries) {
+            if buffer.len() >= WRITE_BUFFER_BYTES {
+                self.file
+                    .write_all_at(&buffer, end_offset - buffer.len() as u64)?;
+                buffer.clear();
+            }
+            let frame = encode_frame(entry, self.file_number, end_offset, &mut buffer);
+            end_offset += frame.length;
+            frames.push(frame);
+            if end_offset >= max_length && frames.len() > 1 {
+                break;
+            }
+        }
+        self.file
+            .write_all_at(&buffer, end_offset - buffer.len() as u64)?;
+        self.sync_data()?;
+        Ok((frames, end_offset))
+    }
+}
+
+pub(crate) struct LogWriter {
+    file_system: Arc<dyn FileSystem>,
+    log_file_bytes: u64,
+    active_file: Option<ActiveFile>,
+    /// Whether the active file may end in frames that the catalog lacks. Nothing is acknowledged
+    /// in this state: after a crash, such a tombstone would delete an acknowledged duplicate.
+    needs_truncation: bool,
+}
+
+impl LogWriter {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        log_file_bytes: u64,
+        active_file: Option<ActiveFile>,
+    ) -> io::Result<Self> {
+        let mut writer = Self {
+            file_system,
+            log_file_bytes,
+            active_file,
+            needs_truncation: true,
+        };
+        writer.finish_truncation()?;
+        Ok(writer)
+    }
+
+    fn finish_truncation(&mut self) -> io::Result<()> {
+        if self.needs_truncation
+            && let Some(active_file) = &mut self.active_file
+        {
+            active_file.truncate_tail()?;
+        }
+        self.needs_truncation = false;
+        Ok(())
+    }
+
+    /// Makes `entries` durable and applies them. After an error, a prefix of them may be applied.
+    pub fn commit_entries(
+        &mut self,
+        entries: Vec<LogEntry>,
+        catalog: &RwLock<Catalog>,
+    ) -> io::Result<()> {
+        self.finish_truncation()?;
+        let mut entries = entries.into_iter();
+        while entries.len() > 0 {
+            if let Err(error) = self.commit_to_one_file(&mut entries, catalog) {
+                self.needs_truncation = true;
+                // If this fails too, the next commit repeats it.
+                let _ = self.finish_truncation();
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the active file and durably starts the next one.
+    pub fn rotate_file(&mut self, catalog: &RwLock<Catalog>) -> io::Result<()> {
+        self.finish_truncation()?;
+        self.active_file = None;
+        self.commit_entries(vec![LogEntry::Control(ControlEntry::Commit)], catalog)
+    }
+
+    fn commit_to_one_file(
+        &mut self,
+        entries: &mut impl Iterator<Item = LogEntry>,
+        catalog: &RwLock<Catalog>,
+    ) -> io::Result<()> {
+        let active_file = match self.active_file.take() {
+            Some(file)
+                if !file.has_sync_failed
+                    && file.length + MAX_TRAILER_BYTES < self.log_file_bytes =>
+            {
+                file
+            }
+            _ => {
+                let file_number = catalog.read().files.next_file_number();
+                self.create_file(file_number)?
+            }
+        };
+        let active_file = self.active_file.insert(active_file);
+        let (frames, length) = active_file.write_batch(entries, self.log_file_bytes)?;
+        if active_file.length == 0 {
+            self.file_system
+                .sync_directory()
+                .inspect_err(|_| active_file.has_sync_failed = true)?;
+        }
+        active_file.length = length;
+        active_file.trailer = ControlEntry::Commit;
+        active_file.write_trailer();
+
+        let mut catalog = catalog.write();
+        catalog.files.set_length(active_file.file_number, length);
+        for frame in &frames {
+            catalog.apply_frame(active_file.file_number, frame);
+        }
+        catalog.index_staged_records();
+        Ok(())
+    }
+
+    fn create_file(&self, file_number: u32) -> io::Result<ActiveFile> {
+        if file_number > MAX_FILE_NUMBER {
+            return Err(io::Error::other(format!(
+                "the store has used all log file numbers up to {MAX_FILE_NUMBER}"
+            )));
+        }
+        let file = self
+            .file_system
+            .create_file(&format_log_name(file_number))?;
+        Ok(ActiveFile::new(file_number, file, 0, ControlEntry::Commit))
+    }
+}
