@@ -15,6 +15,7 @@
 //! });
 //! ```
 
+pub mod checker;
 mod clock;
 pub mod disk;
 mod executor;

@@ -1,0 +1,116 @@
+//! Writes that can be saved are saved, so that refusing all work does not pass the other predicates.
+
+use lumen_core::{Address, ChunkState, RecordId};
+
+use super::admission::get_admission_bounds;
+use super::timeline::{Interval, PeerTimeline, Timeline};
+use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
+
+const MIN_SAVED_PERCENT: u64 = 99;
+
+/// A write of a valid record that every peer must admit.
+struct AdmissibleWrite<'a> {
+    id: RecordId,
+    author: &'a PeerTimeline<'a>,
+    interval: Interval,
+    outcome: &'a WriteOutcome,
+}
+
+fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = AdmissibleWrite<'a>> {
+    timeline.events.iter().filter_map(|event| {
+        let Observation::Write {
+            peer_id,
+            started_at,
+            record,
+            outcome,
+        } = &event.observation
+        else {
+            return None;
+        };
+        let (id, author) = (
+            RecordId::from_record_bytes(record),
+            timeline.get_peer(peer_id),
+        );
+        let timestamp = *timeline.records[&id].verification.as_ref().ok()?;
+        let bounds = get_admission_bounds(timeline, author, Interval::from_instant(*started_at));
+        (timestamp <= bounds.start).then_some(AdmissibleWrite {
+            id,
+            author,
+            interval: Interval::new(*started_at, event.time),
+            outcome,
+        })
+    })
+}
+
+/// At least 99% of the savable writes are saved within their timeout.
+pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
+    let mut first_late_write = None;
+    for write in get_admissible_writes(timeline) {
+        if is_savable(timeline, write.author, write.id.address(), write.interval) {
+            report.savable_write_count += 1;
+            if !matches!(write.outcome, WriteOutcome::Saved(_)) {
+                report.late_write_count += 1;
+                first_late_write.get_or_insert(write);
+            }
+        }
+    }
+    let (savable_count, late_count) = (report.savable_write_count, report.late_write_count);
+    if let Some(write) = first_late_write
+        && 100 * (savable_count - late_count) < MIN_SAVED_PERCENT * savable_count
+    {
+        let message = format!(
+            "{late_count} of {savable_count} savable writes were not saved in time, such as {:?} on {} ({:?})",
+            write.id, write.author.machine, write.outcome
+        );
+        report.add_violation(Property::Availability, write.interval.end, message);
+    }
+}
+
+/// Whether, throughout `interval`, there is no partition, and the author and acknowledging holders
+/// on 3 other machines are online with working disks.
+fn is_savable(
+    timeline: &Timeline,
+    author: &PeerTimeline,
+    address: Address,
+    interval: Interval,
+) -> bool {
+    let is_usable_holder = |peer: &PeerTimeline| {
+        peer.get_states(address, interval)
+            .all(|state| state >= Some(ChunkState::Partial))
+            && peer.machine != author.machine
+            && peer.is_healthy_throughout(interval)
+    };
+    author.is_healthy_throughout(interval)
+        && !timeline.is_partitioned_during(interval)
+        && 1 + timeline.count_machines(|_, peer| is_usable_holder(peer)) >= REQUIRED_MACHINE_COUNT
+}
+
+/// Every pending write is saved by the end, if its author ends online with an intact disk.
+pub(super) fn check_pending_writes(timeline: &Timeline, report: &mut Report) {
+    let Some(load_ended_at) = timeline.load_ended_at else {
+        return;
+    };
+    for write in get_admissible_writes(timeline) {
+        if *write.outcome == WriteOutcome::Pending
+            && timeline.records[&write.id].save.is_none()
+            && write
+                .author
+                .is_online_throughout(Interval::from_start(load_ended_at))
+            && !write.author.has_lost_data_since(write.interval.start)
+        {
+            let message = format!(
+                "pending record {:?} on {} was never saved",
+                write.id, write.author.machine
+            );
+            report.add_violation(Property::Availability, write.interval.end, message);
+        }
+    }
+}
+
+pub(super) fn check_peer_failures(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        if let Observation::PeerFailed { message } = &event.observation {
+            report.add_violation(Property::Availability, event.time, message.clone());
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! P2: every online peer gets every saved record of its slice. The slices cover the ring.
+
+use std::collections::BTreeSet;
+
+use lumen_core::{Address, ChunkState, RecordId, Timestamp};
+
+use super::timeline::{Interval, PeerTimeline, RecordTimeline, Save, Timeline};
+use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
+
+/// A record is due at a peer that was online and covered its address throughout the last 10 minutes
+/// or, before the deadline, since the load ended. Each peer needs one inventory by the deadline that
+/// has all due records, and every inventory from the deadline on must have them.
+pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
+    let Some(load_ended_at) = timeline.load_ended_at else {
+        return;
+    };
+    let deadline = load_ended_at.saturating_add(CONVERGENCE_DEADLINE);
+    let obtainable_records: Vec<_> = timeline
+        .get_saved_records()
+        .filter(|(id, record, save)| is_copy_online(timeline, id, record, save))
+        .map(|(id, _, save)| (*id, save.time))
+        .collect();
+    for (peer_id, peer) in &timeline.peers {
+        let mut converged_at = None;
+        let mut inventories = peer
+            .inventories
+            .iter()
+            .filter(|(time, _)| *time >= load_ended_at)
+            .peekable();
+        while let Some(&(time, inventory)) = inventories.next() {
+            let interval = Interval::new(
+                load_ended_at.max(time.saturating_sub(CONVERGENCE_DEADLINE)),
+                time,
+            );
+            if !peer.is_online_throughout(interval) {
+                continue;
+            }
+            let missing_ids = find_missing_records(peer, inventory, &obtainable_records, interval);
+            let elapsed = time.saturating_duration_since(load_ended_at);
+            if missing_ids.is_empty() {
+                converged_at.get_or_insert(time);
+            } else if time >= deadline || inventories.peek().is_none() {
+                let message = format!(
+                    "peer {peer_id:?} lacks {} records of its slice after {elapsed:.0?}, such as {:?}",
+                    missing_ids.len(),
+                    missing_ids[0]
+                );
+                report.add_violation(Property::Convergence, time, message);
+            }
+            if time >= deadline
+                && let Some(address) = find_address_always_syncing(peer, interval)
+            {
+                let message = format!(
+                    "peer {peer_id:?} is still syncing address {address:08x} after {elapsed:.0?}"
+                );
+                report.add_violation(Property::Convergence, time, message);
+            }
+        }
+        if let Some(time) = converged_at
+            && peer.is_online_throughout(Interval::new(load_ended_at, time))
+        {
+            let elapsed = time.saturating_duration_since(load_ended_at);
+            report.convergence_time = report.convergence_time.max(Some(elapsed));
+            if time > deadline {
+                let message = format!(
+                    "peer {peer_id:?} was first seen with all its records after {elapsed:.0?}"
+                );
+                report.add_violation(Property::Convergence, time, message);
+            }
+        }
+    }
+}
+
+fn find_missing_records(
+    peer: &PeerTimeline,
+    inventory: &Inventory,
+    records: &[(RecordId, Timestamp)],
+    interval: Interval,
+) -> Vec<RecordId> {
+    let is_missing = |(id, saved_at): &&(RecordId, Timestamp)| {
+        *saved_at <= interval.start
+            && peer
+                .get_states(id.address(), interval)
+                .all(|state| state.is_some())
+            && !inventory.valid_ids.contains(id)
+    };
+    records
+        .iter()
+        .filter(is_missing)
+        .map(|(id, _)| *id)
+        .collect()
+}
+
+fn find_address_always_syncing(peer: &PeerTimeline, interval: Interval) -> Option<Address> {
+    let chunks = peer
+        .slices
+        .get_values(interval)
+        .flat_map(|slice| slice.chunks());
+    chunks.map(|chunk| chunk.range.start()).find(|address| {
+        peer.get_states(*address, interval)
+            .all(|state| state == Some(ChunkState::Syncing))
+    })
+}
+
+/// The author's copy outside its slice counts while the author must still be rechecking, which is
+/// certain only if the record cannot have reached 4 other machines.
+fn is_copy_online(
+    timeline: &Timeline,
+    id: &RecordId,
+    record: &RecordTimeline,
+    save: &Save,
+) -> bool {
+    let count_possible_machines = || {
+        timeline.count_machines(|peer_id, peer| {
+            *peer_id != save.author_id
+                && (peer.has_record_at_end(id) || peer.has_lost_data_since(record.submitted_at))
+        })
+    };
+    timeline.peers.iter().any(|(peer_id, peer)| {
+        peer.is_online_at_end()
+            && peer.has_record_at_end(id)
+            && (*peer_id != save.author_id
+                || get_final_state(peer, id.address()).is_some()
+                || count_possible_machines() < REQUIRED_MACHINE_COUNT)
+    })
+}
+
+fn get_final_state(peer: &PeerTimeline, address: Address) -> Option<ChunkState> {
+    peer.get_states(address, Interval::from_instant(Timestamp::MAX))
+        .next()?
+}
+
+/// Every address ends with online holders on 4 machines that acknowledge writes.
+pub(super) fn check_coverage(timeline: &Timeline, report: &mut Report) {
+    let final_slices = timeline.peers.values().flat_map(|peer| {
+        peer.slices
+            .get_values(Interval::from_instant(Timestamp::MAX))
+    });
+    // The number of holders decreases only at the end of a chunk.
+    let addresses: BTreeSet<_> = final_slices
+        .flat_map(|slice| slice.chunks())
+        .map(|chunk| chunk.range.end())
+        .chain([0])
+        .collect();
+    for address in addresses {
+        let machine_count = timeline.count_machines(|_, peer| {
+            get_final_state(peer, address) >= Some(ChunkState::Partial) && peer.is_online_at_end()
+        });
+        if machine_count < REQUIRED_MACHINE_COUNT {
+            let time = timeline
+                .events
+                .last()
+                .map(|event| event.time)
+                .unwrap_or_default();
+            let message =
+                format!("address {address:08x} ends with holders on {machine_count} machines");
+            return report.add_violation(Property::Coverage, time, message);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! P1: a saved record is fsynced at its author and at holders on 3 other machines, and survives.
+
+use lumen_core::{PeerId, RecordId};
+
+use super::timeline::{Interval, Save, Timeline};
+use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
+
+/// Every `saved` response names replicas on 3 machines other than the author's.
+pub(super) fn check_acknowledgements(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        if let Observation::Write {
+            peer_id: author_id,
+            outcome,
+            ..
+        }
+        | Observation::WriteQueried {
+            peer_id: author_id,
+            outcome,
+            ..
+        } = &event.observation
+            && let WriteOutcome::Saved(replica_ids) = outcome
+        {
+            let machine_count = timeline
+                .count_machines(|peer_id, _| peer_id == author_id || replica_ids.contains(peer_id));
+            if machine_count < REQUIRED_MACHINE_COUNT {
+                let message = format!(
+                    "author {author_id:?} and replicas {replica_ids:?} of a saved write are on {machine_count} machines"
+                );
+                report.add_violation(Property::Durability, event.time, message);
+            }
+        }
+    }
+}
+
+/// A record is fsynced on 4 machines when it is reported as saved, and whenever a peer deletes it.
+/// A disk that was lost or damaged since the submission counts as a copy.
+pub(super) fn check_inspections(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        let (Observation::SaveInspected {
+            id,
+            durable_peer_ids,
+        }
+        | Observation::DeletionInspected {
+            id,
+            durable_peer_ids,
+            ..
+        }) = &event.observation
+        else {
+            continue;
+        };
+        let Some((record, save)) = timeline
+            .records
+            .get(id)
+            .and_then(|record| Some((record, record.save.as_ref()?)))
+        else {
+            continue;
+        };
+        let interval = Interval::new(record.submitted_at, event.time);
+        let has_copy = |peer_id: &PeerId| {
+            durable_peer_ids.contains(peer_id)
+                || timeline.get_peer(peer_id).has_lost_data_during(interval)
+        };
+        let message = if let Observation::DeletionInspected { peer_id, .. } = &event.observation {
+            report.deletion_count += 1;
+            let machine_count = timeline.count_machines(|peer_id, _| has_copy(peer_id));
+            (machine_count < REQUIRED_MACHINE_COUNT).then(|| {
+                format!(
+                    "peer {peer_id:?} deleted record {id:?}, leaving it on {machine_count} machines"
+                )
+            })
+        } else {
+            find_invalid_acknowledgement(timeline, id, save, interval, has_copy)
+        };
+        if let Some(message) = message {
+            report.add_violation(Property::Durability, event.time, message);
+        }
+    }
+}
+
+/// A replica may lack the record only if the address has left its slice since the submission; the
+/// inspection of that deletion then applies.
+fn find_invalid_acknowledgement(
+    timeline: &Timeline,
+    id: &RecordId,
+    save: &Save,
+    interval: Interval,
+    has_copy: impl Fn(&PeerId) -> bool,
+) -> Option<String> {
+    if !has_copy(&save.author_id) {
+        return Some(format!(
+            "saved record {id:?} is not fsynced at its author {:?}",
+            save.author_id
+        ));
+    }
+    save.replica_ids.iter().find_map(|peer_id| {
+        let peer = timeline.get_peer(peer_id);
+        let mut states = peer.get_states(id.address(), interval);
+        // The last slice of a killed peer may not have been sampled.
+        if !states.any(|state| state.is_some()) && peer.is_online_throughout(interval) {
+            Some(format!(
+                "saved record {id:?} is outside the slice of its replica {peer_id:?}"
+            ))
+        } else if !has_copy(peer_id) && states.all(|state| state.is_some()) {
+            Some(format!(
+                "saved record {id:?} is not fsynced at its replica {peer_id:?}"
+            ))
+        } else {
+            None
+        }
+    })
+}
+
+/// An intact author keeps its record, and some disk has it unless all 4 original copies were hit.
+pub(super) fn check_survival(timeline: &Timeline, report: &mut Report) {
+    for (id, record, save) in timeline.get_saved_records() {
+        let is_intact = |peer_id| {
+            !timeline
+                .get_peer(peer_id)
+                .has_lost_data_since(record.submitted_at)
+        };
+        let message = if save.get_peer_ids().any(is_intact)
+            && !timeline
+                .peers
+                .values()
+                .any(|peer| peer.has_record_at_end(id))
+        {
+            format!("saved record {id:?} is on no disk")
+        } else if is_intact(&save.author_id)
+            && !timeline.get_peer(&save.author_id).has_record_at_end(id)
+        {
+            format!(
+                "saved record {id:?} is not on the intact disk of its author {:?}",
+                save.author_id
+            )
+        } else {
+            continue;
+        };
+        report.add_violation(Property::Durability, save.time, message);
+    }
+}

@@ -1,0 +1,146 @@
+//! What clients, fault injectors and disk inspections observed during a run.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+
+use lumen_core::{PeerId, RecordId, Slice, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Inventory;
+
+/// The name under which the test knows a machine, whatever its peers advertise.
+pub type MachineName = String;
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// True time, without any injected offset. For a request, the time of its response.
+    pub time: Timestamp,
+    /// What was observed.
+    pub observation: Observation,
+}
+
+/// An observation. Record the start of a fault before injecting it, and its end after removing it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's comment describes its fields")]
+pub enum Observation {
+    /// The peer started or resumed on `machine`.
+    PeerOnline {
+        peer_id: PeerId,
+        machine: MachineName,
+    },
+    /// The peer was killed, stopped or suspended.
+    PeerOffline { peer_id: PeerId },
+    /// A peer with a writable disk exited by itself or refused to start.
+    PeerFailed { message: String },
+    /// The peer's status showed a new slice. Sample it about once a second.
+    SliceChanged { peer_id: PeerId, slice: Slice },
+    /// The peer's disk was destroyed, erased or replaced by an old image.
+    DiskLost { peer_id: PeerId },
+    /// Bytes on the peer's disk were flipped.
+    DiskDamaged { peer_id: PeerId },
+    /// The peer's disk started or ceased to be full, failing or slow.
+    DiskImpaired { peer_id: PeerId, is_impaired: bool },
+    /// Traffic between `machines` and all others is blocked in at least one direction.
+    Partitioned { machines: BTreeSet<MachineName> },
+    /// Every partition ended.
+    Healed,
+    /// The clock of `machine` is now true time plus `offset_us`. The default is 0.
+    ClockSet {
+        machine: MachineName,
+        offset_us: i64,
+    },
+    /// Writes paused and every fault other than churn ended. The latest such event starts the
+    /// convergence deadline.
+    LoadEnded,
+    /// A client submitted `record`, valid or not, to the peer at `started_at`.
+    Write {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        #[serde(with = "hex")]
+        record: Vec<u8>,
+        outcome: WriteOutcome,
+    },
+    /// A client asked the peer for the current result of an earlier write.
+    WriteQueried {
+        peer_id: PeerId,
+        id: RecordId,
+        outcome: WriteOutcome,
+    },
+    /// A client asked the peer for the record `id` at `started_at`.
+    Read {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        id: RecordId,
+        outcome: ReadOutcome,
+    },
+    /// A round requested on an otherwise idle connection moved `record_count` records and
+    /// `byte_count` transport bytes, both directions together.
+    Round {
+        peer_id: PeerId,
+        record_count: u64,
+        byte_count: u64,
+    },
+    /// When the record `id` was reported as saved, these of its author and replicas had it fsynced.
+    /// Optional: only a simulated disk can tell.
+    SaveInspected {
+        id: RecordId,
+        durable_peer_ids: Vec<PeerId>,
+    },
+    /// Just after the peer deleted the record `id`, these peers had it fsynced. The search may stop
+    /// at 4 machines. Optional.
+    DeletionInspected {
+        peer_id: PeerId,
+        id: RecordId,
+        durable_peer_ids: Vec<PeerId>,
+    },
+    /// The content of the peer's disk. Required after `LoadEnded` for every surviving disk, online
+    /// or not. Repeat it until the peer has converged or 10 minutes have passed.
+    DiskInspected {
+        peer_id: PeerId,
+        inventory: Inventory,
+    },
+}
+
+/// The response to a write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteOutcome {
+    /// Saved, with the acknowledging peers.
+    Saved(Vec<PeerId>),
+    /// In the author's outbox.
+    Pending,
+    /// Refused, with the error code.
+    Refused(String),
+    /// An error for the whole request, no response, or a query for an unknown write.
+    Failed,
+}
+
+/// The response to a read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadOutcome {
+    /// The returned bytes.
+    Found(#[serde(with = "hex")] Vec<u8>),
+    /// A confirmed absence.
+    NotFound,
+    /// `unavailable`, another error, or no response.
+    Unavailable,
+}
+
+/// Appends `events` to a history in JSON Lines.
+pub fn write_history(mut writer: impl Write, events: &[Event]) -> io::Result<()> {
+    for event in events {
+        serde_json::to_writer(&mut writer, event)?;
+        writer.write_all(b"\n")?;
+    }
+    writer.flush()
+}
+
+/// Reads a history in JSON Lines. The histories of several machines merge by concatenation.
+pub fn read_history(reader: impl Read) -> serde_json::Result<Vec<Event>> {
+    serde_json::Deserializer::from_reader(io::BufReader::new(reader))
+        .into_iter()
+        .collect()
+}

@@ -1,0 +1,163 @@
+//! Checks the history of a simulated or real run against every promise.
+//!
+//! The checker recomputes hashes and signatures, takes machines, clocks and faults from the test,
+//! and takes stored records from disk inspections. Slices are the only input that peers report:
+//! a slice states what its peer must hold, and the slices together must cover the ring.
+
+mod admission;
+mod availability;
+mod convergence;
+mod durability;
+mod history;
+mod inventory;
+mod reads;
+mod timeline;
+
+use std::time::Duration;
+
+pub use history::{
+    Event, MachineName, Observation, ReadOutcome, WriteOutcome, read_history, write_history,
+};
+pub use inventory::{DiskInspector, Inventory};
+use lumen_core::Timestamp;
+use serde::Serialize;
+use timeline::Timeline;
+
+/// The time within which peers converge, and the age from which a read may not miss a record.
+pub const CONVERGENCE_DEADLINE: Duration = Duration::from_secs(600);
+/// The machines that hold a saved record, and the fewest that must cover each address.
+pub const REQUIRED_MACHINE_COUNT: usize = 4;
+const MAX_AGREEING_ROUND_BYTES: u64 = 16_000;
+
+/// A predicate over a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Property {
+    /// P1: a saved record is fsynced on 4 machines and survives.
+    Durability,
+    /// P2: every online peer gets every saved record of its slice within 10 minutes.
+    Convergence,
+    /// P3: no forged record is accepted or returned, and no old record is reported as absent.
+    Integrity,
+    /// P4: exactly the records over 5 minutes in the future are refused.
+    Admission,
+    /// P5: a round between peers that agree costs under 16,000 bytes.
+    RoundCost,
+    /// At least 99% of the savable writes are saved, and no peer fails by itself.
+    Availability,
+    /// Every address ends with holders on at least 4 machines.
+    Coverage,
+    /// The history has the events without which the other predicates would hold vacuously.
+    Completeness,
+}
+
+/// A failed predicate.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Violation {
+    /// The predicate.
+    pub property: Property,
+    /// The time of the offending event.
+    pub time: Timestamp,
+    /// The peers, records and values involved.
+    pub message: String,
+}
+
+/// The verdict on a history, and how much it exercised.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Report {
+    /// Empty if the run passes.
+    pub violations: Vec<Violation>,
+    /// From `LoadEnded` until the last peer that stayed online was first seen with all its records.
+    pub convergence_time: Option<Duration>,
+    /// Records reported as saved.
+    pub saved_record_count: u64,
+    /// Writes whose author and 3 holders were healthy and connected throughout.
+    pub savable_write_count: u64,
+    /// Those of them that were not saved within their timeout.
+    pub late_write_count: u64,
+    /// Reads that returned a record.
+    pub found_read_count: u64,
+    /// Reads that confirmed an absence.
+    pub not_found_read_count: u64,
+    /// Reads without either result.
+    pub unavailable_read_count: u64,
+    /// Old records reported as absent under the exception for partitions.
+    pub excused_read_count: u64,
+    /// Inspected deletions of saved records.
+    pub deletion_count: u64,
+    /// The cost of the most expensive round that moved no record.
+    pub max_agreeing_round_bytes: u64,
+}
+
+impl Report {
+    fn add_violation(&mut self, property: Property, time: Timestamp, message: String) {
+        self.violations.push(Violation {
+            property,
+            time,
+            message,
+        });
+    }
+}
+
+/// Checks `events`, which may be in any order, against every [`Property`].
+pub fn check_history(events: &[Event]) -> Report {
+    let timeline = Timeline::from_events(events);
+    let mut report = Report {
+        saved_record_count: timeline.get_saved_records().count() as u64,
+        ..Report::default()
+    };
+    let predicates = [
+        check_completeness,
+        durability::check_acknowledgements,
+        durability::check_inspections,
+        durability::check_survival,
+        convergence::check_convergence,
+        convergence::check_coverage,
+        reads::check_reads,
+        admission::check_write_outcomes,
+        admission::check_stored_records,
+        check_round_costs,
+        availability::check_timely_saves,
+        availability::check_pending_writes,
+        availability::check_peer_failures,
+    ];
+    for predicate in predicates {
+        predicate(&timeline, &mut report);
+    }
+    report
+}
+
+fn check_completeness(timeline: &Timeline, report: &mut Report) {
+    let (Some(load_ended_at), 1..) = (timeline.load_ended_at, report.saved_record_count) else {
+        let message = "the history lacks a load_ended event or a saved write".into();
+        return report.add_violation(Property::Completeness, Timestamp::default(), message);
+    };
+    for (peer_id, peer) in &timeline.peers {
+        if peer.is_online_at_end()
+            && peer
+                .inventories
+                .last()
+                .is_none_or(|(time, _)| *time < load_ended_at)
+        {
+            let message = format!("the disk of online peer {peer_id:?} has no final inspection");
+            report.add_violation(Property::Completeness, load_ended_at, message);
+        }
+    }
+}
+
+fn check_round_costs(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        if let Observation::Round {
+            peer_id,
+            record_count: 0,
+            byte_count,
+        } = event.observation
+        {
+            report.max_agreeing_round_bytes = report.max_agreeing_round_bytes.max(byte_count);
+            if byte_count >= MAX_AGREEING_ROUND_BYTES {
+                let message =
+                    format!("a round of peer {peer_id:?} moved no record in {byte_count} bytes");
+                report.add_violation(Property::RoundCost, event.time, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! P3: a read returns the exact record, and confirms no absence of a record saved 10 minutes ago.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{ChunkState, RecordId, VerifiedRecord};
+
+use super::timeline::{Interval, Partition, PeerTimeline, Save, Timeline};
+use super::{CONVERGENCE_DEADLINE, Observation, Property, ReadOutcome, Report};
+
+/// How long a peer suspects a partition after it lost many neighbors at once.
+const SUSPICION_TIME: Duration = Duration::from_secs(3600);
+/// How long returning peers search for a complete holder before they rely on each other.
+const HOLDER_SEARCH_TIME: Duration = Duration::from_secs(120);
+/// How much later than a slice change its sample may be.
+const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        let Observation::Read {
+            peer_id,
+            started_at,
+            id,
+            outcome,
+        } = &event.observation
+        else {
+            continue;
+        };
+        match outcome {
+            ReadOutcome::Unavailable => report.unavailable_read_count += 1,
+            ReadOutcome::Found(bytes) => {
+                report.found_read_count += 1;
+                if !is_valid_record(timeline, id, bytes) {
+                    let message = format!(
+                        "peer {peer_id:?} returned corrupt or forged bytes for record {id:?}"
+                    );
+                    report.add_violation(Property::Integrity, event.time, message);
+                }
+            }
+            ReadOutcome::NotFound => {
+                report.not_found_read_count += 1;
+                let Some(save) = timeline
+                    .records
+                    .get(id)
+                    .and_then(|record| record.save.as_ref())
+                else {
+                    continue;
+                };
+                let age = started_at.saturating_duration_since(save.time);
+                if age <= CONVERGENCE_DEADLINE {
+                    continue;
+                }
+                let miss = Miss {
+                    timeline,
+                    reader: timeline.get_peer(peer_id),
+                    interval: Interval::new(*started_at, event.time),
+                    id,
+                    save,
+                };
+                if miss.is_excused() {
+                    report.excused_read_count += 1;
+                } else {
+                    let message = format!(
+                        "peer {peer_id:?} reported not_found for record {id:?}, saved {age:.0?} earlier"
+                    );
+                    report.add_violation(Property::Integrity, event.time, message);
+                }
+            }
+        }
+    }
+}
+
+fn is_valid_record(timeline: &Timeline, id: &RecordId, bytes: &[u8]) -> bool {
+    RecordId::from_record_bytes(bytes) == *id
+        && match timeline.records.get(id) {
+            Some(record) => record.verification.is_ok(),
+            None => VerifiedRecord::verify(Bytes::copy_from_slice(bytes)).is_ok(),
+        }
+}
+
+/// A `not_found` for an old saved record.
+struct Miss<'a> {
+    timeline: &'a Timeline<'a>,
+    reader: &'a PeerTimeline<'a>,
+    interval: Interval,
+    id: &'a RecordId,
+    save: &'a Save<'a>,
+}
+
+impl Miss<'_> {
+    /// The one exception: every copy is beyond a partition that cannot be told from churn.
+    fn is_excused(&self) -> bool {
+        let is_out_of_reach = |peer_id| {
+            let peer = self.timeline.get_peer(peer_id);
+            self.is_separated_from(peer)
+                || !peer.is_online_throughout(self.interval)
+                || peer.has_lost_data_during(Interval::new(self.save.time, self.interval.end))
+        };
+        self.save.get_peer_ids().all(is_out_of_reach)
+            && self.is_complete_holder_reachable()
+            && self
+                .timeline
+                .get_partitions(self.interval)
+                .any(|partition| self.resembles_churn(partition))
+    }
+
+    fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
+        self.timeline
+            .get_partitions(self.interval)
+            .any(|partition| partition.separates(self.reader, peer))
+    }
+
+    fn is_complete_holder_reachable(&self) -> bool {
+        let interval = Interval::new(
+            self.interval.start,
+            self.interval.end.saturating_add(MAX_SAMPLING_DELAY),
+        );
+        self.timeline.peers.values().any(|peer| {
+            peer.is_online_during(interval)
+                && !self.is_separated_from(peer)
+                && peer
+                    .get_states(self.id.address(), interval)
+                    .any(|state| state == Some(ChunkState::Complete))
+        })
+    }
+
+    fn resembles_churn(&self, partition: &Partition) -> bool {
+        let start = partition.interval.start;
+        let duration = self.interval.end.saturating_duration_since(start);
+        let count_online_machines = |is_separated| {
+            self.timeline.count_machines(|_, peer| {
+                partition.separates(self.reader, peer) == is_separated
+                    && peer.is_online_throughout(Interval::from_instant(start))
+            })
+        };
+        let (near_machine_count, far_machine_count) =
+            (count_online_machines(false), count_online_machines(true));
+        if near_machine_count == 0 {
+            // The whole side returned into the partition, so none of its peers saw it begin.
+            return duration >= HOLDER_SEARCH_TIME;
+        }
+        let had_converged = start.saturating_duration_since(self.save.time) > CONVERGENCE_DEADLINE;
+        let is_evident = far_machine_count >= near_machine_count
+            && duration < SUSPICION_TIME
+            && self
+                .reader
+                .is_online_throughout(Interval::new(start, self.interval.end));
+        !had_converged && !is_evident
+    }
+}

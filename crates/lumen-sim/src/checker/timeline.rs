@@ -1,0 +1,320 @@
+//! A history indexed by peer, record and time, for the predicates to query.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{
+    Address, ChunkState, PeerId, RecordError, RecordId, Slice, Timestamp, VerifiedRecord,
+};
+
+use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
+
+/// Two rings merge within this time after a heal. Until then, the partition still has effects.
+const RING_MERGE_TIME: Duration = Duration::from_secs(120);
+
+/// A closed time interval.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Interval {
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
+impl Interval {
+    pub fn new(start: Timestamp, end: Timestamp) -> Self {
+        Self { start, end }
+    }
+
+    pub fn from_instant(time: Timestamp) -> Self {
+        Self::new(time, time)
+    }
+
+    pub fn from_start(start: Timestamp) -> Self {
+        Self::new(start, Timestamp::MAX)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start <= other.end && other.start <= self.end
+    }
+}
+
+/// The successive values of a variable, which starts with its default value.
+pub(super) struct Series<T>(Vec<(Timestamp, T)>);
+
+impl<T: Default> Default for Series<T> {
+    fn default() -> Self {
+        Self(vec![(Timestamp::MIN, T::default())])
+    }
+}
+
+impl<T> Series<T> {
+    fn set_value(&mut self, time: Timestamp, value: T) {
+        self.0.push((time, value));
+    }
+
+    /// Every value held during `interval`; at the instant of a change, both values.
+    pub fn get_values(&self, interval: Interval) -> impl Iterator<Item = &T> {
+        let first_index = self
+            .0
+            .partition_point(|(time, _)| *time < interval.start)
+            .saturating_sub(1);
+        self.0[first_index..]
+            .iter()
+            .take_while(move |(time, _)| *time <= interval.end)
+            .map(|(_, value)| value)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PeerTimeline<'a> {
+    pub machine: &'a str,
+    online: Series<bool>,
+    impaired: Series<bool>,
+    pub slices: Series<Slice>,
+    /// When the disk was lost or damaged.
+    data_loss_times: Vec<Timestamp>,
+    pub inventories: Vec<(Timestamp, &'a Inventory)>,
+}
+
+impl PeerTimeline<'_> {
+    pub fn is_online_throughout(&self, interval: Interval) -> bool {
+        self.online.get_values(interval).all(|is_online| *is_online)
+    }
+
+    pub fn is_online_during(&self, interval: Interval) -> bool {
+        self.online.get_values(interval).any(|is_online| *is_online)
+    }
+
+    pub fn is_online_at_end(&self) -> bool {
+        self.is_online_throughout(Interval::from_instant(Timestamp::MAX))
+    }
+
+    /// Whether the peer is online with a working disk throughout `interval`.
+    pub fn is_healthy_throughout(&self, interval: Interval) -> bool {
+        self.is_online_throughout(interval)
+            && self
+                .impaired
+                .get_values(interval)
+                .all(|is_impaired| !is_impaired)
+    }
+
+    pub fn has_lost_data_since(&self, start: Timestamp) -> bool {
+        self.has_lost_data_during(Interval::from_start(start))
+    }
+
+    pub fn has_lost_data_during(&self, interval: Interval) -> bool {
+        self.data_loss_times
+            .iter()
+            .any(|time| interval.overlaps(Interval::from_instant(*time)))
+    }
+
+    /// The states of `address` during `interval`; `None` while it is outside the slice.
+    pub fn get_states(
+        &self,
+        address: Address,
+        interval: Interval,
+    ) -> impl Iterator<Item = Option<ChunkState>> {
+        self.slices
+            .get_values(interval)
+            .map(move |slice| slice.get_state_at(address))
+    }
+
+    pub fn has_record_at_end(&self, id: &RecordId) -> bool {
+        self.inventories
+            .last()
+            .is_some_and(|(_, inventory)| inventory.valid_ids.contains(id))
+    }
+}
+
+pub(super) struct Partition<'a> {
+    /// From the start until the rings have had time to merge.
+    pub interval: Interval,
+    machines: &'a BTreeSet<MachineName>,
+}
+
+impl Partition<'_> {
+    pub fn separates(&self, first: &PeerTimeline, second: &PeerTimeline) -> bool {
+        self.machines.contains(first.machine) != self.machines.contains(second.machine)
+    }
+}
+
+/// The first report that a record is saved.
+pub(super) struct Save<'a> {
+    pub time: Timestamp,
+    pub author_id: PeerId,
+    pub replica_ids: &'a [PeerId],
+}
+
+impl Save<'_> {
+    /// The author and the replicas.
+    pub fn get_peer_ids(&self) -> impl Iterator<Item = &PeerId> {
+        self.replica_ids.iter().chain([&self.author_id])
+    }
+}
+
+pub(super) struct RecordTimeline<'a> {
+    /// The signed timestamp, or why the checker's own verification refuses the record.
+    pub verification: Result<Timestamp, RecordError>,
+    pub submitted_at: Timestamp,
+    pub is_always_refused: bool,
+    pub save: Option<Save<'a>>,
+}
+
+#[derive(Default)]
+pub(super) struct Timeline<'a> {
+    /// In time order.
+    pub events: Vec<&'a Event>,
+    pub peers: BTreeMap<PeerId, PeerTimeline<'a>>,
+    pub records: BTreeMap<RecordId, RecordTimeline<'a>>,
+    pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
+    pub load_ended_at: Option<Timestamp>,
+    partitions: Vec<Partition<'a>>,
+    unknown_peer: PeerTimeline<'a>,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn from_events(events: &'a [Event]) -> Self {
+        let mut events: Vec<_> = events.iter().collect();
+        events.sort_by_key(|event| event.time);
+        let mut timeline = Self::default();
+        events.iter().for_each(|event| timeline.add_event(event));
+        Self { events, ..timeline }
+    }
+
+    /// A peer that the history does not mention is never online and has an empty machine name.
+    pub fn get_peer(&self, peer_id: &PeerId) -> &PeerTimeline<'a> {
+        self.peers.get(peer_id).unwrap_or(&self.unknown_peer)
+    }
+
+    /// Counts the distinct machines of the peers that satisfy `predicate`.
+    pub fn count_machines(&self, predicate: impl Fn(&PeerId, &PeerTimeline) -> bool) -> usize {
+        let peers = self
+            .peers
+            .iter()
+            .filter(|(peer_id, peer)| predicate(peer_id, peer));
+        peers
+            .map(|(_, peer)| peer.machine)
+            .collect::<BTreeSet<_>>()
+            .len()
+    }
+
+    pub fn get_partitions(&self, interval: Interval) -> impl Iterator<Item = &Partition<'a>> {
+        self.partitions
+            .iter()
+            .filter(move |partition| partition.interval.overlaps(interval))
+    }
+
+    pub fn is_partitioned_during(&self, interval: Interval) -> bool {
+        self.get_partitions(interval).next().is_some()
+    }
+
+    pub fn get_saved_records(
+        &self,
+    ) -> impl Iterator<Item = (&RecordId, &RecordTimeline<'a>, &Save<'a>)> {
+        self.records
+            .iter()
+            .filter_map(|(id, record)| Some((id, record, record.save.as_ref()?)))
+    }
+
+    fn get_peer_mut(&mut self, peer_id: &PeerId) -> &mut PeerTimeline<'a> {
+        self.peers.entry(*peer_id).or_default()
+    }
+
+    fn add_event(&mut self, event: &'a Event) {
+        let time = event.time;
+        match &event.observation {
+            Observation::PeerOnline { peer_id, machine } => {
+                self.clock_offsets.entry(machine).or_default();
+                let peer = self.get_peer_mut(peer_id);
+                peer.machine = machine;
+                peer.online.set_value(time, true);
+            }
+            Observation::PeerOffline { peer_id } => {
+                self.get_peer_mut(peer_id).online.set_value(time, false)
+            }
+            Observation::SliceChanged { peer_id, slice } => self
+                .get_peer_mut(peer_id)
+                .slices
+                .set_value(time, slice.clone()),
+            Observation::DiskLost { peer_id } | Observation::DiskDamaged { peer_id } => {
+                self.get_peer_mut(peer_id).data_loss_times.push(time)
+            }
+            Observation::DiskImpaired {
+                peer_id,
+                is_impaired,
+            } => self
+                .get_peer_mut(peer_id)
+                .impaired
+                .set_value(time, *is_impaired),
+            Observation::DiskInspected { peer_id, inventory } => self
+                .get_peer_mut(peer_id)
+                .inventories
+                .push((time, inventory)),
+            Observation::Partitioned { machines } => self.partitions.push(Partition {
+                interval: Interval::from_start(time),
+                machines,
+            }),
+            Observation::Healed => {
+                for Partition { interval, .. } in &mut self.partitions {
+                    interval.end = interval.end.min(time.saturating_add(RING_MERGE_TIME));
+                }
+            }
+            Observation::ClockSet { machine, offset_us } => self
+                .clock_offsets
+                .entry(machine)
+                .or_default()
+                .set_value(time, *offset_us),
+            Observation::LoadEnded => self.load_ended_at = Some(time),
+            Observation::Write {
+                peer_id,
+                started_at,
+                record,
+                outcome,
+            } => {
+                let id = RecordId::from_record_bytes(record);
+                self.records.entry(id).or_insert_with(|| RecordTimeline {
+                    verification: VerifiedRecord::verify(Bytes::copy_from_slice(record))
+                        .map(|record| record.timestamp()),
+                    submitted_at: *started_at,
+                    is_always_refused: true,
+                    save: None,
+                });
+                self.add_write_outcome(time, *peer_id, &id, outcome);
+            }
+            Observation::WriteQueried {
+                peer_id,
+                id,
+                outcome,
+            } => {
+                if *outcome != WriteOutcome::Failed {
+                    self.add_write_outcome(time, *peer_id, id, outcome);
+                }
+            }
+            Observation::PeerFailed { .. }
+            | Observation::Read { .. }
+            | Observation::Round { .. }
+            | Observation::SaveInspected { .. }
+            | Observation::DeletionInspected { .. } => {}
+        }
+    }
+
+    fn add_write_outcome(
+        &mut self,
+        time: Timestamp,
+        author_id: PeerId,
+        id: &RecordId,
+        outcome: &'a WriteOutcome,
+    ) {
+        let Some(record) = self.records.get_mut(id) else {
+            return;
+        };
+        record.is_always_refused &= matches!(outcome, WriteOutcome::Refused(_));
+        if let WriteOutcome::Saved(replica_ids) = outcome {
+            record.save.get_or_insert(Save {
+                time,
+                author_id,
+                replica_ids,
+            });
+        }
+    }
+}
