@@ -15,7 +15,7 @@ use slab::Slab;
 use tokio::task::AbortHandle;
 use tracing::Span;
 
-const DEFAULT_DISK_LATENCY: Duration = Duration::from_millis(2);
+pub(crate) const DEFAULT_DISK_LATENCY: Duration = Duration::from_millis(2);
 const COMPUTE_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

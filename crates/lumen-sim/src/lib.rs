@@ -23,6 +23,7 @@ mod network;
 mod peer;
 mod process;
 mod runtime;
+pub mod scenario;
 mod simulation;
 
 pub use clock::{START_TIME, SimulatedClock};

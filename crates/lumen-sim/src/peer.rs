@@ -9,6 +9,8 @@ use lumen_peer::writes::{WriteResult, WriteStatus};
 use lumen_peer::{Identity, NetworkChoice, Peer, PeerConfig, PeerError};
 use parking_lot::Mutex;
 
+use crate::checker::Observation;
+use crate::simulation::format_machine_name;
 use crate::{CrashKind, MachineIndex, Process, SimulatedDisk, Simulation};
 
 /// The default timeout of a write in the public interface.
@@ -82,11 +84,22 @@ impl SimulatedPeer {
 
     /// The ID under which the peer last started. Panics before the first start.
     pub fn peer_id(&self) -> PeerId {
+        self.get_last_peer_id().expect("the peer has started once")
+    }
+
+    /// The ID under which the peer last started, if it ever did.
+    pub fn get_last_peer_id(&self) -> Option<PeerId> {
+        self.0.state.lock().peer_id
+    }
+
+    /// Whether the peer has no process: it is not starting, running or suspended.
+    pub fn is_stopped(&self) -> bool {
         self.0
             .state
             .lock()
-            .peer_id
-            .expect("the peer has started once")
+            .process
+            .as_ref()
+            .is_none_or(Process::is_killed)
     }
 
     /// The running peer, for synchronous calls. Panics while it is stopped. Await its methods
@@ -172,21 +185,38 @@ impl SimulatedPeer {
         self.0.state.lock().peer_id = Some(peer_id);
         let transport = process.bind_transport_at(peer_id, address);
         let peer = Peer::start(config, environment, identity, transport).await?;
-        let mut state = self.0.state.lock();
-        state.peer = Some(peer.clone());
-        state.has_joined = true;
-        state.config.network = NetworkChoice::Stored;
+        self.record_transition(|| {
+            let mut state = self.0.state.lock();
+            state.peer = Some(peer.clone());
+            state.has_joined = true;
+            state.config.network = NetworkChoice::Stored;
+        });
         Ok(peer)
+    }
+
+    /// Calls `change` and records in the history whether it took the peer online or offline.
+    fn record_transition(&self, change: impl FnOnce()) {
+        let was_online = self.is_online();
+        change();
+        self.0
+            .simulation
+            .record_observation(match (was_online, self.is_online()) {
+                (false, true) => Observation::PeerOnline {
+                    peer_id: self.peer_id(),
+                    machine: format_machine_name(self.0.machine),
+                },
+                (true, false) => Observation::PeerOffline {
+                    peer_id: self.peer_id(),
+                },
+                _ => return,
+            });
     }
 
     /// Ends the process like SIGKILL: unsynced writes survive. Does nothing to a stopped peer.
     pub fn kill(&self) {
-        let (process, _peer) = {
-            let mut state = self.0.state.lock();
-            (state.process.clone(), state.peer.take())
-        };
-        if let Some(process) = process {
-            process.kill();
+        if !self.is_stopped() {
+            self.record_transition(|| self.process().kill());
+            let _peer = self.0.state.lock().peer.take();
             self.disk().kill_process();
         }
     }
@@ -215,16 +245,19 @@ impl SimulatedPeer {
 
     /// See [`Process::suspend`].
     pub fn suspend(&self) {
-        self.process().suspend();
+        self.record_transition(|| self.process().suspend());
     }
 
     /// See [`Process::resume`].
     pub fn resume(&self) {
-        self.process().resume();
+        if !self.is_stopped() {
+            self.record_transition(|| self.process().resume());
+        }
     }
 
     /// Gives the peer a new socket address, at once if it is running.
     pub fn change_address(&self) {
+        tracing::info!(peer = self.0.index, "new address");
         let mut state = self.0.state.lock();
         state.address = self.0.simulation.network().allocate_address();
         if let Some(process) = &state.process {
@@ -235,7 +268,13 @@ impl SimulatedPeer {
     /// Kills the peer and gives it `image`, from an earlier [`SimulatedDisk::clone_image`].
     pub fn restore_disk(&self, image: SimulatedDisk) {
         self.kill();
+        self.disk().cancel_crash();
         self.0.state.lock().disk = image;
+        if let Some(peer_id) = self.get_last_peer_id() {
+            self.0
+                .simulation
+                .record_observation(Observation::DiskLost { peer_id });
+        }
     }
 
     /// Kills the peer and gives it an empty disk, so that it starts with new keys.

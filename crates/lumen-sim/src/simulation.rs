@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{ChunkState, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{ChunkState, PeerId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::Ticket;
 use lumen_peer::{NetworkChoice, PeerConfig};
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
+use crate::checker::{Event, Observation};
 use crate::{
     MachineIndex, Process, START_TIME, SimulatedClock, SimulatedDisk, SimulatedNetwork,
     SimulatedPeer,
@@ -21,6 +22,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// The name of `machine` in the history, which is also the machine ID of its peers.
+pub(crate) fn format_machine_name(machine: MachineIndex) -> String {
+    format!("machine-{machine}")
+}
+
 /// The handle that [`run_simulation`](crate::run_simulation) passes to a test. Clones share it.
 #[derive(Clone)]
 pub struct Simulation {
@@ -28,6 +34,7 @@ pub struct Simulation {
     network: Arc<SimulatedNetwork>,
     rng: Arc<Mutex<Xoshiro256PlusPlus>>,
     state: Arc<Mutex<SimulationState>>,
+    history: Arc<Mutex<Vec<Event>>>,
 }
 
 struct SimulationState {
@@ -44,6 +51,7 @@ impl Simulation {
             start: Instant::now(),
             network: SimulatedNetwork::start(rng.random()),
             rng: Arc::new(Mutex::new(rng)),
+            history: Arc::default(),
             state: Arc::new(Mutex::new(SimulationState {
                 clocks: BTreeMap::new(),
                 peers: Vec::new(),
@@ -57,6 +65,28 @@ impl Simulation {
     pub(crate) fn remove_peers(&self) {
         let peers = std::mem::take(&mut self.state.lock().peers);
         peers.iter().for_each(|peer| peer.disk().cancel_crash());
+    }
+
+    /// Adds `observation` to the history. Starts, stops and lost disks of peers are added
+    /// automatically.
+    pub fn record_observation(&self, observation: Observation) {
+        if !matches!(
+            observation,
+            Observation::Write { .. }
+                | Observation::Read { .. }
+                | Observation::DiskInspected { .. }
+        ) {
+            tracing::debug!(?observation);
+        }
+        self.history.lock().push(Event {
+            time: self.get_true_time(),
+            observation,
+        });
+    }
+
+    /// Returns and clears the history.
+    pub fn take_history(&self) -> Vec<Event> {
+        std::mem::take(&mut self.history.lock())
     }
 
     /// The network, for partitions, packet faults and link profiles.
@@ -135,7 +165,7 @@ impl Simulation {
     /// Creates a stopped peer with an empty disk on `machine`.
     pub fn create_peer(&self, machine: MachineIndex) -> SimulatedPeer {
         self.get_clock(machine);
-        let config = PeerConfig::new(NetworkChoice::Stored, &format!("machine-{machine}"));
+        let config = PeerConfig::new(NetworkChoice::Stored, &format_machine_name(machine));
         let index = self.state.lock().peers.len();
         let peer = SimulatedPeer::new(self.clone(), index, machine, config);
         self.state.lock().peers.push(peer.clone());
@@ -186,6 +216,16 @@ impl Simulation {
             .filter(|peer| peer.is_online())
             .cloned()
             .collect()
+    }
+
+    /// The peer that last started as `peer_id`.
+    pub fn find_peer(&self, peer_id: PeerId) -> Option<SimulatedPeer> {
+        self.state
+            .lock()
+            .peers
+            .iter()
+            .find(|peer| peer.get_last_peer_id() == Some(peer_id))
+            .cloned()
     }
 
     /// The peers on `machine`, online or not.

@@ -1,10 +1,11 @@
 //! P2: every online peer gets every saved record of its slice. The slices cover the ring.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use lumen_core::{Address, ChunkState, RecordId, Timestamp};
 
-use super::timeline::{Interval, PeerTimeline, RecordTimeline, Save, Timeline};
+use super::timeline::{Interval, PeerTimeline, RING_MERGE_TIME, RecordTimeline, Save, Timeline};
 use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
 
 /// A record is due at a peer that was online and covered its address throughout the last 10 minutes
@@ -14,6 +15,9 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
     let Some(load_ended_at) = timeline.load_ended_at else {
         return;
     };
+    report.has_final_heal = timeline.is_partitioned_during(Interval::from_instant(
+        load_ended_at.saturating_add(RING_MERGE_TIME - Duration::from_secs(1)),
+    ));
     let deadline = load_ended_at.saturating_add(CONVERGENCE_DEADLINE);
     let obtainable_records: Vec<_> = timeline
         .get_saved_records()

@@ -68,6 +68,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// From `LoadEnded` until the last peer that stayed online was first seen with all its records.
     pub convergence_time: Option<Duration>,
+    /// Whether a partition healed at most a second before `LoadEnded`.
+    pub has_final_heal: bool,
     /// Records reported as saved.
     pub saved_record_count: u64,
     /// Writes whose author and 3 holders were healthy and connected throughout.

@@ -11,7 +11,7 @@ use lumen_core::{
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
 
 /// Two rings merge within this time after a heal. Until then, the partition still has effects.
-const RING_MERGE_TIME: Duration = Duration::from_secs(120);
+pub(super) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 
 /// A closed time interval.
 #[derive(Clone, Copy, Debug)]

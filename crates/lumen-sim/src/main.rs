@@ -1,0 +1,179 @@
+//! Runs simulation campaigns and checks recorded histories.
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::Context;
+use clap::Parser;
+use lumen_sim::START_TIME;
+use lumen_sim::checker::{Report, check_history, read_history, write_history};
+use lumen_sim::scenario::Scenario;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+
+const MAX_PRINTED_VIOLATION_COUNT: usize = 3;
+
+/// Deterministic simulator and history checker. Exits with 1 on any violation.
+#[derive(Parser)]
+enum Command {
+    /// Run and check the scenarios of some seeds. Set RUST_LOG to trace one seed.
+    Run {
+        /// Seeds or half-open ranges, such as `17` or `0..10000`.
+        #[arg(required = true, value_parser = parse_seed_range)]
+        seeds: Vec<Range<u64>>,
+        /// The number of threads; 0 is one per core.
+        #[arg(long, default_value_t = 0)]
+        jobs: usize,
+    },
+    /// Print the history of one seed as JSON Lines.
+    History { seed: u64 },
+    /// Check one run's history, given as one or more JSON Lines files, and print the report.
+    Check {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+fn parse_seed_range(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((start, end)) => Ok(start.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let has_passed = match Command::parse() {
+        Command::Run { seeds, jobs } => {
+            anyhow::ensure!(!seeds.iter().any(Range::is_empty), "a seed range is empty");
+            rayon::ThreadPoolBuilder::new()
+                .num_threads(jobs)
+                .build_global()?;
+            run_campaign(seeds)
+        }
+        Command::History { seed } => {
+            write_history(
+                BufWriter::new(std::io::stdout()),
+                &Scenario::from_seed(seed).record_history(),
+            )?;
+            true
+        }
+        Command::Check { files } => check_files(&files)?,
+    };
+    Ok(if has_passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+fn check_files(files: &[PathBuf]) -> anyhow::Result<bool> {
+    let mut events = Vec::new();
+    for path in files {
+        let describe_error = || format!("cannot read the history {}", path.display());
+        let file = File::open(path).with_context(describe_error)?;
+        events.extend(read_history(file).with_context(describe_error)?);
+    }
+    let report = check_history(&events);
+    println!("{}", serde_json::to_string_pretty(&report)?);
+    Ok(report.violations.is_empty())
+}
+
+/// Prints the violations of `seed`, if any. Returns `None` if the run panicked.
+fn run_seed(seed: u64) -> Option<(Scenario, Report)> {
+    let scenario = Scenario::from_seed(seed);
+    let Ok(report) = std::panic::catch_unwind(|| check_history(&scenario.record_history())) else {
+        println!("seed {seed} panicked: {scenario:?}");
+        return None;
+    };
+    if !report.violations.is_empty() {
+        let mut text = format!(
+            "seed {seed} has {} violations: {scenario:?}",
+            report.violations.len()
+        );
+        for violation in report.violations.iter().take(MAX_PRINTED_VIOLATION_COUNT) {
+            let time = violation.time.saturating_duration_since(START_TIME);
+            text += &format!(
+                "\n  {:?} at {time:.3?}: {}",
+                violation.property, violation.message
+            );
+        }
+        println!("{text}");
+    }
+    Some((scenario, report))
+}
+
+fn run_campaign(seeds: Vec<Range<u64>>) -> bool {
+    let start = Instant::now();
+    let results: Vec<_> = seeds
+        .into_iter()
+        .flatten()
+        .par_bridge()
+        .map(run_seed)
+        .collect();
+    let runs: Vec<_> = results.iter().flatten().collect();
+    let passed_count = runs
+        .iter()
+        .filter(|(_, report)| report.violations.is_empty())
+        .count();
+    println!(
+        "{passed_count} of {} seeds passed in {:.0?}",
+        results.len(),
+        start.elapsed()
+    );
+    print_statistics(&runs);
+    passed_count == results.len()
+}
+
+fn print_statistics(runs: &[&(Scenario, Report)]) {
+    let print_distribution = |name: &str, get_value: fn(&Scenario, &Report) -> Option<u64>| {
+        let mut values: Vec<_> = runs
+            .iter()
+            .filter_map(|(scenario, report)| Some((get_value(scenario, report)?, scenario.seed)))
+            .collect();
+        values.sort_unstable();
+        if let Some((maximum, seed)) = values.last() {
+            let [p50, p99] = [50, 99].map(|percent| values[values.len() * percent / 100].0);
+            println!(
+                "{name}: p50 {p50}, p99 {p99}, maximum {maximum} (seed {seed}) over {} runs",
+                values.len()
+            );
+        }
+    };
+    print_distribution("peers", |scenario, _| Some(scenario.peer_count as u64));
+    print_distribution("convergence seconds", |_, report| {
+        Some(report.convergence_time?.as_secs())
+    });
+    print_distribution("convergence seconds after a heal", |_, report| {
+        Some(
+            report
+                .convergence_time
+                .filter(|_| report.has_final_heal)?
+                .as_secs(),
+        )
+    });
+    print_distribution("bytes of the costliest agreeing round", |_, report| {
+        Some(report.max_agreeing_round_bytes)
+    });
+    let sum_counts = |get_count: fn(&Report) -> u64| {
+        runs.iter()
+            .map(|(_, report)| get_count(report))
+            .sum::<u64>()
+    };
+    println!(
+        "writes: {} saved; {} savable, of which {} late; {} deletions inspected",
+        sum_counts(|report| report.saved_record_count),
+        sum_counts(|report| report.savable_write_count),
+        sum_counts(|report| report.late_write_count),
+        sum_counts(|report| report.deletion_count),
+    );
+    println!(
+        "reads: {} found, {} unavailable, {} not_found, of which {} under the partition exception",
+        sum_counts(|report| report.found_read_count),
+        sum_counts(|report| report.unavailable_read_count),
+        sum_counts(|report| report.not_found_read_count),
+        sum_counts(|report| report.excused_read_count),
+    );
+}

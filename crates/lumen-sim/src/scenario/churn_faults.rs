@@ -1,0 +1,109 @@
+//! Departures and returns of many peers.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::cluster::Cluster;
+use crate::{Direction, SimulatedPeer};
+
+/// Peers are gone for good only while this many machines remain.
+const MIN_REMAINING_MACHINE_COUNT: usize = 6;
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn get_stale_peers(cluster: &Cluster<'_>) -> Vec<SimulatedPeer> {
+    cluster
+        .stale_machines
+        .borrow()
+        .iter()
+        .flat_map(|machine| cluster.simulation.get_machine_peers(*machine))
+        .collect()
+}
+
+pub(super) async fn prepare_stale_group(cluster: &Cluster<'_>) {
+    for _ in 0..cluster.draw_number(3..=8) {
+        let machine = cluster.create_machine();
+        cluster.stale_machines.borrow_mut().push(machine);
+        cluster.add_peer(machine).await;
+    }
+    cluster.simulation.wait_until_complete().await;
+    cluster.sleep_randomly(10.0..90.0).await;
+    get_stale_peers(cluster)
+        .iter()
+        .for_each(SimulatedPeer::kill);
+}
+
+pub(super) async fn start_stale_group(cluster: &Cluster<'_>) {
+    cluster.partition_machines(&cluster.stale_machines.borrow(), Direction::Both);
+    cluster
+        .start_peers(&get_stale_peers(cluster), 0.1..5.0)
+        .await;
+}
+
+pub(super) async fn destroy_founder(cluster: &Cluster<'_>) {
+    cluster.sleep_randomly(0.1..30.0).await;
+    cluster
+        .start_peers(&cluster.replace_machine(0), 1.0..30.0)
+        .await;
+}
+
+pub(super) async fn run_slow_churn(cluster: &Cluster<'_>) {
+    run_churn(cluster, 0.2).await;
+}
+
+pub(super) async fn run_fast_churn(cluster: &Cluster<'_>) {
+    run_churn(cluster, 1.0).await;
+}
+
+/// Replaces `hourly_fraction` of the peers per hour, as a Poisson process, by new or earlier peers.
+async fn run_churn(cluster: &Cluster<'_>, hourly_fraction: f64) {
+    let mean_interval =
+        Duration::from_secs(3600).div_f64(hourly_fraction * cluster.scenario.peer_count as f64);
+    let mut departed_peers: Vec<SimulatedPeer> = Vec::new();
+    loop {
+        sleep(mean_interval.mul_f64(-cluster.draw_number(f64::EPSILON..1.0).ln())).await;
+        let peer = cluster.choose_online_peer().await;
+        if cluster.draw_bool(0.5) {
+            peer.shut_down().await;
+        }
+        peer.kill();
+        departed_peers.retain(SimulatedPeer::is_stopped);
+        match cluster
+            .choose_item(&departed_peers)
+            .filter(|_| cluster.draw_bool(0.5))
+        {
+            Some(returning_peer) => cluster.start_peer(&returning_peer).await,
+            None => cluster.add_peer(cluster.create_machine()).await,
+        }
+        departed_peers.push(peer);
+    }
+}
+
+pub(super) async fn stop_half_of_the_peers(cluster: &Cluster<'_>) {
+    cluster.sleep_randomly(2.0..55.0).await;
+    let (peers, is_permanent) = (
+        cluster.simulation.get_online_peers(),
+        cluster.draw_bool(0.5),
+    );
+    let half_count = peers.len() / 2;
+    for peer in cluster.choose_items(peers, half_count) {
+        peer.kill();
+        if is_permanent && cluster.get_machines().len() > MIN_REMAINING_MACHINE_COUNT {
+            cluster.retire_peer(&peer);
+        }
+    }
+}
+
+pub(super) async fn shrink_all_holders(cluster: &Cluster<'_>) {
+    cluster.sleep_randomly(2.0..30.0).await;
+    let address = cluster.draw_number(0..=u32::MAX);
+    let mut holders = cluster.simulation.get_online_peers();
+    holders.retain(|peer| peer.peer().get_status().slice.contains(address));
+    join_all(
+        holders
+            .iter()
+            .map(|peer| cluster.leave_network(peer, LEAVE_TIMEOUT)),
+    )
+    .await;
+}

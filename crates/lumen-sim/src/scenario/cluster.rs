@@ -1,0 +1,264 @@
+//! The state of a running scenario, and the recorded actions from which faults are composed.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_peer::slice::LeaveProgress;
+use rand::RngExt;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::sleep;
+
+use super::Scenario;
+use super::observer::Observer;
+use super::workload::Ledger;
+use crate::checker::Observation;
+use crate::executor::DEFAULT_DISK_LATENCY;
+use crate::simulation::format_machine_name;
+use crate::{
+    Direction, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer, Simulation, StartError,
+};
+
+/// Lets compaction start, and the observer see the deletions, before a departed peer exits.
+const EXIT_DELAY: Duration = Duration::from_secs(3);
+
+pub(super) struct Cluster<'a> {
+    pub simulation: &'a Simulation,
+    pub scenario: &'a Scenario,
+    pub observer: Observer<'a>,
+    pub ledger: RefCell<Ledger>,
+    /// The machines whose peers stopped before the archive was written.
+    pub stale_machines: RefCell<Vec<MachineIndex>>,
+    /// The indexes of the peers that never start again.
+    retired_peers: RefCell<BTreeSet<usize>>,
+    /// The indexes of the peers whose disks are full, failing or slow.
+    impaired_peers: RefCell<BTreeSet<usize>>,
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(simulation: &'a Simulation, scenario: &'a Scenario) -> Self {
+        Self {
+            simulation,
+            scenario,
+            observer: Observer::new(simulation),
+            ledger: RefCell::new(Ledger::new(simulation)),
+            stale_machines: RefCell::default(),
+            retired_peers: RefCell::default(),
+            impaired_peers: RefCell::default(),
+        }
+    }
+
+    pub fn draw_number<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.simulation.with_rng(|rng| rng.random_range(range))
+    }
+
+    pub fn draw_bool(&self, probability: f64) -> bool {
+        self.simulation.with_rng(|rng| rng.random_bool(probability))
+    }
+
+    pub fn choose_item<T: Clone>(&self, items: &[T]) -> Option<T> {
+        self.simulation.with_rng(|rng| items.choose(rng).cloned())
+    }
+
+    /// Returns up to `item_count` random items.
+    pub fn choose_items<T>(&self, mut items: Vec<T>, item_count: usize) -> Vec<T> {
+        self.simulation.with_rng(|rng| items.shuffle(rng));
+        items.truncate(item_count);
+        items
+    }
+
+    /// Returns a random online peer, waiting while there is none.
+    pub async fn choose_online_peer(&self) -> SimulatedPeer {
+        loop {
+            if let Some(peer) = self.choose_item(&self.simulation.get_online_peers()) {
+                return peer;
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Sleeps for a log-uniform time, so that every order of magnitude in `seconds` occurs.
+    pub async fn sleep_randomly(&self, seconds: Range<f64>) {
+        sleep(Duration::from_secs_f64(
+            self.draw_number(seconds.start.ln()..seconds.end.ln()).exp(),
+        ))
+        .await;
+    }
+
+    /// Runs `worker_count` endless loops, each of which applies `action` to one random peer at a time.
+    pub async fn repeat_on_random_peers(
+        &self,
+        worker_count: usize,
+        action: impl AsyncFn(SimulatedPeer),
+    ) {
+        let run_worker = async |_| {
+            loop {
+                self.sleep_randomly(2.0..40.0).await;
+                action(self.choose_online_peer().await).await;
+            }
+        };
+        let _: Vec<()> = join_all((0..worker_count).map(run_worker)).await;
+    }
+
+    /// The machines that have a peer that is not retired.
+    pub fn get_machines(&self) -> Vec<MachineIndex> {
+        let peers = self
+            .simulation
+            .get_peers()
+            .into_iter()
+            .filter(|peer| !self.is_retired(peer));
+        Vec::from_iter(peers.map(|peer| peer.machine()).collect::<BTreeSet<_>>())
+    }
+
+    /// Creates a machine with a home link and a round trip of 10 to 150 ms to others.
+    pub fn create_machine(&self) -> MachineIndex {
+        let machine = self.simulation.allocate_machine();
+        let latency = Duration::from_micros(self.draw_number(2_500..37_500));
+        self.simulation.network().set_link_profile(
+            machine,
+            LinkProfile {
+                latency,
+                ..LinkProfile::HOME
+            },
+        );
+        machine
+    }
+
+    pub fn create_peer(&self, machine: MachineIndex) -> SimulatedPeer {
+        let peer = self.simulation.create_peer(machine);
+        peer.configure(|config| {
+            config.is_push_enabled = self.scenario.is_push_enabled;
+            config.store.log_file_bytes = self.scenario.log_file_bytes;
+        });
+        peer
+    }
+
+    pub async fn add_peer(&self, machine: MachineIndex) {
+        self.start_peer(&self.create_peer(machine)).await;
+    }
+
+    /// Starts `peer` unless it has a process or is retired.
+    pub async fn start_peer(&self, peer: &SimulatedPeer) {
+        if !peer.is_stopped() || self.is_retired(peer) {
+            return;
+        }
+        let was_impaired = self.impaired_peers.borrow().contains(&peer.index());
+        if let (Err(StartError::Peer(error)), false) = (peer.try_start().await, was_impaired) {
+            let message = format!("peer-{} cannot start: {error}", peer.index());
+            self.simulation
+                .record_observation(Observation::PeerFailed { message });
+        }
+    }
+
+    /// Starts each of `peers` after its own random delay in `seconds`.
+    pub async fn start_peers(&self, peers: &[SimulatedPeer], seconds: Range<f64>) {
+        join_all(peers.iter().map(async |peer| {
+            self.sleep_randomly(seconds.clone()).await;
+            self.start_peer(peer).await;
+        }))
+        .await;
+    }
+
+    /// Starts a departure. Like `lumen leave`, it ends the process once everything is handed off.
+    pub fn leave_network(
+        &self,
+        peer: &SimulatedPeer,
+        timeout: Duration,
+    ) -> impl Future<Output = Option<()>> + use<> {
+        let simulated_peer = peer.clone();
+        peer.call_peer(async move |peer| {
+            tracing::info!("leaving");
+            if peer.leave_network(timeout).await == LeaveProgress::default() {
+                sleep(EXIT_DELAY).await;
+                peer.shut_down().await;
+                simulated_peer.kill();
+            }
+        })
+    }
+
+    pub fn retire_peer(&self, peer: &SimulatedPeer) {
+        peer.kill();
+        self.retired_peers.borrow_mut().insert(peer.index());
+    }
+
+    fn is_retired(&self, peer: &SimulatedPeer) -> bool {
+        self.retired_peers.borrow().contains(&peer.index())
+    }
+
+    /// Destroys `machine` with its disks. Returns as many stopped peers on a new machine.
+    pub fn replace_machine(&self, machine: MachineIndex) -> Vec<SimulatedPeer> {
+        let new_machine = self.create_machine();
+        let replace_peer = |peer: &SimulatedPeer| {
+            peer.erase_disk();
+            self.retire_peer(peer);
+            self.create_peer(new_machine)
+        };
+        self.simulation
+            .get_machine_peers(machine)
+            .iter()
+            .map(replace_peer)
+            .collect()
+    }
+
+    pub fn partition_machines(&self, machines: &[MachineIndex], direction: Direction) {
+        let names = machines.iter().copied().map(format_machine_name).collect();
+        self.simulation
+            .record_observation(Observation::Partitioned { machines: names });
+        self.simulation
+            .network()
+            .partition_machines(machines.iter().copied(), direction);
+    }
+
+    pub fn heal_partitions(&self) {
+        self.simulation.network().heal_partitions();
+        self.simulation.record_observation(Observation::Healed);
+    }
+
+    pub fn set_clock_offset(&self, machine: MachineIndex, offset_us: i64) {
+        self.simulation.record_observation(Observation::ClockSet {
+            machine: format_machine_name(machine),
+            offset_us,
+        });
+        self.simulation.get_clock(machine).set_offset_us(offset_us);
+    }
+
+    pub fn mark_disk_impaired(&self, peer: &SimulatedPeer) {
+        self.impaired_peers.borrow_mut().insert(peer.index());
+        self.simulation
+            .record_observation(Observation::DiskImpaired {
+                peer_id: peer.peer_id(),
+                is_impaired: true,
+            });
+    }
+
+    pub fn repair_disk(&self, peer: &SimulatedPeer) {
+        if self.impaired_peers.borrow_mut().remove(&peer.index()) {
+            peer.disk().set_capacity(None);
+            peer.disk().fail_syncs(0, 0);
+            peer.process().set_disk_latency(DEFAULT_DISK_LATENCY);
+            self.simulation
+                .record_observation(Observation::DiskImpaired {
+                    peer_id: peer.peer_id(),
+                    is_impaired: false,
+                });
+        }
+    }
+
+    /// Ends every fault and starts every peer that is not retired. Clocks stay wrong.
+    pub async fn remove_faults(&self) {
+        self.heal_partitions();
+        self.simulation
+            .network()
+            .set_packet_faults(PacketFaults::default());
+        let peers = self.simulation.get_peers();
+        for peer in &peers {
+            peer.disk().cancel_crash();
+            self.repair_disk(peer);
+            peer.resume();
+        }
+        join_all(peers.iter().map(|peer| self.start_peer(peer))).await;
+    }
+}

@@ -1,0 +1,163 @@
+//! The last phase: faults end, churn continues, and each disk is inspected once it looks converged.
+//!
+//! What peers report here decides only when to inspect. The checker judges the inspections.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::{AddressRange, ChunkState, PeerId, RecordId};
+use lumen_peer::PeerStatus;
+use tokio::time::{sleep, timeout};
+
+use super::cluster::Cluster;
+use super::{Fault, workload};
+use crate::SimulatedPeer;
+use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const FINAL_READ_COUNT: usize = 20;
+const FINAL_ROUND_COUNT: usize = 4;
+
+type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
+
+pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
+    cluster.remove_faults().await;
+    // The checker counts a peer as online throughout only if it started before `LoadEnded`.
+    sleep(Duration::from_millis(1)).await;
+    cluster
+        .simulation
+        .record_observation(Observation::LoadEnded);
+    let churn = if cluster.scenario.faults.contains(&Fault::FastChurn) {
+        Fault::FastChurn
+    } else {
+        Fault::SlowChurn
+    };
+    let mut converged_ids = BTreeSet::new();
+    let result = tokio::select! {
+        biased;
+        result = timeout(CONVERGENCE_DEADLINE, wait_until_settled(cluster, &mut converged_ids)) => result,
+        () = churn.inject(cluster) => unreachable!("churn does not end"),
+    };
+    if result.is_err() {
+        inspect_all_disks(cluster);
+    }
+    send_final_requests(cluster).await;
+    // Peers, ranges and saves that came after the end of the load have later deadlines.
+    let _ = timeout(
+        CONVERGENCE_DEADLINE,
+        wait_until_settled(cluster, &mut converged_ids),
+    )
+    .await;
+    inspect_all_disks(cluster);
+}
+
+/// Waits until no write is pending, the ring is covered, and every online peer has reconciled its
+/// slice and has its records.
+async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<PeerId>) {
+    loop {
+        let pending_count = workload::query_unresolved_writes(cluster).await;
+        let add_status = |peer: SimulatedPeer| (peer.clone(), peer.peer().get_status());
+        let peers: OnlinePeers = cluster
+            .simulation
+            .get_online_peers()
+            .into_iter()
+            .map(add_status)
+            .collect();
+        let mut is_settled = pending_count == 0 && is_ring_covered(&peers);
+        for (peer, status) in &peers {
+            let was_converged = converged_ids.contains(&status.peer_id);
+            if was_converged && !is_settled {
+                continue;
+            }
+            let index = peer.peer().store().get_index();
+            if status.state == ChunkState::Syncing
+                || !has_all_records(cluster, &peers, status.slice, |id| {
+                    index.get(&id.prefix()).is_some()
+                })
+            {
+                is_settled = false;
+            } else if !was_converged {
+                let inventory = cluster.observer.take_inventory(peer);
+                if has_all_records(cluster, &peers, status.slice, |id| {
+                    inventory.valid_ids.contains(id)
+                }) {
+                    converged_ids.insert(status.peer_id);
+                    cluster
+                        .simulation
+                        .record_observation(Observation::DiskInspected {
+                            peer_id: status.peer_id,
+                            inventory,
+                        });
+                } else {
+                    is_settled = false;
+                }
+            }
+        }
+        if is_settled {
+            return;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Whether `has_record` holds for every saved record in `slice` of which a copy is online.
+fn has_all_records(
+    cluster: &Cluster<'_>,
+    peers: &OnlinePeers,
+    slice: AddressRange,
+    has_record: impl Fn(&RecordId) -> bool,
+) -> bool {
+    cluster.ledger.borrow().saved_writes.iter().all(|(id, _)| {
+        !slice.contains(id.address())
+            || has_record(id)
+            || !peers.iter().any(|(peer, _)| peer.has_record(*id))
+    })
+}
+
+fn is_ring_covered(peers: &OnlinePeers) -> bool {
+    peers.iter().all(|(_, status)| {
+        let holders = peers
+            .iter()
+            .filter(|(_, other)| other.slice.contains(status.slice.end()));
+        holders
+            .map(|(peer, _)| peer.machine())
+            .collect::<BTreeSet<_>>()
+            .len()
+            >= REQUIRED_MACHINE_COUNT
+    })
+}
+
+async fn send_final_requests(cluster: &Cluster<'_>) {
+    let peers = cluster.choose_items(cluster.simulation.get_online_peers(), FINAL_READ_COUNT);
+    join_all(
+        peers
+            .iter()
+            .map(|peer| workload::read_random_record(cluster, peer)),
+    )
+    .await;
+    for peer in peers.iter().take(FINAL_ROUND_COUNT) {
+        if let Some(Ok(report)) = peer
+            .call_peer(async |peer| peer.sync_with_peer(None).await)
+            .await
+        {
+            cluster.simulation.record_observation(Observation::Round {
+                peer_id: peer.peer_id(),
+                record_count: report.records_sent + report.records_received,
+                byte_count: report.bytes_sent + report.bytes_received,
+            });
+        }
+    }
+}
+
+fn inspect_all_disks(cluster: &Cluster<'_>) {
+    cluster.observer.sample_peers();
+    for peer in cluster.simulation.get_peers() {
+        if let Some(peer_id) = peer.get_last_peer_id() {
+            let inventory = cluster.observer.take_inventory(&peer);
+            cluster
+                .simulation
+                .record_observation(Observation::DiskInspected { peer_id, inventory });
+        }
+    }
+}

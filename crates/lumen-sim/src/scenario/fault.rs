@@ -1,0 +1,105 @@
+//! The kinds of faults.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use super::cluster::Cluster;
+use super::{churn_faults, clock_faults, disk_faults, network_faults, process_faults};
+
+/// Defines [`Fault`] from each kind's name and the function that injects it.
+macro_rules! define_faults {
+    ($($(#[$attribute:meta])* $name:ident => $injector:path,)*) => {
+        /// A kind of fault.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Fault {
+            $($(#[$attribute])* $name,)*
+        }
+
+        impl Fault {
+            /// Every kind.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            /// Injects the fault until the future is dropped. Its effects last until
+            /// [`Cluster::remove_faults`].
+            pub(super) async fn inject(self, cluster: &Cluster<'_>) {
+                match self {
+                    $(Self::$name => $injector(cluster).await,)*
+                }
+            }
+        }
+    };
+}
+
+define_faults! {
+    /// SIGKILL or power loss inside a random disk operation, also during recovery.
+    CrashInDiskOperation => process_faults::crash_in_disk_operations,
+    /// SIGKILL or power loss at random times.
+    RandomCrash => process_faults::crash_at_random_times,
+    /// Two of a write's 4 machines are destroyed at the instant of its acknowledgement.
+    PairDestruction => process_faults::destroy_machine_pairs,
+    /// Peers are suspended for a second to two minutes.
+    Suspension => process_faults::suspend_peers,
+    /// Three peers stop and start every few seconds.
+    Flapping => process_faults::flap_peers,
+    /// Every machine loses power at once.
+    NetworkRestart => process_faults::restart_network,
+    /// Peers that missed the whole archive return and at first see only each other.
+    StaleGroup => churn_faults::start_stale_group,
+    /// The founder's machine is destroyed.
+    FounderLoss => churn_faults::destroy_founder,
+    /// 20% of the peers are replaced per hour.
+    SlowChurn => churn_faults::run_slow_churn,
+    /// 100% of the peers are replaced per hour.
+    FastChurn => churn_faults::run_fast_churn,
+    /// Half of the peers stop at once, in half of the runs for good.
+    HalfOutage => churn_faults::stop_half_of_the_peers,
+    /// All holders of an address give up their slices at once.
+    RangeShrink => churn_faults::shrink_all_holders,
+    /// Half of the machines are cut off.
+    EvenPartition => network_faults::partition_evenly,
+    /// Up to a quarter of the machines are cut off.
+    UnevenPartition => network_faults::partition_unevenly,
+    /// Up to half of the machines can only send, or only receive.
+    OneWayPartition => network_faults::partition_one_way,
+    /// One partition lasts for the whole fault phase: up to 25 hours.
+    LongPartition => network_faults::partition_until_end,
+    /// Packets are lost, reordered and duplicated.
+    PacketFaults => network_faults::disturb_packets,
+    /// Peers get new addresses while running or across a restart.
+    NewAddress => network_faults::change_addresses,
+    /// Every clock is up to 4 minutes off.
+    ClockSkew => clock_faults::skew_clocks,
+    /// A few clocks are an hour or a day off.
+    WrongClocks => clock_faults::set_wrong_clocks,
+    /// Clocks step by 4 minutes, an hour or a day during rounds.
+    ClockSteps => clock_faults::step_clocks,
+    /// Peers return with an earlier image of their disk.
+    OldDisk => disk_faults::restore_old_disks,
+    /// Peers return with an empty disk.
+    EmptyDisk => disk_faults::erase_disks,
+    /// Bits flip in any file.
+    BitFlips => disk_faults::flip_bits,
+    /// Disks fill up.
+    FullDisk => disk_faults::fill_disks,
+    /// Disk jobs take up to several seconds.
+    SlowDisk => disk_faults::slow_disks,
+    /// Fsync fails and loses the dirty pages.
+    FailingSync => disk_faults::fail_syncs,
+}
+
+impl Fault {
+    /// The length of a fault phase whose first fault is this one.
+    pub(super) fn draw_duration(self, rng: &mut impl Rng) -> Duration {
+        Duration::from_secs(match self {
+            Self::LongPartition => match rng.random_range(0..100) {
+                0 => 25 * 3600,
+                1..15 => 70 * 60,
+                _ => 15 * 60,
+            },
+            Self::SlowChurn => 20 * 60,
+            Self::FastChurn => 10 * 60,
+            _ => rng.random_range(60..=200),
+        })
+    }
+}

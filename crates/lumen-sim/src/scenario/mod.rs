@@ -1,0 +1,157 @@
+//! Seeded scenarios: a network grows, suffers faults under load, and converges.
+
+mod churn_faults;
+mod clock_faults;
+mod cluster;
+mod convergence;
+mod disk_faults;
+mod fault;
+mod network_faults;
+mod observer;
+mod process_faults;
+mod workload;
+
+use std::time::Duration;
+
+use cluster::Cluster;
+pub use fault::Fault;
+use futures::future::join_all;
+use lumen_peer::NetworkChoice;
+use lumen_store::StoreOptions;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use crate::checker::{CONVERGENCE_DEADLINE, Event};
+use crate::{Simulation, run_simulation};
+
+const MIN_PEER_COUNT: usize = 20;
+const MAX_PEER_COUNT: usize = 200;
+/// The shape of the Pareto distribution of peer counts.
+const PEER_COUNT_SHAPE: f64 = 2.5;
+const MIN_MACHINE_COUNT: usize = 10;
+/// The peers that hold the archive while it ages beyond the 10 minutes of P3.
+const FOUNDING_PEER_COUNT: usize = 5;
+const GROWTH_DURATION: Duration = Duration::from_secs(10);
+const MAX_COMBINED_FAULT_COUNT: usize = 6;
+
+/// The parameters of one run. All of them derive from the seed.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Seeds the simulation.
+    pub seed: u64,
+    /// The peers online when the faults begin.
+    pub peer_count: usize,
+    /// The machines over which those peers are spread evenly.
+    pub machine_count: usize,
+    /// The network's replication parameter.
+    pub replication: u8,
+    /// Whether writes are pushed beyond their 3 replicas.
+    pub is_push_enabled: bool,
+    /// Small log files make rotation and compaction frequent.
+    pub log_file_bytes: u64,
+    /// The faults, which run concurrently.
+    pub faults: Vec<Fault>,
+    /// The length of the fault phase.
+    pub fault_duration: Duration,
+}
+
+impl Scenario {
+    /// Consecutive seeds cycle through [`Fault::ALL`]. Every third cycle has each fault alone; the
+    /// others combine it with up to 5 random ones.
+    pub fn from_seed(seed: u64) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
+        let cycle_length = Fault::ALL.len() as u64;
+        let mut faults = vec![Fault::ALL[(seed % cycle_length) as usize]];
+        let fault_duration = faults[0].draw_duration(&mut rng);
+        if !(seed / cycle_length).is_multiple_of(3) {
+            let extra_count = rng.random_range(1..MAX_COMBINED_FAULT_COUNT);
+            faults.extend(Fault::ALL.sample(&mut rng, extra_count));
+            faults.sort();
+            faults.dedup();
+        }
+        let mut peer_count = MIN_PEER_COUNT;
+        if fault_duration < Duration::from_secs(3600) {
+            let factor = rng.random::<f64>().powf(-1.0 / PEER_COUNT_SHAPE);
+            peer_count = MAX_PEER_COUNT.min((MIN_PEER_COUNT as f64 * factor) as usize);
+        }
+        let is_sharing_machines = faults.contains(&Fault::PairDestruction) || rng.random_bool(0.3);
+        let peers_per_machine = if is_sharing_machines {
+            rng.random_range(2..=4)
+        } else {
+            1
+        };
+        Self {
+            seed,
+            peer_count,
+            machine_count: MIN_MACHINE_COUNT.max(peer_count / peers_per_machine),
+            replication: if rng.random_bool(0.25) {
+                NetworkChoice::DEFAULT_REPLICATION
+            } else {
+                NetworkChoice::MIN_REPLICATION
+            },
+            is_push_enabled: rng.random_bool(0.8),
+            log_file_bytes: if rng.random_bool(0.25) {
+                StoreOptions::default().log_file_bytes
+            } else {
+                16 << 10
+            },
+            faults,
+            fault_duration,
+        }
+    }
+
+    /// Runs the scenario and returns its history.
+    pub fn record_history(&self) -> Vec<Event> {
+        run_simulation(self.seed, async |simulation| {
+            self.run_phases(&simulation).await;
+            simulation.take_history()
+        })
+    }
+
+    async fn run_phases(&self, simulation: &Simulation) {
+        simulation.set_replication(self.replication);
+        let cluster = &Cluster::new(simulation, self);
+        let phases = async {
+            self.found_network(cluster).await;
+            tracing::info!("growth phase");
+            let requests = workload::run_load(cluster, GROWTH_DURATION + self.fault_duration);
+            tokio::join!(requests, self.grow_and_inject_faults(cluster));
+            tracing::info!("convergence phase");
+            convergence::run_convergence_phase(cluster).await;
+        };
+        tokio::select! {
+            biased;
+            () = phases => {}
+            () = cluster.observer.sample_periodically() => {}
+        }
+    }
+
+    async fn found_network(&self, cluster: &Cluster<'_>) {
+        for _ in 0..self.machine_count {
+            cluster.create_machine();
+        }
+        for machine in 0..FOUNDING_PEER_COUNT {
+            cluster.add_peer(machine).await;
+        }
+        cluster.simulation.wait_until_complete().await;
+        if self.faults.contains(&Fault::StaleGroup) {
+            churn_faults::prepare_stale_group(cluster).await;
+        }
+        workload::write_archive(cluster).await;
+        sleep(CONVERGENCE_DEADLINE).await;
+    }
+
+    async fn grow_and_inject_faults(&self, cluster: &Cluster<'_>) {
+        for index in FOUNDING_PEER_COUNT..self.peer_count {
+            tokio::join!(
+                cluster.add_peer(index % self.machine_count),
+                sleep(GROWTH_DURATION / self.peer_count as u32)
+            );
+        }
+        tracing::info!("fault phase");
+        let faults = join_all(self.faults.iter().map(|fault| fault.inject(cluster)));
+        let _ = tokio::time::timeout(self.fault_duration, faults).await;
+    }
+}

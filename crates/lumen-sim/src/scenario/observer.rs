@@ -1,0 +1,146 @@
+//! Records slices, and inspects disks at saves, at deletions and at the end.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lumen_core::{IdPrefix, PeerId, RecordId, Slice};
+use lumen_store::{Store, StoreOptions};
+use lumen_sync::RegionIndex;
+use tokio::time::sleep;
+
+use crate::checker::{DiskInspector, Inventory, Observation, REQUIRED_MACHINE_COUNT};
+use crate::{SimulatedPeer, Simulation};
+
+const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
+/// The most deletions inspected per peer and sample, spread evenly over the deleted range.
+const MAX_INSPECTED_DELETION_COUNT: usize = 16;
+
+pub(super) struct Observer<'a> {
+    simulation: &'a Simulation,
+    samples: RefCell<BTreeMap<PeerId, (Slice, RegionIndex)>>,
+    saved_ids: RefCell<BTreeMap<IdPrefix, RecordId>>,
+    inspector: RefCell<DiskInspector>,
+}
+
+/// The stores that a power loss at one instant would leave, recovered on demand, by peer index.
+#[derive(Default)]
+pub(super) struct DurableStores(BTreeMap<usize, Option<Store>>);
+
+impl DurableStores {
+    fn contains_record(&mut self, peer: &SimulatedPeer, id: &RecordId) -> bool {
+        let recover_store = || {
+            Store::open(
+                peer.disk().clone_durable_image().mount(),
+                StoreOptions::default(),
+            )
+            .ok()
+        };
+        let store = self.0.entry(peer.index()).or_insert_with(recover_store);
+        let record = store.as_ref().and_then(|store| store.read_record(id).ok()?);
+        record.is_some_and(|record| RecordId::from_record_bytes(record.bytes()) == *id)
+    }
+}
+
+impl<'a> Observer<'a> {
+    pub fn new(simulation: &'a Simulation) -> Self {
+        Self {
+            simulation,
+            samples: RefCell::default(),
+            saved_ids: RefCell::default(),
+            inspector: RefCell::default(),
+        }
+    }
+
+    pub async fn sample_periodically(&self) {
+        loop {
+            self.sample_peers();
+            sleep(SAMPLING_INTERVAL).await;
+        }
+    }
+
+    pub fn sample_peers(&self) {
+        self.simulation
+            .get_online_peers()
+            .iter()
+            .for_each(|peer| self.sample_peer(peer));
+    }
+
+    /// Records which of `peers`, the author and replicas of a newly saved record, have it fsynced.
+    pub fn inspect_save(&self, id: RecordId, peers: &[SimulatedPeer], stores: &mut DurableStores) {
+        self.saved_ids.borrow_mut().insert(id.prefix(), id);
+        peers
+            .iter()
+            .filter(|peer| peer.is_online())
+            .for_each(|peer| self.sample_peer(peer));
+        let durable_peer_ids = peers
+            .iter()
+            .filter(|peer| stores.contains_record(peer, &id))
+            .map(SimulatedPeer::peer_id)
+            .collect();
+        self.simulation
+            .record_observation(Observation::SaveInspected {
+                id,
+                durable_peer_ids,
+            });
+    }
+
+    /// A store that cannot be recovered holds nothing.
+    pub fn take_inventory(&self, peer: &SimulatedPeer) -> Inventory {
+        self.inspector
+            .borrow_mut()
+            .inspect_disk(&peer.disk())
+            .unwrap_or_default()
+    }
+
+    fn sample_peer(&self, peer: &SimulatedPeer) {
+        let (status, index) = (peer.peer().get_status(), peer.peer().store().get_index());
+        let (peer_id, slice) = (status.peer_id, Slice::from_chunks(status.chunks));
+        let previous = self
+            .samples
+            .borrow_mut()
+            .insert(peer_id, (slice.clone(), index.clone()));
+        if previous
+            .as_ref()
+            .is_none_or(|(previous_slice, _)| *previous_slice != slice)
+        {
+            self.simulation
+                .record_observation(Observation::SliceChanged { peer_id, slice });
+        }
+        if let Some((_, previous_index)) = previous {
+            let saved_ids = self.saved_ids.borrow();
+            let deleted_ids: Vec<_> = previous_index
+                .iter_range(status.slice.complement())
+                .filter(|entry| index.get(&entry.id).is_none())
+                .filter_map(|entry| saved_ids.get(&entry.id))
+                .collect();
+            let step = deleted_ids
+                .len()
+                .div_ceil(MAX_INSPECTED_DELETION_COUNT)
+                .max(1);
+            let mut stores = DurableStores::default();
+            for &id in deleted_ids.into_iter().step_by(step) {
+                let durable_peer_ids = self.find_durable_copies(id, &mut stores);
+                self.simulation
+                    .record_observation(Observation::DeletionInspected {
+                        peer_id,
+                        id,
+                        durable_peer_ids,
+                    });
+            }
+        }
+    }
+
+    /// Returns one peer on each of up to 4 machines that have the record fsynced.
+    fn find_durable_copies(&self, id: RecordId, stores: &mut DurableStores) -> Vec<PeerId> {
+        let mut machines = BTreeSet::new();
+        let mut peers = self.simulation.get_peers();
+        peers.sort_by_cached_key(|peer| !(peer.is_online() && peer.has_record(id)));
+        peers
+            .iter()
+            .filter(|peer| stores.contains_record(peer, &id) && machines.insert(peer.machine()))
+            .take(REQUIRED_MACHINE_COUNT)
+            .map(SimulatedPeer::peer_id)
+            .collect()
+    }
+}

@@ -1,0 +1,298 @@
+//! The clients: valid and invalid writes from uneven authors, and reads of old, new and absent records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lumen_core::{
+    MAX_FUTURE_OFFSET, MAX_PAYLOAD_BYTES, PeerId, RecordId, SecretKey, Timestamp, VerifiedRecord,
+};
+use lumen_peer::reads::ReadError;
+use lumen_peer::writes::{WriteResult, WriteStatus};
+use rand::{Rng, RngExt};
+use tokio::time::sleep;
+
+use super::cluster::Cluster;
+use super::observer::DurableStores;
+use crate::checker::{Observation, ReadOutcome, WriteOutcome};
+use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
+
+const ARCHIVE_RECORD_COUNT: usize = 100;
+const WRITE_REQUEST_COUNT: usize = 100;
+const READ_REQUEST_COUNT: usize = 200;
+const AUTHOR_COUNT: usize = 8;
+const SECOND_US: i64 = 1_000_000;
+
+/// What the clients know about their writes.
+pub(super) struct Ledger {
+    author_keys: Vec<SecretKey>,
+    /// Each saved record with the peer that took it, oldest first.
+    pub saved_writes: Vec<(RecordId, PeerId)>,
+    /// The writes that are pending or got no response, with the peers that took them.
+    pub unresolved_writes: BTreeMap<RecordId, PeerId>,
+}
+
+impl Ledger {
+    pub fn new(simulation: &Simulation) -> Self {
+        Self {
+            author_keys: (0..AUTHOR_COUNT).map(|_| simulation.create_key()).collect(),
+            saved_writes: Vec::new(),
+            unresolved_writes: BTreeMap::new(),
+        }
+    }
+}
+
+pub(super) async fn write_archive(cluster: &Cluster<'_>) {
+    let peers = cluster.simulation.get_online_peers();
+    for peer in &peers {
+        write_ordinary_records(cluster, peer, ARCHIVE_RECORD_COUNT / peers.len()).await;
+    }
+}
+
+/// Starts requests at random times within `duration` and waits for their responses.
+pub(super) async fn run_load(cluster: &Cluster<'_>, duration: Duration) {
+    let send_request = async |request_index| {
+        sleep(duration.mul_f64(cluster.draw_number(0.0..1.0))).await;
+        let peers = cluster.simulation.get_online_peers();
+        let Some(random_peer) = cluster.choose_item(&peers) else {
+            return;
+        };
+        if request_index < READ_REQUEST_COUNT {
+            return read_random_record(cluster, &random_peer).await;
+        }
+        let peer = if cluster.draw_bool(0.5) {
+            &random_peer
+        } else {
+            &peers[draw_zipf_index(cluster, peers.len())]
+        };
+        let record_count = if cluster.draw_bool(0.1) {
+            cluster.draw_number(2..24)
+        } else {
+            1
+        };
+        write_records(
+            cluster,
+            peer,
+            (0..record_count)
+                .map(|_| create_any_record(cluster))
+                .collect(),
+        )
+        .await;
+    };
+    let requests: FuturesUnordered<_> = (0..READ_REQUEST_COUNT + WRITE_REQUEST_COUNT)
+        .map(send_request)
+        .collect();
+    requests.collect::<()>().await;
+}
+
+/// Writes valid records. Returns the machines of the author and replicas of those that are saved.
+pub(super) async fn write_ordinary_records(
+    cluster: &Cluster<'_>,
+    peer: &SimulatedPeer,
+    record_count: usize,
+) -> BTreeSet<MachineIndex> {
+    let records = (0..record_count).map(|_| sign_record(cluster, draw_past_offset_us(cluster)));
+    write_records(cluster, peer, records.collect()).await
+}
+
+/// Reads a saved record or, in a tenth of the calls, one that was never written.
+pub(super) async fn read_random_record(cluster: &Cluster<'_>, peer: &SimulatedPeer) {
+    let saved_write = cluster.choose_item(&cluster.ledger.borrow().saved_writes);
+    let id = match saved_write.filter(|_| cluster.draw_bool(0.9)) {
+        Some((id, _)) => id,
+        None => RecordId(cluster.simulation.with_rng(|rng| rng.random())),
+    };
+    let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
+    let outcome = match peer
+        .call_peer(async move |peer| peer.read_record(id).await)
+        .await
+    {
+        Some(Ok(record)) => ReadOutcome::Found(record.bytes().to_vec()),
+        Some(Err(ReadError::NotFound)) => ReadOutcome::NotFound,
+        _ => ReadOutcome::Unavailable,
+    };
+    cluster.simulation.record_observation(Observation::Read {
+        peer_id,
+        started_at,
+        id,
+        outcome,
+    });
+}
+
+/// Asks the online authors about their unresolved writes. Returns how many are still pending.
+pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
+    let mut pending_count = 0;
+    let unresolved_writes = cluster.ledger.borrow().unresolved_writes.clone();
+    for (id, peer_id) in unresolved_writes {
+        let Some(peer) = cluster.simulation.find_peer(peer_id) else {
+            continue;
+        };
+        let Some(Ok(result)) = peer
+            .call_peer(async move |peer| peer.get_write_result(id).await)
+            .await
+        else {
+            continue;
+        };
+        let outcome = convert_write_result(result.as_ref());
+        if outcome == WriteOutcome::Pending {
+            pending_count += 1;
+            continue;
+        }
+        cluster.ledger.borrow_mut().unresolved_writes.remove(&id);
+        if let WriteOutcome::Saved(replica_ids) = &outcome {
+            register_save(
+                cluster,
+                id,
+                peer_id,
+                replica_ids,
+                &mut DurableStores::default(),
+            );
+        }
+        cluster
+            .simulation
+            .record_observation(Observation::WriteQueried {
+                peer_id,
+                id,
+                outcome,
+            });
+    }
+    pending_count
+}
+
+async fn write_records(
+    cluster: &Cluster<'_>,
+    peer: &SimulatedPeer,
+    records: Vec<Bytes>,
+) -> BTreeSet<MachineIndex> {
+    let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
+    let request = records.clone();
+    let response = peer
+        .call_peer(async move |peer| peer.write_records(request, WRITE_TIMEOUT).await)
+        .await;
+    let results = response.and_then(Result::ok).unwrap_or_default();
+    let (mut machines, mut stores) = (BTreeSet::new(), DurableStores::default());
+    for (index, record) in records.into_iter().enumerate() {
+        let (id, outcome) = (
+            RecordId::from_record_bytes(&record),
+            convert_write_result(results.get(index)),
+        );
+        match &outcome {
+            WriteOutcome::Saved(replica_ids) => machines.extend(register_save(
+                cluster,
+                id,
+                peer_id,
+                replica_ids,
+                &mut stores,
+            )),
+            WriteOutcome::Pending | WriteOutcome::Failed if is_admissible(&record, started_at) => {
+                cluster
+                    .ledger
+                    .borrow_mut()
+                    .unresolved_writes
+                    .insert(id, peer_id);
+            }
+            _ => {}
+        }
+        cluster.simulation.record_observation(Observation::Write {
+            peer_id,
+            started_at,
+            record: record.into(),
+            outcome,
+        });
+    }
+    machines
+}
+
+/// Inspects the disks of a newly saved record and returns their machines.
+fn register_save(
+    cluster: &Cluster<'_>,
+    id: RecordId,
+    author_id: PeerId,
+    replica_ids: &[PeerId],
+    stores: &mut DurableStores,
+) -> Vec<MachineIndex> {
+    cluster
+        .ledger
+        .borrow_mut()
+        .saved_writes
+        .push((id, author_id));
+    let peers: Vec<_> = replica_ids
+        .iter()
+        .chain([&author_id])
+        .filter_map(|peer_id| cluster.simulation.find_peer(*peer_id))
+        .collect();
+    cluster.observer.inspect_save(id, &peers, stores);
+    peers.iter().map(SimulatedPeer::machine).collect()
+}
+
+fn convert_write_result(result: Option<&WriteResult>) -> WriteOutcome {
+    let Some(WriteResult {
+        status, replicas, ..
+    }) = result
+    else {
+        return WriteOutcome::Failed;
+    };
+    match status {
+        WriteStatus::Saved => {
+            WriteOutcome::Saved(replicas.iter().map(|replica| replica.peer_id).collect())
+        }
+        WriteStatus::Pending => WriteOutcome::Pending,
+        WriteStatus::Refused(error) => WriteOutcome::Refused(error.code().into()),
+    }
+}
+
+fn is_admissible(record: &Bytes, true_time: Timestamp) -> bool {
+    VerifiedRecord::verify(record.clone())
+        .is_ok_and(|record| record.timestamp() <= true_time.saturating_add(MAX_FUTURE_OFFSET))
+}
+
+fn draw_zipf_index(cluster: &Cluster<'_>, item_count: usize) -> usize {
+    ((item_count + 1) as f64).powf(cluster.draw_number(0.0..1.0)) as usize - 1
+}
+
+/// A fifth of the records are late uploads, from an hour to 80 years old.
+fn draw_past_offset_us(cluster: &Cluster<'_>) -> i64 {
+    let age_hours = if cluster.draw_bool(0.2) {
+        700_000_f64.powf(cluster.draw_number(0.0..1.0))
+    } else {
+        0.0
+    };
+    -(age_hours * 3600.0) as i64 * SECOND_US
+}
+
+/// About one record in six is forged, truncated, or on either side of the admission limit.
+fn create_any_record(cluster: &Cluster<'_>) -> Bytes {
+    match cluster.draw_number(0..100) {
+        0..3 => {
+            let mut bytes = sign_record(cluster, 0).to_vec();
+            let offset = bytes.len() - cluster.draw_number(1..=80);
+            bytes[offset] ^= 1;
+            bytes.into()
+        }
+        3 => sign_record(cluster, 0).slice(..cluster.draw_number(60..100)),
+        4..9 => sign_record(cluster, 299 * SECOND_US),
+        9..14 => sign_record(cluster, 301 * SECOND_US),
+        14..17 => sign_record(cluster, cluster.draw_number(600..4000) * SECOND_US),
+        _ => sign_record(cluster, draw_past_offset_us(cluster)),
+    }
+}
+
+fn sign_record(cluster: &Cluster<'_>, offset_us: i64) -> Bytes {
+    let max_payload_bytes = if cluster.draw_bool(0.003) {
+        MAX_PAYLOAD_BYTES
+    } else {
+        500
+    };
+    let mut payload = vec![0; cluster.draw_number(16..=max_payload_bytes)];
+    cluster
+        .simulation
+        .with_rng(|rng| rng.fill_bytes(&mut payload));
+    let key = &cluster.ledger.borrow().author_keys[draw_zipf_index(cluster, AUTHOR_COUNT)];
+    let timestamp = Timestamp(cluster.simulation.get_true_time().0 + offset_us);
+    VerifiedRecord::sign(key, timestamp, &payload)
+        .expect("the payload is within the limit")
+        .bytes()
+        .clone()
+}
