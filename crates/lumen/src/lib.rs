@@ -7,3 +7,4 @@ pub mod cluster;
 pub mod commands;
 pub mod data_directory;
 pub mod runtime;
+pub mod workload;

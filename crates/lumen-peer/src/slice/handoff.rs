@@ -1,0 +1,222 @@
+//! Moves replicas outside the slice to their present holders, then deletes them.
+//!
+//! What is pending follows from the index and the slice alone, so a restart cannot orphan a record.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, ChunkState, IdPrefix};
+use lumen_store::{Origin, Store, StoreError};
+use lumen_sync::{IndexEntry, RegionIndex};
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::HANDOFF_MACHINE_COUNT;
+use super::chunk_table::SliceVersion;
+use super::resizing::resize_now;
+use super::ring_map::RingMap;
+use crate::membership::{Freshness, PeerRecord};
+use crate::node::Node;
+use crate::replication::{RoundKind, run_round};
+
+const HANDOFF_INTERVAL: Duration = Duration::from_secs(20);
+/// Lets a withdrawal reach the neighbors, and coalesces slice changes, before a pass starts.
+const SETTLING_DELAY: Duration = Duration::from_secs(1);
+const MAX_BATCH_RECORD_COUNT: usize = 65_536;
+const LEAVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What remains before a peer can leave. Both counts are zero once it can.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaveProgress {
+    /// Own records that are not yet saved.
+    pub pending_write_count: u64,
+    /// Replicas that 4 other machines have not yet confirmed.
+    pub pending_handoff_count: u64,
+}
+
+pub(super) async fn run_handoff_loop(node: Arc<Node>) {
+    let mut slice_changes = node.slice.watch_slice();
+    loop {
+        let _ = timeout(HANDOFF_INTERVAL, slice_changes.changed()).await;
+        sleep(SETTLING_DELAY).await;
+        let (is_sized, version, outside) = {
+            let state = node.slice.lock_state();
+            (
+                state.is_sized,
+                state.chunks.get_version(),
+                state.range.complement(),
+            )
+        };
+        if is_sized
+            && node.membership.get_neighborhood().is_known
+            && node.store.get_index().count_range(outside) > 0
+        {
+            for range in outside.split_at_zero() {
+                Box::pin(hand_off_range(&node, range, version)).await;
+            }
+        }
+    }
+}
+
+/// Makes one pass over `remaining`, which does not wrap and was outside the slice at `version`.
+async fn hand_off_range(node: &Arc<Node>, mut remaining: AddressRange, version: SliceVersion) {
+    while !node.slice.lock_state().chunks.has_grown_since(version) {
+        let index = node.store.get_index();
+        let list_replicas = move || {
+            let replicas = index
+                .iter_range(remaining)
+                .filter(|entry| Store::get_origin(entry) == Origin::Replica);
+            replicas.take(MAX_BATCH_RECORD_COUNT).collect()
+        };
+        let mut entries: Vec<IndexEntry> = node.executor().run_compute_job(list_replicas).await;
+        let Some(first_address) = entries.first().map(|entry| entry.id.address()) else {
+            return;
+        };
+        let holders = node
+            .membership
+            .find_holders(first_address, Freshness::Fresh)
+            .await
+            .ok();
+        let holder_range = holders
+            .as_ref()
+            .map_or(AddressRange::EMPTY, |holders| holders.range);
+        let batch_length = 1 + entries[1..]
+            .iter()
+            .take_while(|entry| holder_range.contains(entry.id.address()))
+            .count();
+        entries.truncate(batch_length);
+        let last_address = entries[batch_length - 1].id.address();
+        if let Some(holders) = holders {
+            let range =
+                AddressRange::new(first_address, u64::from(last_address - first_address) + 1);
+            let confirmed_ids =
+                collect_confirmations(node, range, entries, holders.peers.clone()).await;
+            if let Err(error) = delete_replicas(node, confirmed_ids, version).await {
+                tracing::warn!(%error, "handed-off records were not deleted");
+            }
+        }
+        let passed_length = u64::from(last_address - remaining.start()) + 1;
+        remaining = AddressRange::new(
+            last_address.wrapping_add(1),
+            remaining.length() - passed_length,
+        );
+    }
+}
+
+/// Offers `entries` to one holder after another, and returns those that enough machines confirmed.
+/// Holders that are not complete receive the records too, but their confirmations do not count.
+async fn collect_confirmations(
+    node: &Arc<Node>,
+    range: AddressRange,
+    mut entries: Vec<IndexEntry>,
+    mut holders: Vec<Arc<PeerRecord>>,
+) -> Vec<IdPrefix> {
+    holders.retain(|peer| peer.peer_id() != node.identity.peer_key.peer_id());
+    node.environment.with_rng(|rng| holders.shuffle(rng));
+    holders.sort_by_cached_key(|peer| node.network.get_round_trip_time(&peer.peer_id()).is_none());
+    let mut confirming_machines: RingMap<BTreeSet<Arc<str>>> = RingMap::default();
+    confirming_machines.insert(range, BTreeSet::new());
+    let mut confirmed_ids = Vec::new();
+    for peer in holders {
+        let peer_range = peer.slice.range();
+        let offered: Vec<_> = entries
+            .iter()
+            .copied()
+            .filter(|entry| peer_range.contains(entry.id.address()))
+            .collect();
+        if offered.is_empty() {
+            continue;
+        }
+        let mut snapshot = RegionIndex::default();
+        snapshot.insert_batch(&offered);
+        let Ok(outcome) = run_round(node, &peer, range, RoundKind::Handoff(snapshot)).await else {
+            continue;
+        };
+        let counted = outcome.remote_chunks.iter().filter(|chunk| {
+            chunk.state == ChunkState::Complete && peer.machine_id != node.config.machine_id
+        });
+        for confirmed_range in counted.flat_map(|chunk| chunk.range.intersect(peer_range)) {
+            confirming_machines.update_range(confirmed_range, |machines| {
+                machines.insert(peer.machine_id.clone());
+            });
+        }
+        let is_confirmed = |entry: &mut IndexEntry| {
+            confirming_machines
+                .get(entry.id.address())
+                .is_some_and(|machines| machines.len() >= HANDOFF_MACHINE_COUNT)
+        };
+        confirmed_ids.extend(entries.extract_if(.., is_confirmed).map(|entry| entry.id));
+    }
+    confirmed_ids
+}
+
+/// Deletes nothing if the slice grew after `version`: this peer may then have confirmed the same
+/// records to a peer that it relies on.
+async fn delete_replicas(
+    node: &Node,
+    ids: Vec<IdPrefix>,
+    version: SliceVersion,
+) -> Result<(), StoreError> {
+    if ids.is_empty() {
+        return Ok(());
+    }
+    // After a crash, the stored history must not claim a range whose records are gone.
+    node.slice.persist_state(&node.environment).await?;
+    {
+        let mut state = node.slice.lock_state();
+        if state.chunks.has_grown_since(version) {
+            return Ok(());
+        }
+        state.is_deleting = true;
+    }
+    let result = node
+        .run_store_job(move |store| store.delete_records(&ids))
+        .await;
+    node.slice.lock_state().is_deleting = false;
+    let deleted_count = result?;
+    tracing::debug!(deleted_count, "handed off");
+    Ok(())
+}
+
+/// Restores the slice unless the departure finished, also if the caller cancels it.
+struct Departure<'a> {
+    node: &'a Node,
+    is_finished: bool,
+}
+
+impl Drop for Departure<'_> {
+    fn drop(&mut self) {
+        if !self.is_finished {
+            let mut state = self.node.slice.lock_state();
+            state.is_leaving = false;
+            state.persisted.sizer = Default::default();
+            drop(state);
+            resize_now(self.node);
+        }
+    }
+}
+
+/// Advertises a reach of 0, so that the neighbors grow and the whole slice is handed off.
+pub(crate) async fn leave_network(node: &Arc<Node>, timeout: Duration) -> LeaveProgress {
+    let started_at = Instant::now();
+    let mut departure = Departure {
+        node,
+        is_finished: false,
+    };
+    loop {
+        node.slice.lock_state().is_leaving = true;
+        resize_now(node);
+        let statistics = node.store.get_statistics();
+        let progress = LeaveProgress {
+            pending_write_count: statistics.pending_write_count,
+            pending_handoff_count: statistics.record_count - statistics.own_record_count,
+        };
+        departure.is_finished = progress == LeaveProgress::default();
+        if departure.is_finished || started_at.elapsed() >= timeout {
+            return progress;
+        }
+        sleep(LEAVE_POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,322 @@
+//! The slice state that the peer's modules share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId, RING_LENGTH, Slice};
+use lumen_store::{StateFiles, Store, StoreError};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use super::chunk_table::{ChunkTable, SliceVersion};
+use super::holder_set::{HolderHistory, HolderSet, RecentHolders, iter_complete_ranges};
+use super::ring_map::RingMap;
+use super::sizing::{Sizer, round_outward};
+use crate::Environment;
+use crate::membership::Membership;
+use crate::replication::{RoundKind, RoundOutcome};
+
+const STATE_FILE: &str = "slice";
+const FORMAT_VERSION: u16 = 1;
+/// How recently an address must have been reconciled to confirm the absence of a record.
+const MAX_RECONCILIATION_AGE: Duration = Duration::from_secs(300);
+/// With fewer neighbors than this, peers cannot agree on network time.
+const MIN_NEIGHBORS_FOR_NETWORK_TIME: usize = 3;
+
+/// This peer's authority to confirm that it lacks a record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AbsenceAuthority {
+    /// The number of machines in the recorded holder set, this one included.
+    pub recorded_machine_count: usize,
+}
+
+/// What survives a restart. Chunk states do not: every chunk starts as `syncing`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct PersistedState {
+    /// The slice length before rounding.
+    pub length: u64,
+    pub bytes_per_address: f64,
+    pub sizer: Sizer,
+    pub history: HolderHistory,
+}
+
+pub(super) struct SliceState {
+    pub persisted: PersistedState,
+    /// Empty until the slice is first sized.
+    pub range: AddressRange,
+    pub is_sized: bool,
+    pub reach: u64,
+    pub chunks: ChunkTable,
+    pub is_leaving: bool,
+    /// Set while handed-off records are deleted. Growth waits, or it could count them as present.
+    pub is_deleting: bool,
+    pub has_possible_loss: bool,
+    epoch: u64,
+    /// When the latest successful round over each address started.
+    reconciled_at: RingMap<Instant>,
+    partition_suspected_at: Option<Instant>,
+    recent_holders: RecentHolders,
+}
+
+/// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
+pub(crate) struct SliceManager {
+    store: Arc<Store>,
+    membership: Arc<Membership>,
+    state: Mutex<SliceState>,
+    slice: watch::Sender<Slice>,
+    pub(super) persistence_request: Notify,
+    persistence_lock: tokio::sync::Mutex<()>,
+}
+
+impl SliceManager {
+    pub async fn load(
+        environment: &Arc<Environment>,
+        store: Arc<Store>,
+        membership: Arc<Membership>,
+        is_founder: bool,
+    ) -> Result<Self, StoreError> {
+        let files = StateFiles::new(environment.file_system.clone());
+        let stored = environment
+            .executor
+            .run_disk_job(move || files.read_value(STATE_FILE, FORMAT_VERSION))
+            .await;
+        let mut persisted: PersistedState = stored
+            .inspect_err(|error| tracing::warn!(%error, "the stored slice is unreadable and is computed anew"))
+            .unwrap_or_default()
+            .unwrap_or_default();
+        let has_lost_store = store.is_new() && persisted.history != HolderHistory::default();
+        if has_lost_store {
+            persisted.history = HolderHistory::default();
+        }
+        let state = SliceState {
+            persisted,
+            range: AddressRange::EMPTY,
+            is_sized: false,
+            reach: 0,
+            chunks: ChunkTable::default(),
+            is_leaving: false,
+            is_deleting: false,
+            has_possible_loss: false,
+            epoch: membership.get_neighborhood().epoch,
+            reconciled_at: RingMap::default(),
+            partition_suspected_at: None,
+            recent_holders: RecentHolders::default(),
+        };
+        let manager = Self {
+            store,
+            membership,
+            state: Mutex::new(state),
+            slice: watch::Sender::default(),
+            persistence_request: Notify::new(),
+            persistence_lock: Default::default(),
+        };
+        if is_founder {
+            manager.set_length(&mut manager.lock_state(), RING_LENGTH);
+            let whole_ring = Chunk {
+                range: AddressRange::FULL,
+                state: ChunkState::Complete,
+            };
+            manager.promote_chunks([whole_ring], manager.get_version());
+        }
+        if is_founder || has_lost_store {
+            manager.persist_state(environment).await?;
+        }
+        Ok(manager)
+    }
+
+    /// Makes the current [`PersistedState`] durable.
+    pub(super) async fn persist_state(&self, environment: &Environment) -> Result<(), StoreError> {
+        let _write_guard = self.persistence_lock.lock().await;
+        let persisted = self.state.lock().persisted.clone();
+        let files = StateFiles::new(environment.file_system.clone());
+        environment
+            .executor
+            .run_disk_job(move || files.write_value(STATE_FILE, FORMAT_VERSION, &persisted))
+            .await
+    }
+
+    /// The current slice; empty until the neighborhood is first known. A replica acknowledges a
+    /// record only if, read after the record's ingest, its address is at least `Partial` here.
+    pub fn get_slice(&self) -> Slice {
+        let _state = self.lock_state();
+        self.slice.borrow().clone()
+    }
+
+    /// Reports changes. Call no other method while holding a borrow of the receiver.
+    pub fn watch_slice(&self) -> watch::Receiver<Slice> {
+        self.slice.subscribe()
+    }
+
+    /// Read this before taking an index snapshot or looking up a record.
+    pub fn get_version(&self) -> SliceVersion {
+        self.lock_state().chunks.get_version()
+    }
+
+    /// The chunks covered without interruption since `version`, each with its lowest state since.
+    pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
+        let state = self.lock_state();
+        state.chunks.get_chunks_since(state.range, version)
+    }
+
+    /// Records a successful round that this peer initiated after `version`. A `Full` round
+    /// completes the addresses, of any alignment, at which the remote peer was complete.
+    pub fn record_round(
+        &self,
+        version: SliceVersion,
+        peer_id: PeerId,
+        kind: &RoundKind,
+        outcome: &RoundOutcome,
+    ) {
+        let started_at = self
+            .membership
+            .get_network_time()
+            .saturating_sub(version.time.elapsed());
+        if outcome.time_bound < started_at
+            && self.membership.get_neighborhood().neighbors.len() >= MIN_NEIGHBORS_FOR_NETWORK_TIME
+        {
+            tracing::debug!(
+                ?peer_id,
+                "a slow clock excluded past timestamps, so the round does not count"
+            );
+            return;
+        }
+        let complete_chunks = outcome
+            .remote_chunks
+            .iter()
+            .copied()
+            .filter(|chunk| chunk.state == ChunkState::Complete);
+        let mut state = self.lock_state();
+        for chunk in complete_chunks.clone() {
+            state.reconciled_at.insert(chunk.range, version.time);
+        }
+        drop(state);
+        if matches!(kind, RoundKind::Full) {
+            self.promote_chunks(complete_chunks, version);
+        }
+    }
+
+    /// `Some` if `address` has been complete since `version`, was reconciled in the last 5 minutes,
+    /// and no partition has been suspected since. Call it after the failed look-up.
+    pub fn get_absence_authority(
+        &self,
+        address: Address,
+        version: SliceVersion,
+    ) -> Option<AbsenceAuthority> {
+        let state = self.lock_state();
+        let neighborhood = self.membership.get_neighborhood();
+        let holder_set = state.persisted.history.get(address)?;
+        let is_sole_holder = holder_set.iter_holders_at(address).count() == 1;
+        let is_recent = state.reconciled_at.get(address).is_some_and(|&time| {
+            time.elapsed() <= MAX_RECONCILIATION_AGE && Some(time) > state.partition_suspected_at
+        });
+        let has_authority = neighborhood.is_known
+            && !neighborhood.is_partition_suspected
+            && state.chunks.is_complete_since(address, version)
+            && (is_recent || is_sole_holder);
+        has_authority.then(|| AbsenceAuthority {
+            recorded_machine_count: holder_set.count_machines_at(address),
+        })
+    }
+
+    /// Returns the chunks in which the store lost records to `syncing`.
+    pub fn apply_store_damage(&self) {
+        drop(self.lock_state());
+    }
+
+    /// Whether a chunk became complete without any holder of its history.
+    pub fn has_possible_loss(&self) -> bool {
+        self.state.lock().has_possible_loss
+    }
+
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, SliceState> {
+        let mut state = self.state.lock();
+        let neighborhood = self.membership.get_neighborhood();
+        if neighborhood.is_partition_suspected {
+            state.partition_suspected_at = Some(Instant::now());
+        }
+        let mut stale_ranges = self.store.take_damaged_ranges();
+        if std::mem::replace(&mut state.epoch, neighborhood.epoch) != neighborhood.epoch {
+            stale_ranges.push(AddressRange::FULL);
+        }
+        if !stale_ranges.is_empty() {
+            // Resetting whole chunks keeps the advertised slice small under scattered damage.
+            let chunk_length = super::sizing::compute_chunk_length(state.persisted.length);
+            for range in stale_ranges {
+                state
+                    .chunks
+                    .reset_range(super::sizing::align_outward(range, chunk_length));
+            }
+            self.publish_slice(&state);
+        }
+        state
+    }
+
+    /// Raises chunk states on the evidence of rounds that started after `version`.
+    pub(super) fn promote_chunks(
+        &self,
+        chunks: impl IntoIterator<Item = Chunk>,
+        version: SliceVersion,
+    ) {
+        let mut state = self.lock_state();
+        for chunk in chunks {
+            state.chunks.promote_chunk(chunk, version);
+            state.reconciled_at.insert(chunk.range, version.time);
+        }
+        if self.publish_slice(&state)
+            && self.slice.borrow().get_lowest_state(state.range) == Some(ChunkState::Complete)
+        {
+            self.record_holder_set(&mut state);
+        }
+    }
+
+    /// Resizes the slice. The caller publishes it.
+    pub(super) fn set_length(&self, state: &mut SliceState, length: u64) {
+        let range = round_outward(self.membership.get_own_record().position(), length);
+        state.is_sized = true;
+        state.persisted.length = length;
+        if range != state.range {
+            tracing::debug!(old_range = ?state.range, ?range, "slice resized");
+            state.chunks.resize(state.range, range);
+            state.range = range;
+            state.reconciled_at.remove(range.complement());
+            state.persisted.history.remove(range.complement());
+            self.persistence_request.notify_one();
+        }
+    }
+
+    /// Advertises the slice and reach, and returns whether the slice changed.
+    pub(super) fn publish_slice(&self, state: &SliceState) -> bool {
+        let slice = state.chunks.build_slice(state.range);
+        self.membership.advertise_slice(slice.clone(), state.reach);
+        self.slice
+            .send_if_modified(|published| std::mem::replace(published, slice) != *published)
+    }
+
+    /// Records the present holder set for the complete chunks, if it changed.
+    pub(super) fn record_holder_set(&self, state: &mut SliceState) {
+        let own_record = self.membership.get_own_record();
+        let slice = self.slice.borrow().clone();
+        let holders = state.recent_holders.update_holders(
+            &own_record,
+            &slice,
+            &self.membership.get_neighborhood(),
+        );
+        let holder_set = Arc::new(HolderSet {
+            recorded_at: self.membership.get_network_time(),
+            holders,
+        });
+        for range in iter_complete_ranges(&slice) {
+            let current = state
+                .persisted
+                .history
+                .iter_range(range)
+                .filter(|(_, recorded)| recorded.holders == holder_set.holders);
+            if current.map(|(part, _)| part.length()).sum::<u64>() < range.length() {
+                state.persisted.history.insert(range, holder_set.clone());
+                self.persistence_request.notify_one();
+            }
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Advances the chunks for which no neighbor is complete, as after a restart of the whole network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId};
+use tokio::time::{Instant, sleep};
+
+use super::holder_set::{HolderHistory, iter_complete_ranges};
+use super::protocol::request_history;
+use super::ring_map::{RingMap, split_at_boundaries};
+use crate::membership::{Neighborhood, PeerRecord};
+use crate::node::Node;
+use crate::replication::{RoundKind, run_round};
+
+/// How often an incomplete slice is checked for ranges without a complete holder.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(45);
+/// How long a chunk is `partial` before a majority of the holder set suffices.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a chunk is `partial` before it becomes complete without its history.
+const LOSS_TIMEOUT: Duration = Duration::from_hours(24);
+const MAX_CONCURRENT_HOLDERS: usize = 16;
+
+/// What one store contributed to an attempt.
+struct StoreReport {
+    reconciled_ranges: Vec<AddressRange>,
+    history: HolderHistory,
+}
+
+/// How much of the newest recorded holder set an attempt reconciled with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Quorum {
+    None,
+    Majority,
+    All,
+}
+
+pub(super) async fn run_recovery_loop(node: Arc<Node>) {
+    let mut slice_changes = node.slice.watch_slice();
+    let mut retry_interval = POLL_INTERVAL;
+    let mut attempted_at = Instant::now();
+    loop {
+        let _ = slice_changes
+            .wait_for(|slice| {
+                slice
+                    .chunks()
+                    .iter()
+                    .any(|chunk| chunk.state < ChunkState::Complete)
+            })
+            .await;
+        sleep(POLL_INTERVAL).await;
+        let neighborhood = node.membership.get_neighborhood();
+        let slice = node.slice.get_slice();
+        let mut sourceless = RingMap::default();
+        sourceless.insert(slice.range(), ());
+        let slices = neighborhood
+            .neighbors
+            .iter()
+            .map(|peer| &peer.slice)
+            .chain([&slice]);
+        slices
+            .flat_map(iter_complete_ranges)
+            .for_each(|range| sourceless.remove(range));
+        let ranges: Vec<_> = sourceless
+            .iter_range(AddressRange::FULL)
+            .map(|(range, ())| range)
+            .collect();
+        if ranges
+            .iter()
+            .any(|&range| slice.get_lowest_state(range) == Some(ChunkState::Syncing))
+        {
+            retry_interval = POLL_INTERVAL;
+        }
+        if neighborhood.is_known && !ranges.is_empty() && attempted_at.elapsed() >= retry_interval {
+            Box::pin(recover_ranges(&node, &neighborhood, &ranges)).await;
+            attempted_at = Instant::now();
+            retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
+        }
+    }
+}
+
+async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, ranges: &[AddressRange]) {
+    let version = node.slice.get_version();
+    let attempts: Vec<_> = neighborhood
+        .neighbors
+        .iter()
+        .map(|peer| reconcile_with_holder(node, peer, ranges))
+        .collect();
+    let mut reports: BTreeMap<PeerId, StoreReport> = stream::iter(attempts)
+        .buffer_unordered(MAX_CONCURRENT_HOLDERS)
+        .filter_map(std::future::ready)
+        .collect()
+        .await;
+
+    let mut state = node.slice.lock_state();
+    let own_report = StoreReport {
+        reconciled_ranges: ranges.to_vec(),
+        history: state.persisted.history.clone(),
+    };
+    reports.insert(node.identity.peer_key.peer_id(), own_report);
+    let mut promotions = Vec::new();
+    for (chunk, entered_at) in state.chunks.list_incomplete_chunks() {
+        let partial_duration = if chunk.state == ChunkState::Partial {
+            entered_at.elapsed()
+        } else {
+            Duration::ZERO
+        };
+        let parts = split_at_boundaries(
+            chunk.range,
+            reports.values().flat_map(StoreReport::iter_ranges),
+        );
+        for range in parts
+            .into_iter()
+            .filter(|part| ranges.iter().any(|range| range.overlaps(*part)))
+        {
+            let new_state = match evaluate_quorum(&reports, range.start()) {
+                Quorum::All => ChunkState::Complete,
+                Quorum::Majority if partial_duration >= MAJORITY_TIMEOUT => ChunkState::Complete,
+                _ if partial_duration >= LOSS_TIMEOUT => {
+                    tracing::warn!(
+                        ?range,
+                        "no holder of this range's history was found for 24 hours; records may be lost"
+                    );
+                    state.has_possible_loss = true;
+                    ChunkState::Complete
+                }
+                _ => ChunkState::Partial,
+            };
+            promotions.push(Chunk {
+                range,
+                state: new_state,
+            });
+        }
+    }
+    drop(state);
+    node.slice.promote_chunks(promotions, version);
+}
+
+async fn reconcile_with_holder(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    ranges: &[AddressRange],
+) -> Option<(PeerId, StoreReport)> {
+    let mut reconciled_ranges = Vec::new();
+    for &range in ranges {
+        if range.overlaps(peer.slice.range()) {
+            let outcome = run_round(node, peer, range, RoundKind::Full).await.ok()?;
+            reconciled_ranges.extend(outcome.remote_chunks.iter().map(|chunk| chunk.range));
+        }
+    }
+    reconciled_ranges.first()?;
+    // The history is requested last, so a store that was lost meanwhile does not count as intact.
+    let history = request_history(node, peer).await.ok()?;
+    Some((
+        peer.peer_id(),
+        StoreReport {
+            reconciled_ranges,
+            history,
+        },
+    ))
+}
+
+impl StoreReport {
+    /// Every range at whose ends the result of [`evaluate_quorum`] can change.
+    fn iter_ranges(&self) -> impl Iterator<Item = AddressRange> {
+        let history_ranges =
+            self.history
+                .iter_range(AddressRange::FULL)
+                .flat_map(|(range, set)| {
+                    set.holders
+                        .iter()
+                        .map(|holder| holder.complete_range)
+                        .chain([range])
+                });
+        history_ranges.chain(self.reconciled_ranges.iter().copied())
+    }
+}
+
+/// A member of the holder set that answers without history has lost its store and is not counted.
+fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) -> Quorum {
+    let holder_sets = reports
+        .values()
+        .filter_map(|report| report.history.get(address));
+    let Some(newest_set) = holder_sets.max_by_key(|set| set.recorded_at) else {
+        return Quorum::None;
+    };
+    let (mut intact_count, mut missing_count) = (0, 0);
+    for holder in newest_set.iter_holders_at(address) {
+        match reports.get(&holder.peer_id) {
+            Some(report) if report.history.get(address).is_none() => {}
+            Some(report)
+                if report
+                    .reconciled_ranges
+                    .iter()
+                    .any(|range| range.contains(address)) =>
+            {
+                intact_count += 1
+            }
+            _ => missing_count += 1,
+        }
+    }
+    match (intact_count > missing_count, missing_count) {
+        (false, _) => Quorum::None,
+        (true, 0) => Quorum::All,
+        (true, _) => Quorum::Majority,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::Timestamp;
+
+    use super::*;
+    use crate::slice::holder_set::{Holder, HolderSet};
+
+    /// Each store is `(peer, recorded_at, holder set)`; an empty set means a lost store.
+    fn evaluate_stores(stores: &[(u8, i64, &[u8])]) -> Quorum {
+        let reports = stores.iter().map(|&(peer, recorded_at, members)| {
+            let mut history = HolderHistory::default();
+            if !members.is_empty() {
+                let holders = members.iter().map(|&member| Holder {
+                    peer_id: PeerId([member; 32]),
+                    machine_id: member.to_string().into(),
+                    complete_range: AddressRange::FULL,
+                });
+                history.insert(
+                    AddressRange::FULL,
+                    Arc::new(HolderSet {
+                        recorded_at: Timestamp(recorded_at),
+                        holders: holders.collect(),
+                    }),
+                );
+            }
+            (
+                PeerId([peer; 32]),
+                StoreReport {
+                    reconciled_ranges: vec![AddressRange::FULL],
+                    history,
+                },
+            )
+        });
+        evaluate_quorum(&reports.collect(), 0)
+    }
+
+    #[test]
+    fn quorum_counts_intact_stores_of_the_newest_holder_set() {
+        assert_eq!(evaluate_stores(&[(1, 0, &[]), (2, 0, &[])]), Quorum::None);
+        assert_eq!(evaluate_stores(&[(1, 5, &[1, 2])]), Quorum::None);
+        assert_eq!(
+            evaluate_stores(&[(1, 5, &[1, 2]), (2, 0, &[])]),
+            Quorum::All
+        );
+        assert_eq!(
+            evaluate_stores(&[(1, 5, &[1, 2]), (2, 6, &[1, 2, 3])]),
+            Quorum::Majority
+        );
+        assert_eq!(
+            evaluate_stores(&[(1, 5, &[1, 2]), (2, 6, &[2, 3, 4])]),
+            Quorum::None
+        );
+    }
+}

@@ -1,0 +1,256 @@
+//! Applies the sizing rules to the live neighborhood and store.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::HANDOFF_MACHINE_COUNT;
+use super::holder_set::iter_complete_ranges;
+use super::manager::SliceState;
+use super::protocol::request_density;
+use super::ring_map::split_at_boundaries;
+use super::sizing::{
+    SizingInput, Successor, compute_chunk_length, compute_reach, compute_required_length,
+    round_outward,
+};
+use crate::membership::{Neighborhood, PeerRecord};
+use crate::node::Node;
+
+/// Coalesces bursts of neighborhood changes.
+const MIN_RESIZE_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval while the slice has yet to reach its required or target length.
+const UNSETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
+const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
+const MIN_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the progress of the sizing timers that a crash loses.
+const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(600);
+/// Disk bytes per record beyond the record itself: its log frame and two index snapshots.
+const RECORD_OVERHEAD_BYTES: u64 = 80;
+const DENSITY_SOURCE_COUNT: usize = 3;
+const DENSITY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) async fn run_resizing_loop(node: Arc<Node>) {
+    let mut neighborhood_changes = node.membership.watch_neighborhood();
+    let mut resized_at: Option<Instant> = None;
+    loop {
+        update_reach(&node);
+        let neighborhood = node.membership.get_neighborhood();
+        let mut interval = SETTLED_RESIZE_INTERVAL;
+        if neighborhood.is_known {
+            let elapsed = resized_at
+                .replace(Instant::now())
+                .map_or(Duration::ZERO, |time| time.elapsed());
+            if !resize_slice(&node, &neighborhood, elapsed) {
+                interval = UNSETTLED_RESIZE_INTERVAL;
+            }
+            sleep(MIN_RESIZE_INTERVAL).await;
+        } else {
+            resized_at = None;
+        }
+        let _ = timeout(interval, neighborhood_changes.changed()).await;
+    }
+}
+
+pub(super) async fn run_persistence_loop(node: Arc<Node>) {
+    loop {
+        let _ = timeout(
+            MAX_PERSISTENCE_INTERVAL,
+            node.slice.persistence_request.notified(),
+        )
+        .await;
+        if let Err(error) = node.slice.persist_state(&node.environment).await {
+            tracing::warn!(%error, "the slice state was not stored");
+        }
+        sleep(MIN_PERSISTENCE_INTERVAL).await;
+    }
+}
+
+/// Asks complete neighbors for the record density, which a peer cannot measure before it has
+/// caught up. Catch-up does not wait for the answer; the slice shrinks if it exceeds the quota.
+pub(super) async fn fetch_initial_density(node: Arc<Node>) {
+    let _ = node
+        .slice
+        .watch_slice()
+        .wait_for(|slice| !slice.range().is_empty())
+        .await;
+    while iter_complete_ranges(&node.slice.get_slice())
+        .next()
+        .is_none()
+    {
+        let neighborhood = node.membership.get_neighborhood();
+        let complete = neighborhood
+            .neighbors
+            .iter()
+            .filter(|peer| iter_complete_ranges(&peer.slice).next().is_some());
+        let mut sources: Vec<_> = complete.collect();
+        sources
+            .sort_by_cached_key(|peer| node.network.get_round_trip_time(&peer.peer_id()).is_none());
+        let requests: Vec<_> = sources
+            .iter()
+            .take(DENSITY_SOURCE_COUNT)
+            .map(|peer| request_density(&node, peer).boxed())
+            .collect();
+        if !requests.is_empty()
+            && let Ok((density, _)) = select_ok(requests).await
+        {
+            node.slice.lock_state().persisted.bytes_per_address = density;
+            return resize_now(&node);
+        }
+        sleep(DENSITY_RETRY_INTERVAL).await;
+    }
+}
+
+/// Applies a changed density or `is_leaving` without waiting for the resizing loop.
+pub(super) fn resize_now(node: &Node) {
+    update_reach(node);
+    let neighborhood = node.membership.get_neighborhood();
+    if neighborhood.is_known {
+        resize_slice(node, &neighborhood, Duration::ZERO);
+    }
+}
+
+/// The disk bytes per address. An incomplete slice gives only a lower bound, so it can raise the
+/// previous estimate but not lower it.
+pub(super) fn estimate_density(node: &Node, state: &SliceState) -> f64 {
+    let statistics = node.store.get_statistics();
+    let bytes_per_record =
+        statistics.record_bytes / statistics.record_count.max(1) + RECORD_OVERHEAD_BYTES;
+    let record_count = node.store.get_index().count_range(state.range) as u64;
+    let density = (record_count * bytes_per_record) as f64 / state.range.length().max(1) as f64;
+    match get_lowest_state(state) {
+        Some(ChunkState::Complete) => density,
+        _ => density.max(state.persisted.bytes_per_address),
+    }
+}
+
+fn get_lowest_state(state: &SliceState) -> Option<ChunkState> {
+    state
+        .chunks
+        .build_slice(state.range)
+        .get_lowest_state(state.range)
+}
+
+fn update_reach(node: &Node) {
+    let mut state = node.slice.lock_state();
+    state.persisted.bytes_per_address = estimate_density(node, &state);
+    let statistics = node.store.get_statistics();
+    let own_bytes =
+        statistics.own_record_bytes + statistics.own_record_count * RECORD_OVERHEAD_BYTES;
+    let reach = if state.is_leaving {
+        0
+    } else {
+        compute_reach(
+            node.config.store.quota_bytes,
+            own_bytes,
+            state.persisted.bytes_per_address,
+        )
+    };
+    // Ignoring small increases keeps sampling noise from moving the end of the slice back and forth.
+    if reach < state.reach || reach > state.reach + state.reach / 8 {
+        state.reach = reach;
+        node.slice.publish_slice(&state);
+    }
+}
+
+/// Returns whether the slice is settled: neither waiting to grow nor to shrink.
+fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
+    let position = node.identity.peer_key.peer_id().position();
+    let others: Vec<&PeerRecord> = neighborhood
+        .neighbors
+        .iter()
+        .map(Arc::as_ref)
+        .filter(|peer| peer.machine_id != node.config.machine_id)
+        .collect();
+    let successors = others.iter().map(|peer| Successor {
+        distance: peer.position().wrapping_sub(position),
+        reach: peer.reach,
+        machine: &*peer.machine_id,
+    });
+    let known_length = match neighborhood.known_range {
+        AddressRange::FULL => RING_LENGTH,
+        range => range.end().wrapping_sub(position).into(),
+    };
+    let mut state = node.slice.lock_state();
+    let (length, reach) = (state.persisted.length, state.reach);
+    let mut required_length = compute_required_length(
+        successors,
+        node.membership.replication(),
+        reach.min(known_length),
+    );
+    if required_length == known_length {
+        // The true value lies beyond the known range, which is no reason to shrink.
+        required_length = required_length.max(length.min(reach));
+    }
+    let is_syncing = get_lowest_state(&state) == Some(ChunkState::Syncing);
+    let target_length = state.persisted.sizer.compute_target_length(SizingInput {
+        elapsed,
+        length,
+        required_length,
+        reach,
+        is_syncing,
+    });
+    let mut new_length = if state.is_deleting {
+        length
+    } else {
+        length.max(target_length)
+    };
+    while new_length > target_length {
+        let shorter_length = target_length.max(new_length - compute_chunk_length(new_length));
+        let mut released =
+            round_outward(position, new_length).subtract(round_outward(position, shorter_length));
+        if !released.all(|range| can_withdraw(&state, position, range, &others)) {
+            break;
+        }
+        new_length = shorter_length;
+    }
+    node.slice.set_length(&mut state, new_length);
+    node.slice.publish_slice(&state);
+    node.slice.record_holder_set(&mut state);
+    new_length == target_length && new_length >= required_length
+}
+
+/// A range whose history this store holds is withdrawn only once enough other machines are
+/// complete there, or their successors would have no complete source. Only machines with a
+/// stronger obligation count, so peers that shrink at the same time never count each other.
+fn can_withdraw(
+    state: &SliceState,
+    position: Address,
+    range: AddressRange,
+    others: &[&PeerRecord],
+) -> bool {
+    // The distance from a peer to an address within its reach. A lower value obliges more.
+    let compute_rank = |position: Address, reach: u64, address: Address| {
+        let is_reachable = round_outward(position, reach.min(RING_LENGTH)).contains(address);
+        if is_reachable {
+            u64::from(address.wrapping_sub(position))
+        } else {
+            u64::MAX
+        }
+    };
+    let is_held_by_others = |part: AddressRange| {
+        let address = part.start();
+        let own_rank = compute_rank(position, state.reach, address);
+        let holders = others.iter().filter(|peer| {
+            peer.slice.get_state_at(address) == Some(ChunkState::Complete)
+                && compute_rank(peer.position(), peer.reach, address) < own_rank
+        });
+        holders
+            .map(|peer| &peer.machine_id)
+            .collect::<BTreeSet<_>>()
+            .len()
+            >= HANDOFF_MACHINE_COUNT
+    };
+    state.persisted.history.iter_range(range).all(|(held, _)| {
+        let complete_ranges = others
+            .iter()
+            .flat_map(|peer| iter_complete_ranges(&peer.slice));
+        split_at_boundaries(held, complete_ranges)
+            .into_iter()
+            .all(is_held_by_others)
+    })
+}
