@@ -255,6 +255,10 @@ impl NetworkState {
                     let meter = TrafficMeter::new(&lease.connection.transport, has_dialed);
                     return Ok((lease, meter));
                 }
+                if has_dialed {
+                    // The new connection closed at once. Dialing again would repeat that until the timeout.
+                    return Err(NetError::Closed);
+                }
                 match pool.find_dial(address) {
                     Some(failure) => (failure, false),
                     None => (pool.insert_dial(address)?, true),

@@ -42,6 +42,9 @@ pub(super) async fn bind_endpoint(
 ) -> Result<Endpoint, NetError> {
     let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
     loop {
+        // HTTPS probes go only to known relays. Without them a peer whose UDP is blocked picks none.
+        let mut probes = NetReportConfig::minimal();
+        probes.https_probes = true;
         let builder = Endpoint::builder(presets::Minimal)
             .secret_key(iroh::SecretKey::from_bytes(&options.peer_key.to_bytes()))
             .alpns(vec![ALPN.to_vec()])
@@ -51,7 +54,7 @@ pub(super) async fn bind_endpoint(
             .relay_mode(RelayMode::Custom(RelayMap::empty()))
             .clear_address_lookup()
             .portmapper_config(PortmapperConfig::Disabled)
-            .net_report_config(NetReportConfig::minimal())
+            .net_report_config(probes)
             // The system's name servers are asked only for a relay URL that has a host name.
             .dns_resolver(
                 DnsResolver::builder()

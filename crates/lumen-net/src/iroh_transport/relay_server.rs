@@ -6,9 +6,10 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use iroh::RelayProtocolVersion;
 use iroh_relay::server::{
     Access, AccessControl, CertConfig, ClientRateLimit, ClientRequest, QuicConfig, RelayConfig,
-    Server, ServerConfig, TlsConfig,
+    RelayUrls, Server, ServerConfig, TlsConfig,
 };
 use rcgen::{CertificateParams, KeyPair, PublicKeyData};
 use rustls::pki_types::PrivatePkcs8KeyDer;
@@ -71,6 +72,10 @@ impl RelayServer {
         // iroh always serves a plain HTTP captive portal check, which no peer uses.
         let mut relay = RelayConfig::new((Ipv4Addr::LOCALHOST, 0));
         relay.tls = Some(tls);
+        // Peers then sign the URL that they dial, so another relay cannot replay their login here.
+        relay.relay_urls =
+            Some(RelayUrls::new([address.url.clone()]).map_err(|error| describe_failure(&error))?);
+        relay.min_protocol_version = RelayProtocolVersion::V3;
         relay.key_cache_capacity = Some(KEY_CACHE_CAPACITY);
         relay.limits.client_rx = options.peer_bytes_per_second.map(ClientRateLimit::new);
         relay.access = Arc::new(TokenAccess {

@@ -144,6 +144,9 @@ async fn paused_peer_refuses_handshakes_until_resumed() {
 async fn rebind_of_an_isolated_peer_keeps_its_port_and_counters() {
     let (client, server) = (start_peer(1).await, start_peer(2).await);
     let address = get_address(&server);
+    request_echo(&client, &address).await.unwrap();
+    client.disconnect_peer(&address.peer_id);
+    wait_until(async || server.get_connected_peers().is_empty()).await;
     let relay = start_relay(1).await;
     server
         .transport()

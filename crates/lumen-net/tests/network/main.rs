@@ -1,5 +1,12 @@
 //! Tests of the network layer, on an in-memory transport in virtual time and on iroh over loopback.
 
+mod authentication;
+mod codecs;
+mod executor;
+mod framing;
 #[cfg(feature = "iroh")]
 mod iroh_transport;
+mod memory_transport;
+mod pool;
+mod rate_limits;
 mod support;

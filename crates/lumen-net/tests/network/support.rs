@@ -1,36 +1,17 @@
-//! An executor and an echo service.
+//! An echo service and other fixtures.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use lumen_net::{
-    Executor, Job, MAX_FRAME_BYTES, NetError, Network, NetworkOptions, NetworkSecret, PeerAddress,
-    Service, Transport,
+    MAX_FRAME_BYTES, NetError, Network, NetworkOptions, NetworkSecret, PeerAddress, Service,
+    Transport,
 };
+
+use crate::executor::TokioExecutor;
 
 pub const SECRET: NetworkSecret = NetworkSecret([7; 32]);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-
-pub struct TokioExecutor;
-
-impl Executor for TokioExecutor {
-    fn spawn_boxed(&self, future: BoxFuture<'static, ()>) {
-        tokio::spawn(future);
-    }
-
-    fn spawn_disk_job(&self, job: Job) {
-        job();
-    }
-
-    fn spawn_compute_job(&self, job: Job) {
-        job();
-    }
-
-    fn compute_thread_count(&self) -> usize {
-        1
-    }
-}
 
 pub fn start_network(transport: Arc<dyn Transport>, options: NetworkOptions) -> Arc<Network> {
     Network::start(transport, Arc::new(TokioExecutor), SECRET, options)

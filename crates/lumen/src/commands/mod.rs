@@ -1,5 +1,6 @@
 //! The command line. Each command has its own module, with its `Arguments` and `run_command`.
 
+mod relay;
 mod run;
 
 use std::io::{IsTerminal, Write};
@@ -31,12 +32,15 @@ struct CommandLine {
 enum Command {
     /// Run a peer in the foreground
     Run(run::Arguments),
+    /// Serve as a relay for peers behind NAT
+    Relay(relay::Arguments),
 }
 
 impl Command {
     async fn dispatch(self, context: &Context) -> anyhow::Result<Outcome> {
         match self {
             Self::Run(arguments) => run::run_command(context, arguments).await,
+            Self::Relay(arguments) => relay::run_command(context, arguments).await,
         }
     }
 }

@@ -1,0 +1,66 @@
+//! A peer that answers each request with the requested number of bytes.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use lumen_core::SecretKey;
+use lumen_net::{
+    IrohOptions, NetError, Network, NetworkSecret, PeerAddress, Service, Stream,
+    bind_iroh_transport,
+};
+
+#[path = "../../tests/network/executor.rs"]
+mod executor;
+
+static FRAME: [u8; 64 << 10] = [0; _];
+
+pub async fn start_peer(
+    ip_address: IpAddr,
+    relay_urls: Vec<String>,
+) -> Result<Arc<Network>, NetError> {
+    let options = IrohOptions {
+        peer_key: SecretKey::from_bytes(rand::random()),
+        listen_address: (ip_address, 0).into(),
+        relay_urls,
+        download_bytes_per_second: None,
+    };
+    let transport = bind_iroh_transport(options).await?;
+    let network = Network::start(
+        transport,
+        Arc::new(executor::TokioExecutor),
+        NetworkSecret([0; 32]),
+        Default::default(),
+    );
+    let server = network.clone();
+    tokio::spawn(async move {
+        while let Some(stream) = server.accept_stream().await {
+            tokio::spawn(serve_download(stream));
+        }
+    });
+    Ok(network)
+}
+
+async fn serve_download(mut stream: Stream) -> Result<(), NetError> {
+    let byte_count: usize = stream.receiver.receive_message(FRAME.len()).await?;
+    for offset in (0..byte_count).step_by(FRAME.len()) {
+        stream
+            .sender
+            .send_frame(&FRAME[..FRAME.len().min(byte_count - offset)])
+            .await?;
+    }
+    Ok(())
+}
+
+pub async fn download_bytes(
+    network: &Network,
+    address: &PeerAddress,
+    service: Service,
+    mut byte_count: usize,
+) -> Result<(), NetError> {
+    let mut stream = network.open_stream(address, service).await?;
+    stream.sender.send_message(&byte_count).await?;
+    while byte_count > 0 {
+        byte_count -= stream.receiver.receive_frame(FRAME.len()).await?.len();
+    }
+    Ok(())
+}
