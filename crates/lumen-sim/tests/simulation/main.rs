@@ -1,3 +1,4 @@
 //! Tests that run in the deterministic simulator.
 
+mod checker;
 mod transport;
