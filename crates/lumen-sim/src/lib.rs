@@ -23,6 +23,7 @@ mod network;
 mod peer;
 mod process;
 mod runtime;
+pub mod scale;
 pub mod scenario;
 mod simulation;
 

@@ -1,11 +1,13 @@
 //! The addresses that a peer remembers across restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use lumen_core::{Address, PeerId, Timestamp};
 use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
+use super::partition::Suspicion;
 use super::record::{MachineHash, truncate_address};
 use super::routing::get_ring_distance;
 
@@ -38,10 +40,12 @@ pub(super) struct Contacts {
     /// Neighbors lost in a suspected partition. Ordinary churn does not evict them.
     pub partitioned: Vec<PeerAddress>,
     pub relay_urls: Vec<String>,
-    /// The machines that were neighbors, or missing in a suspected partition, at `updated_at`.
+    /// The machines that were neighbors at `updated_at`.
     /// Each is expected in every known range that contains its position.
     pub expected_machines: BTreeMap<MachineHash, Address>,
-    /// The network time at which `neighbors` and `expected_machines` were current.
+    /// A suspected partition, with its remaining lifetime at `updated_at`.
+    pub suspicion: Option<(Suspicion, Duration)>,
+    /// The network time at which the neighborhood was last known.
     pub updated_at: Timestamp,
 }
 

@@ -1,6 +1,7 @@
 //! Learns the neighborhood at the start of an epoch, and extends the known range when it has too
 //! few machines.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use super::search::{QUERY_TIMEOUT, Referrer, Search};
 use super::state::{Source, State};
 
 const SEED_BATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLOCK_PING_COUNT: usize = 4;
+const CLOCK_PING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUERY_COUNT: usize = 64;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -54,6 +57,9 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
     loop {
         let Some((target, known_range)) = membership.update_state(find_next_target) else {
             failure_count = 0;
+            if !membership.update_state(|state| state.is_discovered) {
+                Box::pin(finish_discovery(membership, generation)).await;
+            }
             let _ = changes.changed().await;
             continue;
         };
@@ -90,13 +96,35 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
     }
 }
 
-/// Returns the next address to look up and the known range, or else finishes the discovery.
+/// Returns the next address to look up, and the known range.
 fn find_next_target(state: &mut State) -> Option<(Address, AddressRange)> {
-    let target = find_missing_address(&state.view, &state.own, state.replication);
-    if target.is_none() && !state.is_discovered {
-        state.finish_discovery();
+    let target = find_missing_address(&state.view, &state.own, state.replication)?;
+    Some((target, state.view.known_range()))
+}
+
+/// Reports the neighborhood as known once network time is available. The seeds usually have
+/// supplied it, but a ticket may list only one machine.
+async fn finish_discovery(membership: &Membership, generation: u64) {
+    let records: BTreeMap<_, _> = membership.update_state(|state| {
+        let others = state
+            .view
+            .iter_online()
+            .filter(|member| member.machine != state.own.machine);
+        others
+            .map(|member| (member.machine, member.signed.record.clone()))
+            .collect()
+    });
+    let mut pings: FuturesUnordered<_> = (records.values().take(CLOCK_PING_COUNT))
+        .map(|record| membership.send_request(&record.address, &Request::Ping, CLOCK_PING_TIMEOUT))
+        .collect();
+    while !membership.update_state(|state| state.time.has_median()) && pings.next().await.is_some()
+    {
     }
-    Some((target?, state.view.known_range()))
+    membership.update_state(|state| {
+        if state.view_generation == generation {
+            state.finish_discovery();
+        }
+    });
 }
 
 /// Finds a range that contains `target`, with its verified entries outside `known_range`.

@@ -109,7 +109,9 @@ impl Links {
                 if remaining_count == 0 || link.was_heard_within(MONITOR_INTERVAL * 3 / 2, now) {
                     return;
                 }
-            } else if !member.signed.has_departed && now - member.changed_at < RECENT_FAILURE_PERIOD
+            } else if member.has_failed()
+                && !member.signed.has_departed
+                && now - member.changed_at < RECENT_FAILURE_PERIOD
             {
                 remaining_count += MONITORS_PER_FAILURE;
             }

@@ -30,6 +30,7 @@ const FIRST_TICKET_PROBE_COUNT: usize = 4;
 /// Notes a message from `peer_id`. If the peer should be in the view and does not enter it soon, it
 /// belongs to another ring.
 pub(super) fn record_message(state: &mut State, peer_id: PeerId) {
+    state.last_message_at = state.now;
     if state.unlisted_peers.len() < MAX_UNLISTED_PEERS && state.is_unlisted(peer_id) {
         state.unlisted_peers.entry(peer_id).or_insert(state.now);
     }

@@ -136,6 +136,11 @@ impl NetworkTime {
         }
     }
 
+    /// Whether there are enough samples to outvote the own clock.
+    pub fn has_median(&self) -> bool {
+        self.median_bounds_us.is_some()
+    }
+
     /// The lower median of the samples and the own clock; the own clock with fewer than 3 of them.
     pub fn get_time(&self, now: Instant) -> Timestamp {
         let suspend_us = (self.unexplained_jump.as_ref())

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::record::MachineHash;
@@ -17,11 +18,11 @@ const MIN_MERGED_MACHINES: usize = 3;
 /// Machines that appear this soon after a merge belong to the same merge.
 const MERGE_DURATION: Duration = Duration::from_secs(20);
 
-struct Suspicion {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Suspicion {
     missing_machines: BTreeSet<MachineHash>,
     /// The neighbor machines before the loss.
     original_machine_count: usize,
-    expires_at: Instant,
 }
 
 fn is_mass_loss(lost_count: usize, original_count: usize) -> bool {
@@ -32,7 +33,8 @@ fn is_mass_loss(lost_count: usize, original_count: usize) -> bool {
 pub(super) struct PartitionDetector {
     /// When each machine failed, and the number of neighbor machines just before.
     recent_losses: BTreeMap<MachineHash, (Instant, usize)>,
-    suspicion: Option<Suspicion>,
+    /// With its expiry time.
+    suspicion: Option<(Suspicion, Instant)>,
 }
 
 impl PartitionDetector {
@@ -46,6 +48,7 @@ impl PartitionDetector {
     ) -> bool {
         self.recent_losses
             .retain(|_, (lost_at, _)| now - *lost_at <= LOSS_WINDOW);
+        let earlier_count = self.recent_losses.len();
         self.recent_losses.extend(
             machines
                 .into_iter()
@@ -56,18 +59,19 @@ impl PartitionDetector {
             .values()
             .min()
             .map_or(machine_count, |(_, count)| *count);
-        let is_partition = is_mass_loss(self.recent_losses.len(), original_machine_count);
+        let is_partition = self.recent_losses.len() > earlier_count
+            && is_mass_loss(self.recent_losses.len(), original_machine_count);
         if is_partition {
             let earlier = self.suspicion.take();
             let earlier_machines = earlier
                 .into_iter()
-                .flat_map(|suspicion| suspicion.missing_machines);
+                .flat_map(|(suspicion, _)| suspicion.missing_machines);
             let machines = self.recent_losses.keys().copied().chain(earlier_machines);
-            self.suspicion = Some(Suspicion {
+            let suspicion = Suspicion {
                 missing_machines: machines.take(MAX_MEMBERS).collect(),
                 original_machine_count,
-                expires_at: now + SUSPICION_LIFETIME,
-            });
+            };
+            self.suspicion = Some((suspicion, now + SUSPICION_LIFETIME));
         }
         is_partition
     }
@@ -75,7 +79,7 @@ impl PartitionDetector {
     /// Records that a peer on `machine` is online.
     pub fn record_return(&mut self, machine: MachineHash) {
         self.recent_losses.remove(&machine);
-        self.suspicion.take_if(|suspicion| {
+        self.suspicion.take_if(|(suspicion, _)| {
             suspicion.missing_machines.remove(&machine);
             !is_mass_loss(
                 suspicion.missing_machines.len(),
@@ -87,15 +91,26 @@ impl PartitionDetector {
     /// Ends a suspicion that has reached its lifetime, and returns whether it did.
     pub fn expire_suspicion(&mut self, now: Instant) -> bool {
         self.suspicion
-            .take_if(|suspicion| suspicion.expires_at <= now)
+            .take_if(|(_, expires_at)| *expires_at <= now)
             .is_some()
     }
 
-    /// The machines whose return would end the suspicion.
-    pub fn iter_missing_machines(&self) -> impl Iterator<Item = &MachineHash> {
-        self.suspicion
-            .iter()
-            .flat_map(|suspicion| &suspicion.missing_machines)
+    /// The current suspicion and its remaining lifetime.
+    pub fn export_suspicion(&self, now: Instant) -> Option<(Suspicion, Duration)> {
+        let (suspicion, expires_at) = self.suspicion.clone()?;
+        Some((suspicion, expires_at.saturating_duration_since(now)))
+    }
+
+    /// Continues with what [`Self::export_suspicion`] returned `downtime` ago.
+    pub fn restore_suspicion(
+        &mut self,
+        exported: Option<(Suspicion, Duration)>,
+        downtime: Duration,
+        now: Instant,
+    ) {
+        self.suspicion = exported.and_then(|(suspicion, lifetime)| {
+            Some((suspicion, now + lifetime.checked_sub(downtime)?))
+        });
     }
 
     pub fn is_partition_suspected(&self) -> bool {

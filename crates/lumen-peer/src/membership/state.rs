@@ -17,8 +17,8 @@ use super::routing::{self, Route, RoutingTable};
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
 use super::{Neighborhood, PeerRecord, extent};
 
-/// A process that did not run for this long may be offline in its neighbors' views.
-const SUSPEND_THRESHOLD: Duration = Duration::from_secs(20);
+/// A peer that did not run or receive for this long may be offline in its neighbors' views.
+const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
 /// A peer that returns within this time was suspected wrongly; it does not indicate another ring.
 const MIN_SEPARATION: Duration = Duration::from_secs(60);
 /// The time for the records of another ring to arrive, during which the neighborhood is unknown.
@@ -49,6 +49,8 @@ pub(super) struct State {
     merge: MergeDetector,
     /// Peers that were heard from while absent from the view, with the time of the first message.
     pub unlisted_peers: BTreeMap<PeerId, Instant>,
+    /// When any peer last sent a membership request or response.
+    pub last_message_at: Instant,
     epoch: u64,
     /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
     pub view_generation: u64,
@@ -87,6 +89,7 @@ impl State {
             partition: PartitionDetector::default(),
             merge: MergeDetector::default(),
             unlisted_peers: BTreeMap::new(),
+            last_message_at: now,
             epoch: 0,
             view_generation: 0,
             is_discovered: false,
@@ -99,7 +102,7 @@ impl State {
     /// forward jump of the wall clock can mean that the machine was suspended.
     pub fn advance_time(&mut self, wall_time: Timestamp, now: Instant) {
         let gap = (now - self.now).saturating_add(self.time.observe_own_clock(wall_time, now));
-        if gap >= SUSPEND_THRESHOLD {
+        if gap >= ABSENCE_THRESHOLD {
             tracing::info!(?gap, "resuming after a suspend or a clock step");
             self.restart_discovery();
         }
@@ -142,6 +145,11 @@ impl State {
             .saturating_duration_since(self.contacts.updated_at);
         let expected = &self.contacts.expected_machines;
         let (present, known_range) = (self.list_neighbor_machines(), self.view.known_range());
+        self.partition
+            .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
+        for machine in &present {
+            self.partition.record_return(*machine);
+        }
         let missing = expected.iter().filter_map(|(machine, position)| {
             (known_range.contains(*position) && !present.contains(machine)).then_some(*machine)
         });
@@ -186,10 +194,7 @@ impl State {
             .set_online_peers(self.own.position, neighbors.collect(), distant.collect());
         self.contacts.expected_machines =
             extent::list_nearest_machines(&self.view, &self.own, self.replication);
-        let missing = self.partition.iter_missing_machines();
-        self.contacts
-            .expected_machines
-            .extend(missing.map(|machine| (*machine, self.own.position)));
+        self.contacts.suspicion = self.partition.export_suspicion(self.now);
         self.contacts.updated_at = self.time.get_time(self.now);
     }
 
@@ -323,7 +328,9 @@ impl State {
             .iter()
             .map(|member| member.signed.record.address.clone());
         self.contacts.add_lost(addresses.collect(), is_mass_loss);
-        if self.view.iter_online().next().is_none() {
+        if self.view.iter_online().next().is_none()
+            || now - self.last_message_at >= ABSENCE_THRESHOLD
+        {
             tracing::info!("no neighbor is reachable");
             self.restart_discovery();
         }

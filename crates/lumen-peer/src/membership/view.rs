@@ -1,5 +1,6 @@
 //! The peers around the own position, and the rules by which their entries supersede each other.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ pub(super) enum Liveness {
     Alive,
     Suspected,
     Offline,
+    /// The record is not relevant to the known range, but supersedes one that was. It is kept to
+    /// correct the peers that still have the earlier one, which would otherwise bring it back.
+    OutOfRange,
 }
 
 #[derive(Clone, Debug)]
@@ -61,7 +65,11 @@ impl Member {
     }
 
     pub fn is_online(&self) -> bool {
-        self.liveness != Liveness::Offline
+        matches!(self.liveness, Liveness::Alive | Liveness::Suspected)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.liveness, Liveness::Suspected | Liveness::Offline)
     }
 
     /// Whether the peer is positioned in `range` or holds a part of it.
@@ -74,7 +82,7 @@ impl Member {
         let until_established = self.established_at.saturating_duration_since(now);
         Entry {
             signed: self.signed.clone(),
-            is_suspected: self.liveness != Liveness::Alive,
+            is_suspected: self.has_failed(),
             seconds_until_established: until_established.as_secs_f32().ceil() as u8,
         }
     }
@@ -147,21 +155,25 @@ impl View {
 
     pub fn classify_entry(&self, entry: &Entry) -> Novelty {
         let record = &entry.signed.record;
-        let Some(member) = self.get_member(record.peer_id()) else {
-            let is_relevant = self.known_range.overlaps(record.slice.range())
-                || self.known_range.contains(record.position());
-            return if is_relevant && self.members.len() < MAX_MEMBERS {
-                Novelty::NewRecord
-            } else {
-                Novelty::Redundant
-            };
-        };
-        let ordering = entry.signed.precedence().cmp(&member.signed.precedence());
-        match (entry.is_suspected, member.liveness == Liveness::Alive) {
-            _ if ordering.is_gt() => Novelty::NewRecord,
-            _ if ordering.is_lt() => Novelty::Outdated,
-            (true, true) => Novelty::NewSuspicion,
-            (false, false) => Novelty::Outdated,
+        let member = self.get_member(record.peer_id());
+        let ordering =
+            member.map(|member| entry.signed.precedence().cmp(&member.signed.precedence()));
+        match (ordering, member.map(|member| member.liveness)) {
+            (Some(Ordering::Less), _) => Novelty::Outdated,
+            (_, None | Some(Liveness::OutOfRange)) => {
+                let is_relevant = self.known_range.overlaps(record.slice.range())
+                    || self.known_range.contains(record.position());
+                if is_relevant && self.members.len() < MAX_MEMBERS {
+                    Novelty::NewRecord
+                } else {
+                    Novelty::Redundant
+                }
+            }
+            (Some(Ordering::Greater), _) => Novelty::NewRecord,
+            (_, Some(Liveness::Alive)) if entry.is_suspected => Novelty::NewSuspicion,
+            (_, Some(Liveness::Suspected | Liveness::Offline)) if !entry.is_suspected => {
+                Novelty::Outdated
+            }
             _ => Novelty::Redundant,
         }
     }
@@ -176,7 +188,9 @@ impl View {
         member.went_offline_at = previous.and_then(|member| member.went_offline_at);
         // A suspected entry never brings a peer online. Otherwise two views whose timeouts expire
         // at different times could revive a dead peer in each other indefinitely.
-        if member.signed.has_departed || (entry.is_suspected && !was_online) {
+        if !member.is_relevant_to(self.known_range) {
+            member.liveness = Liveness::OutOfRange;
+        } else if member.signed.has_departed || (entry.is_suspected && !was_online) {
             member.liveness = Liveness::Offline;
         } else if entry.is_suspected {
             member.liveness = Liveness::Suspected;
@@ -239,7 +253,9 @@ impl View {
     pub fn restrict_range(&mut self, range: AddressRange) -> Vec<Member> {
         self.known_range = range;
         self.members
-            .extract_if(.., |_, member| !member.is_relevant_to(range))
+            .extract_if(.., |_, member| {
+                member.liveness != Liveness::OutOfRange && !member.is_relevant_to(range)
+            })
             .map(|(_, member)| *member)
             .collect()
     }

@@ -1,0 +1,82 @@
+//! Network time under wrong, stepped and stopped clocks.
+
+use lumen_core::Timestamp;
+use lumen_sim::scale::MembershipPeer;
+
+use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
+
+#[track_caller]
+fn assert_network_time(peer: &MembershipPeer, expected: Timestamp) {
+    let error_us = peer.membership.get_network_time().0 - expected.0;
+    assert!(error_us.abs() < 100_000, "the error is {error_us} us");
+}
+
+#[test]
+fn peer_with_a_wrong_clock_has_network_time_once_its_neighborhood_is_known() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 10).await;
+        let machine = simulation.allocate_machine();
+        simulation.get_clock(machine).set_offset_us(DAY_US);
+        let peer = ring.add_peer(machine).await;
+        peer.wait_until_known().await;
+        assert_network_time(&peer, simulation.get_true_time());
+        sleep_seconds(5).await;
+        simulation.get_clock(machine).set_offset_us(-DAY_US);
+        ring.restart_peer(10).await.wait_until_known().await;
+        for peer in &ring.peers {
+            assert_network_time(peer, simulation.get_true_time());
+        }
+    });
+}
+
+#[test]
+fn steps_of_the_own_clock_do_not_move_network_time() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 10).await;
+        let peer = &ring.peers[4];
+        for offset_us in [DAY_US, -DAY_US, 0, 15_000_000, 240_000_000] {
+            simulation
+                .get_clock(peer.setup.machine)
+                .set_offset_us(offset_us);
+            for _ in 0..30 {
+                assert_network_time(peer, simulation.get_true_time());
+                sleep_seconds(1).await;
+            }
+        }
+    });
+}
+
+/// To a machine whose monotonic clock stopped for a day, every wall clock has jumped by a day.
+#[test]
+fn suspend_that_stops_the_monotonic_clock_starts_an_epoch_and_advances_network_time() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 10).await;
+        for peer in &ring.peers {
+            simulation
+                .get_clock(peer.setup.machine)
+                .set_offset_us(DAY_US);
+        }
+        assert_eq!(get_epoch(&ring.peers[4]), 1);
+        sleep_seconds(1).await;
+        assert_network_time(
+            &ring.peers[4],
+            Timestamp(simulation.get_true_time().0 + DAY_US),
+        );
+    });
+}
+
+#[test]
+fn peers_on_one_machine_give_one_sample() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 3).await;
+        let machine = simulation.allocate_machine();
+        simulation.get_clock(machine).set_offset_us(DAY_US);
+        for _ in 0..30 {
+            ring.add_peer(machine).await;
+        }
+        sleep_seconds(10).await;
+        for peer in &ring.peers {
+            assert_network_time(peer, simulation.get_true_time());
+        }
+    });
+}

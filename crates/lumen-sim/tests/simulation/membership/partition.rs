@@ -1,0 +1,106 @@
+//! Partitions, their suspicion, and ring merges.
+
+use std::time::Duration;
+
+use lumen_sim::Direction;
+use lumen_sim::scale::{MembershipPeer, wait_until_exact};
+
+use super::{create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
+
+const MERGE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Separates the last `minority_count` of `peer_count` peers for `duration_seconds`.
+fn check_partition(
+    peer_count: usize,
+    minority_count: usize,
+    direction: Direction,
+    duration_seconds: u64,
+) {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, peer_count).await;
+        let peers = ring.list_online_peers();
+        let (majority, minority) = peers.split_at(peer_count - minority_count);
+        let machines = minority.iter().map(|peer| peer.setup.machine);
+        simulation.network().partition_machines(machines, direction);
+        sleep_seconds(60).await;
+        assert!(minority.iter().all(|peer| is_partition_suspected(peer)));
+        wait_until_exact(majority, MERGE_TIMEOUT).await;
+        wait_until_exact(minority, MERGE_TIMEOUT).await;
+        sleep_seconds(duration_seconds).await;
+        let epochs: Vec<_> = minority.iter().map(|peer| get_epoch(peer)).collect();
+        simulation.network().heal_partitions();
+        ring.wait_until_exact(MERGE_TIMEOUT).await;
+        assert!(
+            minority
+                .iter()
+                .zip(epochs)
+                .all(|(peer, epoch)| get_epoch(peer) > epoch)
+        );
+        assert!(!ring.peers.iter().any(is_partition_suspected));
+    });
+}
+
+#[test]
+fn rings_merge_after_an_even_partition() {
+    check_partition(140, 70, Direction::Both, 60);
+}
+
+#[test]
+fn rings_merge_after_an_uneven_one_way_partition() {
+    check_partition(140, 12, Direction::Outgoing, 60);
+}
+
+#[test]
+fn rings_merge_after_a_partition_longer_than_every_timeout() {
+    check_partition(24, 10, Direction::Incoming, 2 * 3600);
+}
+
+#[test]
+fn suspicion_survives_a_restart_and_ends_after_an_hour() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 12).await;
+        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(60).await;
+        ring.restart_peer(2).await.wait_until_known().await;
+        sleep_seconds(3000).await;
+        ring.restart_peer(2).await.wait_until_known().await;
+        assert!(ring.peers[..6].iter().all(is_partition_suspected));
+        sleep_seconds(700).await;
+        assert!(!ring.peers[..6].iter().any(is_partition_suspected));
+    });
+}
+
+#[test]
+fn isolated_peer_starts_an_epoch_and_its_neighbors_do_not() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 60).await;
+        let (isolated, others) = ring.peers.split_last().unwrap();
+        simulation
+            .network()
+            .partition_machines([isolated.setup.machine], Direction::Both);
+        sleep_seconds(50).await;
+        assert!(!isolated.membership.get_neighborhood().is_known);
+        sleep_seconds(400).await;
+        simulation.network().heal_partitions();
+        ring.wait_until_exact(Duration::from_secs(45)).await;
+        assert_eq!(
+            (get_epoch(isolated), is_partition_suspected(isolated)),
+            (1, false)
+        );
+        assert!(others.iter().all(|peer| get_epoch(peer) == 0));
+    });
+}
+
+#[test]
+fn one_ticket_merges_two_rings_that_never_met() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 70).await;
+        let other_ring = create_ring(&simulation, 70).await;
+        ring.peers[9].process.kill();
+        let tickets = vec![other_ring.peers[0].membership.create_ticket()];
+        ring.peers[9] =
+            MembershipPeer::start(&simulation, ring.peers[9].setup.clone(), tickets).await;
+        ring.peers.extend(other_ring.peers);
+        ring.wait_until_exact(MERGE_TIMEOUT).await;
+    });
+}

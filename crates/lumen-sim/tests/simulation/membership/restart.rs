@@ -1,0 +1,100 @@
+//! Peers that return after a restart or a suspend.
+
+use std::time::Duration;
+
+use lumen_sim::Direction;
+use lumen_sim::scale::wait_until_exact;
+
+use super::{DAY_US, create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
+
+#[test]
+fn neighborhood_is_known_in_five_round_trips_with_half_the_contacts_gone() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 120).await;
+        ring.peers[..60].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(700).await;
+        for index in 0..10 {
+            let peer = ring.restart_peer(index).await;
+            let duration = peer.wait_until_known().await;
+            assert!(duration < Duration::from_millis(450), "took {duration:?}");
+            assert!(peer.network.get_connected_peers().len() >= 4);
+            assert!(!is_partition_suspected(&peer));
+            ring.wait_until_exact(Duration::from_secs(2)).await;
+        }
+    });
+}
+
+#[test]
+fn new_record_supersedes_despite_an_earlier_clock_and_a_new_address() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 60).await;
+        // The neighbors hold the old record as alive, as suspected, as a tombstone, and not at all.
+        for (day_count, downtime_seconds) in [(1, 0), (2, 18), (3, 60), (4, 400)] {
+            ring.peers[9].process.kill();
+            sleep_seconds(downtime_seconds).await;
+            let setup = &mut ring.peers[9].setup;
+            setup.address = simulation.network().allocate_address();
+            simulation
+                .get_clock(setup.machine)
+                .set_offset_us(-day_count * DAY_US);
+            ring.restart_peer(9).await;
+            ring.wait_until_exact(Duration::from_secs(3)).await;
+        }
+        assert!(ring.peers.iter().all(|peer| get_epoch(peer) == 0));
+    });
+}
+
+#[test]
+fn only_a_long_suspend_starts_an_epoch() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 30).await;
+        let (peer, others) = ring.peers.split_last().unwrap();
+        for (duration_seconds, expected_epoch) in [(5, 0), (16, 0), (25, 1), (600, 2)] {
+            peer.process.suspend();
+            sleep_seconds(duration_seconds).await;
+            peer.process.resume();
+            assert_eq!(get_epoch(peer), expected_epoch);
+            ring.wait_until_exact(Duration::from_secs(3)).await;
+            sleep_seconds(30).await;
+        }
+        assert!(others.iter().all(|peer| get_epoch(peer) == 0));
+    });
+}
+
+#[test]
+fn whole_network_restarts_without_its_founder() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 150).await;
+        ring.peers.iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(60).await;
+        ring.restart_peer(1).await;
+        sleep_seconds(100).await;
+        assert!(!ring.peers[1].membership.get_neighborhood().is_known);
+        for index in 2..150 {
+            ring.restart_peer(index).await;
+        }
+        ring.wait_until_exact(Duration::from_secs(30)).await;
+        assert!(!ring.peers[1..].iter().any(is_partition_suspected));
+    });
+}
+
+#[test]
+fn stale_peers_that_first_see_only_each_other_find_the_ring() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 30).await;
+        ring.peers[20..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(4000).await;
+        let machines = ring.peers[20..].iter().map(|peer| peer.setup.machine);
+        simulation
+            .network()
+            .partition_machines(machines, Direction::Both);
+        for index in 20..30 {
+            ring.restart_peer(index).await;
+        }
+        wait_until_exact(&ring.list_online_peers()[20..], Duration::from_secs(30)).await;
+        sleep_seconds(60).await;
+        simulation.network().heal_partitions();
+        ring.wait_until_exact(Duration::from_secs(120)).await;
+        assert!(ring.peers[20..].iter().all(|peer| get_epoch(peer) > 0));
+    });
+}
