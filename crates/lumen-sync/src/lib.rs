@@ -1,58 +1,12 @@
 //! Region index and set reconciliation state machine, without I/O, clock or runtime.
 #![allow(unused_variables, missing_docs)]
 
-use std::io;
+mod index;
+mod lthash;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
-/// One record in the index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IndexEntry {
-    pub id: IdPrefix,
-    pub timestamp: Timestamp,
-    /// Opaque to this crate. The store keeps the record's position and flags here.
-    pub location: u64,
-}
-
-/// A set of records, searchable by ID and by region, at most 48 B per record.
-/// `clone` is a cheap copy-on-write snapshot.
-#[derive(Clone, Default)]
-pub struct RegionIndex {}
-
-impl RegionIndex {
-    /// Inserts entries. An entry whose ID is present replaces that entry's location.
-    pub fn insert_batch(&mut self, entries: &[IndexEntry]) {
-        todo!()
-    }
-    /// Removes entries and returns those that were present.
-    pub fn remove_batch(&mut self, ids: &[IdPrefix]) -> Vec<IndexEntry> {
-        todo!()
-    }
-    pub fn get(&self, id: &IdPrefix) -> Option<IndexEntry> {
-        todo!()
-    }
-    pub fn len(&self) -> usize {
-        todo!()
-    }
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-    /// Counts the entries in `range` without a scan.
-    pub fn count_range(&self, range: AddressRange) -> usize {
-        todo!()
-    }
-    /// Iterates over `range` in ID order, clockwise from its start.
-    pub fn iter_range(&self, range: AddressRange) -> impl Iterator<Item = IndexEntry> + '_ {
-        std::iter::from_fn(|| todo!())
-    }
-    /// Serializes entries and fingerprints, with a format version. The caller adds a checksum.
-    pub fn write_to(&self, writer: &mut dyn io::Write) -> io::Result<()> {
-        todo!()
-    }
-    pub fn read_from(reader: &mut dyn io::Read) -> io::Result<Self> {
-        todo!()
-    }
-}
+pub use index::{IndexEntry, RegionIndex};
 
 /// One side's input to a round.
 #[derive(Clone)]

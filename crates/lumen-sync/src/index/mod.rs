@@ -1,0 +1,164 @@
+//! The in-memory index: a copy-on-write B+ tree in ID order whose branches carry fingerprints.
+
+mod node;
+mod query;
+mod serialization;
+
+use std::ops::Range;
+
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
+
+use self::node::{Content, Node, to_sort_key};
+use self::query::Subtree;
+pub(crate) use self::query::to_intervals;
+use crate::lthash::LtHash;
+
+/// One record in the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexEntry {
+    /// The record's ID, which starts with its address.
+    pub id: IdPrefix,
+    /// The record's signed timestamp.
+    pub timestamp: Timestamp,
+    /// Opaque to this crate. The store keeps the record's position and flags here.
+    pub location: u64,
+}
+
+/// A set of records, searchable by ID and by region, in about 36 B per record.
+///
+/// `clone` increments one reference count and gives a snapshot. While a snapshot exists, it retains
+/// the old version of each leaf (up to 2 kB) that is updated.
+#[derive(Clone, Default)]
+pub struct RegionIndex {
+    root: Option<Node>,
+}
+
+impl RegionIndex {
+    /// Inserts entries. An entry whose ID is present, or earlier in `entries`, replaces that entry.
+    pub fn insert_batch(&mut self, entries: &[IndexEntry]) {
+        if entries.is_empty() {
+            return;
+        }
+        let mut sorted: Vec<_> = entries.iter().rev().copied().collect();
+        sorted.sort_by_key(|entry| to_sort_key(&entry.id));
+        sorted.dedup_by_key(|entry| entry.id);
+        let nodes = match self.root.take() {
+            None => Node::build_leaves(&sorted).collect(),
+            Some(mut root) => {
+                let mut added = LtHash::EMPTY;
+                let mut nodes = root.insert_entries(&sorted, &mut added, &mut Vec::new());
+                nodes.insert(0, root);
+                nodes
+            }
+        };
+        self.root = Node::build_root(nodes);
+    }
+
+    /// Removes entries and returns those that were present, in ID order.
+    pub fn remove_batch(&mut self, ids: &[IdPrefix]) -> Vec<IndexEntry> {
+        let mut sorted = ids.to_vec();
+        sorted.sort_unstable_by_key(to_sort_key);
+        let (mut removed, mut removed_hash) = (Vec::new(), LtHash::EMPTY);
+        let root = self.root.take();
+        self.root =
+            root.and_then(|root| root.remove_entries(&sorted, &mut removed, &mut removed_hash));
+        while let Some(Content::Branch(branch)) = self.root.as_ref().map(|root| &root.content)
+            && let [only_child] = &branch.children[..]
+        {
+            self.root = Some(only_child.clone());
+        }
+        removed.sort_unstable_by_key(|entry| to_sort_key(&entry.id));
+        removed
+    }
+
+    /// Looks up one entry.
+    pub fn get(&self, id: &IdPrefix) -> Option<IndexEntry> {
+        let mut node = self.root.as_ref()?;
+        loop {
+            match &node.content {
+                Content::Branch(branch) => node = &branch.children[branch.find_child(id)],
+                Content::Leaf(entries) => {
+                    return entries.iter().find(|entry| entry.id == *id).copied();
+                }
+            }
+        }
+    }
+
+    /// The number of entries.
+    pub fn len(&self) -> usize {
+        self.root.as_ref().map_or(0, |root| root.entry_count)
+    }
+
+    /// Whether the index has no entry.
+    pub fn is_empty(&self) -> bool {
+        self.root.is_none()
+    }
+
+    /// Counts the entries in `range` without a scan.
+    pub fn count_range(&self, range: AddressRange) -> usize {
+        to_intervals(range)
+            .map(|interval| self.count_interval(&interval, Timestamp::MAX))
+            .sum()
+    }
+
+    /// Iterates over `range` in ID order, clockwise from its start.
+    pub fn iter_range(&self, range: AddressRange) -> impl Iterator<Item = IndexEntry> + '_ {
+        to_intervals(range)
+            .flat_map(|interval| self.iter_interval(interval))
+            .copied()
+    }
+
+    /// The salted digest of the IDs in `range` with timestamps up to `time_bound`, inclusive.
+    /// Equal digests prove equal sets. It needs no scan.
+    pub fn compute_digest(
+        &self,
+        range: AddressRange,
+        time_bound: Timestamp,
+        salt: u64,
+    ) -> [u8; 16] {
+        let mut hash = LtHash::EMPTY;
+        for interval in to_intervals(range) {
+            self.accumulate_hash(&interval, time_bound, &mut hash);
+        }
+        hash.compute_digest(salt)
+    }
+
+    /// A snapshot with every entry of `range` and at most a few thousand others. Unlike a clone, it
+    /// retains no memory when the index changes elsewhere.
+    pub fn clone_range(&self, range: AddressRange) -> Self {
+        let intervals: Vec<_> = to_intervals(range).collect();
+        Self {
+            root: self
+                .subtree()
+                .and_then(|root| root.prune_branches(&intervals)),
+        }
+    }
+
+    pub(crate) fn count_interval(&self, interval: &Range<u64>, time_bound: Timestamp) -> usize {
+        self.subtree()
+            .map_or(0, |root| root.count_entries(interval, time_bound))
+    }
+
+    pub(crate) fn iter_interval(&self, interval: Range<u64>) -> impl Iterator<Item = &IndexEntry> {
+        self.subtree()
+            .map(|root| root.iter_leaves(interval))
+            .into_iter()
+            .flatten()
+            .flatten()
+    }
+
+    pub(crate) fn accumulate_hash(
+        &self,
+        interval: &Range<u64>,
+        time_bound: Timestamp,
+        hash: &mut LtHash,
+    ) {
+        if let Some(root) = self.subtree() {
+            root.accumulate_hash(interval, time_bound, false, hash);
+        }
+    }
+
+    fn subtree(&self) -> Option<Subtree<'_>> {
+        self.root.as_ref().map(Subtree::from_root)
+    }
+}

@@ -1,0 +1,270 @@
+//! The nodes of the copy-on-write B+ tree, and their updates.
+
+use std::sync::Arc;
+
+use lumen_core::{IdPrefix, Timestamp};
+
+use super::IndexEntry;
+use crate::lthash::LtHash;
+
+/// A leaf is reallocated at its exact size on every update, so it is small.
+pub(super) const MAX_LEAF_ENTRIES: usize = 64;
+/// Trades the 2 kB hash of a branch against the entries that are hashed at the ends of a range.
+pub(super) const MAX_BRANCH_CHILDREN: usize = 32;
+
+/// An integer with the same order as `id`.
+pub(super) fn to_sort_key(id: &IdPrefix) -> u128 {
+    u128::from_be_bytes(id.0)
+}
+
+/// A non-empty subtree. All its leaves have the same depth.
+#[derive(Clone)]
+pub(super) struct Node {
+    pub first_id: IdPrefix,
+    pub entry_count: usize,
+    pub latest_timestamp: Timestamp,
+    pub content: Content,
+}
+
+#[derive(Clone)]
+pub(super) enum Content {
+    Leaf(Arc<[IndexEntry]>),
+    Branch(Arc<Branch>),
+}
+
+#[derive(Clone)]
+pub(super) struct Branch {
+    pub children: Vec<Node>,
+    pub hash: LtHash,
+}
+
+impl Node {
+    /// `entries` must be sorted by ID and non-empty.
+    pub fn from_entries(entries: &[IndexEntry]) -> Self {
+        let timestamps = entries.iter().map(|entry| entry.timestamp);
+        Self {
+            first_id: entries[0].id,
+            entry_count: entries.len(),
+            latest_timestamp: timestamps.fold(Timestamp::MIN, Ord::max),
+            content: Content::Leaf(entries.into()),
+        }
+    }
+
+    /// `branch` must have a child.
+    pub fn from_branch(branch: Arc<Branch>) -> Self {
+        let timestamps = branch.children.iter().map(|child| child.latest_timestamp);
+        Self {
+            first_id: branch.children[0].first_id,
+            entry_count: branch.children.iter().map(|child| child.entry_count).sum(),
+            latest_timestamp: timestamps.fold(Timestamp::MIN, Ord::max),
+            content: Content::Branch(branch),
+        }
+    }
+
+    /// Builds levels of branches over `nodes` until one root remains.
+    pub fn build_root(mut nodes: Vec<Self>) -> Option<Self> {
+        while nodes.len() > 1 {
+            nodes = split_evenly(&nodes, MAX_BRANCH_CHILDREN)
+                .map(|children| Self::from_branch(Branch::from_children(children)))
+                .collect();
+        }
+        nodes.pop()
+    }
+
+    pub fn build_leaves(entries: &[IndexEntry]) -> impl Iterator<Item = Self> {
+        split_evenly(entries, MAX_LEAF_ENTRIES).map(Self::from_entries)
+    }
+
+    /// Inserts the sorted, non-empty `entries` and adds the new IDs to `added`. Returns the right
+    /// siblings that were split off. `buffer` is scratch space.
+    pub fn insert_entries(
+        &mut self,
+        entries: &[IndexEntry],
+        added: &mut LtHash,
+        buffer: &mut Vec<IndexEntry>,
+    ) -> Vec<Self> {
+        match &mut self.content {
+            Content::Leaf(existing) => {
+                merge_entries(existing, entries, added, buffer);
+                let mut leaves = Self::build_leaves(buffer);
+                *self = leaves.next().expect("a merged leaf is not empty");
+                leaves.collect()
+            }
+            Content::Branch(shared) => {
+                let branch = Arc::make_mut(shared);
+                let mut branch_added = LtHash::EMPTY;
+                let mut remaining = entries;
+                while let Some((index, batch)) =
+                    branch.take_last_batch(&mut remaining, |entry| &entry.id)
+                {
+                    let siblings =
+                        branch.children[index].insert_entries(batch, &mut branch_added, buffer);
+                    if !siblings.is_empty() {
+                        branch.children.reserve_exact(siblings.len());
+                        branch.children.splice(index + 1..index + 1, siblings);
+                    }
+                }
+                branch.hash.add(&branch_added);
+                added.add(&branch_added);
+                let siblings = branch.split_overflow();
+                *self = Self::from_branch(shared.clone());
+                siblings
+            }
+        }
+    }
+
+    /// Removes the sorted `ids`, appends their entries to `removed` and adds them to
+    /// `removed_hash`. Returns what remains of the node.
+    pub fn remove_entries(
+        self,
+        ids: &[IdPrefix],
+        removed: &mut Vec<IndexEntry>,
+        removed_hash: &mut LtHash,
+    ) -> Option<Self> {
+        match self.content {
+            Content::Leaf(entries) => {
+                let mut retained = entries.to_vec();
+                for entry in retained.extract_if(.., |entry| ids.binary_search(&entry.id).is_ok()) {
+                    removed_hash.add(&LtHash::from_id(&entry.id));
+                    removed.push(entry);
+                }
+                (!retained.is_empty()).then(|| Self::from_entries(&retained))
+            }
+            Content::Branch(mut shared) => {
+                let branch = Arc::make_mut(&mut shared);
+                let mut branch_removed = LtHash::EMPTY;
+                let mut remaining = ids;
+                while let Some((index, batch)) = branch.take_last_batch(&mut remaining, |id| id) {
+                    let child = branch.children.remove(index);
+                    if let Some(child) = child.remove_entries(batch, removed, &mut branch_removed) {
+                        branch.children.insert(index, child);
+                    }
+                }
+                branch.hash.subtract(&branch_removed);
+                removed_hash.add(&branch_removed);
+                branch.merge_small_children();
+                (!shared.children.is_empty()).then(|| Self::from_branch(shared))
+            }
+        }
+    }
+
+    /// Joins the node with its right sibling if the result is at most three quarters full.
+    fn merge_with(&self, right: &Self) -> Option<Self> {
+        match (&self.content, &right.content) {
+            (Content::Leaf(left), Content::Leaf(right))
+                if left.len() + right.len() <= MAX_LEAF_ENTRIES * 3 / 4 =>
+            {
+                Some(Self::from_entries(&[&left[..], &right[..]].concat()))
+            }
+            (Content::Branch(left), Content::Branch(right))
+                if left.children.len() + right.children.len() <= MAX_BRANCH_CHILDREN * 3 / 4 =>
+            {
+                let mut merged = Branch::clone(left);
+                merged.children.extend_from_slice(&right.children);
+                merged.hash.add(&right.hash);
+                merged.merge_small_children();
+                Some(Self::from_branch(Arc::new(merged)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Branch {
+    pub fn from_children(children: &[Node]) -> Arc<Self> {
+        let mut hash = LtHash::EMPTY;
+        for child in children {
+            match &child.content {
+                Content::Leaf(entries) => {
+                    entries
+                        .iter()
+                        .for_each(|entry| hash.add(&LtHash::from_id(&entry.id)));
+                }
+                Content::Branch(branch) => hash.add(&branch.hash),
+            }
+        }
+        Arc::new(Self {
+            children: children.to_vec(),
+            hash,
+        })
+    }
+
+    /// The index of the child whose key range contains `id`.
+    pub fn find_child(&self, id: &IdPrefix) -> usize {
+        let key = to_sort_key(id);
+        self.children[1..].partition_point(|child| to_sort_key(&child.first_id) <= key)
+    }
+
+    /// Removes the suffix of the sorted `items` that belongs to one child, and returns it with
+    /// that child's index.
+    fn take_last_batch<'a, T>(
+        &self,
+        items: &mut &'a [T],
+        get_id: impl Fn(&T) -> &IdPrefix,
+    ) -> Option<(usize, &'a [T])> {
+        let index = self.find_child(get_id(items.last()?));
+        let first_key = if index == 0 {
+            0
+        } else {
+            to_sort_key(&self.children[index].first_id)
+        };
+        let start = items.partition_point(|item| to_sort_key(get_id(item)) < first_key);
+        Some((index, items.split_off(start..)?))
+    }
+
+    fn merge_small_children(&mut self) {
+        self.children.dedup_by(|right, left| {
+            left.merge_with(right)
+                .map(|merged| *left = merged)
+                .is_some()
+        });
+    }
+
+    fn split_overflow(&mut self) -> Vec<Node> {
+        if self.children.len() <= MAX_BRANCH_CHILDREN {
+            return Vec::new();
+        }
+        let children = std::mem::take(&mut self.children);
+        let mut groups = split_evenly(&children, MAX_BRANCH_CHILDREN);
+        self.children = groups.next().unwrap_or_default().to_vec();
+        groups
+            .map(|group| {
+                let sibling = Self::from_children(group);
+                self.hash.subtract(&sibling.hash);
+                Node::from_branch(sibling)
+            })
+            .collect()
+    }
+}
+
+/// Divides `items` into the fewest groups of at most `max_length`, of nearly equal length.
+fn split_evenly<T>(items: &[T], max_length: usize) -> impl Iterator<Item = &[T]> {
+    let group_count = items.len().div_ceil(max_length).max(1);
+    items.chunks(items.len().div_ceil(group_count).max(1))
+}
+
+/// Writes the union of two sorted lists to `merged`, and adds the new IDs to `added`.
+fn merge_entries(
+    mut existing: &[IndexEntry],
+    inserted: &[IndexEntry],
+    added: &mut LtHash,
+    merged: &mut Vec<IndexEntry>,
+) {
+    merged.clear();
+    for entry in inserted {
+        let key = to_sort_key(&entry.id);
+        // A linear search, unlike a binary one, lets the CPU prefetch the uncached leaf.
+        let lower_count = existing
+            .iter()
+            .take_while(|other| to_sort_key(&other.id) < key)
+            .count();
+        merged.extend_from_slice(&existing[..lower_count]);
+        merged.push(*entry);
+        existing = &existing[lower_count..];
+        match existing {
+            [replaced, rest @ ..] if replaced.id == entry.id => existing = rest,
+            _ => added.add(&LtHash::from_id(&entry.id)),
+        }
+    }
+    merged.extend_from_slice(existing);
+}

@@ -1,0 +1,176 @@
+//! Queries over an interval of addresses that does not wrap.
+
+use std::ops::Range;
+
+use lumen_core::{AddressRange, RING_LENGTH, Timestamp};
+
+use super::IndexEntry;
+use super::node::{Branch, Content, Node};
+use crate::lthash::LtHash;
+
+/// The addresses of `range` as up to two intervals, clockwise from its start.
+pub(crate) fn to_intervals(range: AddressRange) -> impl Iterator<Item = Range<u64>> {
+    range.split_at_zero().map(|part| {
+        let start = u64::from(part.start());
+        start..start + part.length()
+    })
+}
+
+/// A node with an exclusive upper bound of its addresses.
+#[derive(Clone, Copy)]
+pub(super) struct Subtree<'a> {
+    node: &'a Node,
+    end: u64,
+}
+
+impl<'a> Subtree<'a> {
+    pub fn from_root(node: &'a Node) -> Self {
+        Self {
+            node,
+            end: RING_LENGTH,
+        }
+    }
+
+    fn start(self) -> u64 {
+        self.node.first_id.address().into()
+    }
+
+    fn overlaps(self, interval: &Range<u64>) -> bool {
+        self.start() < interval.end && interval.start < self.end
+    }
+
+    fn is_within(self, interval: &Range<u64>) -> bool {
+        interval.start <= self.start() && self.end <= interval.end
+    }
+
+    fn iter_children(self) -> impl DoubleEndedIterator<Item = Self> {
+        let children = match &self.node.content {
+            Content::Leaf(_) => &[][..],
+            Content::Branch(branch) => &branch.children,
+        };
+        children.iter().enumerate().map(move |(index, node)| {
+            // Entries with one address can lie on both sides of a node boundary.
+            let next = children.get(index + 1);
+            let end = next.map_or(self.end, |next| u64::from(next.first_id.address()) + 1);
+            Self { node, end }
+        })
+    }
+
+    /// The part of this leaf's `entries` that lies in `interval`.
+    fn clip_entries(self, entries: &'a [IndexEntry], interval: &Range<u64>) -> &'a [IndexEntry] {
+        if self.is_within(interval) {
+            return entries;
+        }
+        let find_index =
+            |address| entries.partition_point(|entry| u64::from(entry.id.address()) < address);
+        &entries[find_index(interval.start)..find_index(interval.end)]
+    }
+
+    /// Iterates over the entries in `interval`, one leaf at a time.
+    pub fn iter_leaves(self, interval: Range<u64>) -> impl Iterator<Item = &'a [IndexEntry]> {
+        let mut stack = vec![self];
+        std::iter::from_fn(move || {
+            loop {
+                let subtree = stack.pop()?;
+                if let Content::Leaf(entries) = &subtree.node.content {
+                    return Some(subtree.clip_entries(entries, &interval));
+                }
+                stack.extend(
+                    subtree
+                        .iter_children()
+                        .rev()
+                        .filter(|child| child.overlaps(&interval)),
+                );
+            }
+        })
+    }
+
+    /// Counts the entries in `interval` with timestamps up to `time_bound`.
+    pub fn count_entries(self, interval: &Range<u64>, time_bound: Timestamp) -> usize {
+        if !self.overlaps(interval) {
+            return 0;
+        }
+        if self.is_within(interval) && self.node.latest_timestamp <= time_bound {
+            return self.node.entry_count;
+        }
+        match &self.node.content {
+            Content::Leaf(entries) => {
+                let entries = self.clip_entries(entries, interval).iter();
+                entries
+                    .filter(|entry| entry.timestamp <= time_bound)
+                    .count()
+            }
+            Content::Branch(_) => self
+                .iter_children()
+                .map(|child| child.count_entries(interval, time_bound))
+                .sum(),
+        }
+    }
+
+    /// Adds the entries in `interval` with timestamps up to `time_bound` to `hash`.
+    ///
+    /// If `is_included`, `hash` already contains the whole subtree, and the other entries are
+    /// subtracted. Each branch takes the direction that visits fewer entries.
+    pub fn accumulate_hash(
+        self,
+        interval: &Range<u64>,
+        time_bound: Timestamp,
+        is_included: bool,
+        hash: &mut LtHash,
+    ) {
+        let selected_count = self.count_entries(interval, time_bound);
+        if selected_count
+            == if is_included {
+                self.node.entry_count
+            } else {
+                0
+            }
+        {
+            return;
+        }
+        match &self.node.content {
+            Content::Leaf(entries) => {
+                for entry in entries.iter() {
+                    let is_selected = interval.contains(&entry.id.address().into())
+                        && entry.timestamp <= time_bound;
+                    match (is_included, is_selected) {
+                        (false, true) => hash.add(&LtHash::from_id(&entry.id)),
+                        (true, false) => hash.subtract(&LtHash::from_id(&entry.id)),
+                        _ => {}
+                    }
+                }
+            }
+            Content::Branch(branch) => {
+                let is_mostly_selected = 2 * selected_count > self.node.entry_count;
+                match (is_included, is_mostly_selected) {
+                    (false, true) => hash.add(&branch.hash),
+                    (true, false) => hash.subtract(&branch.hash),
+                    _ => {}
+                }
+                if (1..self.node.entry_count).contains(&selected_count) {
+                    for child in self.iter_children() {
+                        child.accumulate_hash(interval, time_bound, is_mostly_selected, hash);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A copy without the branches that lie outside all `intervals`. No entry is hashed.
+    pub fn prune_branches(self, intervals: &[Range<u64>]) -> Option<Node> {
+        if !intervals.iter().any(|interval| self.overlaps(interval)) {
+            return None;
+        }
+        let is_leaf = |child: Self| matches!(child.node.content, Content::Leaf(_));
+        if self.iter_children().all(is_leaf)
+            || intervals.iter().any(|interval| self.is_within(interval))
+        {
+            return Some(self.node.clone());
+        }
+        let children: Vec<_> = self
+            .iter_children()
+            .filter_map(|child| child.prune_branches(intervals))
+            .collect();
+        (!children.is_empty()).then(|| Node::from_branch(Branch::from_children(&children)))
+    }
+}

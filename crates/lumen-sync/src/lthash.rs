@@ -1,0 +1,60 @@
+//! LtHash: a homomorphic set hash of 1,024 lanes of 16 bits that resists crafted collisions.
+
+use lumen_core::IdPrefix;
+
+const LANE_COUNT: usize = 1024;
+pub(crate) const LTHASH_BYTES: usize = 2 * LANE_COUNT;
+
+/// The lane-wise sum, modulo 2^16, of the expansions of a set's IDs.
+#[derive(Clone)]
+pub(crate) struct LtHash([u16; LANE_COUNT]);
+
+impl LtHash {
+    pub const EMPTY: Self = Self([0; LANE_COUNT]);
+
+    /// The hash of the set that contains only `id`.
+    pub fn from_id(id: &IdPrefix) -> Self {
+        let mut bytes = [0; LTHASH_BYTES];
+        blake3::Hasher::new()
+            .update(&id.0)
+            .finalize_xof()
+            .fill(&mut bytes);
+        Self::from_bytes(&bytes)
+    }
+
+    pub fn from_bytes(bytes: &[u8; LTHASH_BYTES]) -> Self {
+        let lanes = bytes.as_chunks().0;
+        Self(std::array::from_fn(|index| {
+            u16::from_le_bytes(lanes[index])
+        }))
+    }
+
+    pub fn to_bytes(&self) -> [u8; LTHASH_BYTES] {
+        let mut bytes = [0; LTHASH_BYTES];
+        bytes.copy_from_slice(self.0.map(u16::to_le_bytes).as_flattened());
+        bytes
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        for index in 0..LANE_COUNT {
+            self.0[index] = self.0[index].wrapping_add(other.0[index]);
+        }
+    }
+
+    pub fn subtract(&mut self, other: &Self) {
+        for index in 0..LANE_COUNT {
+            self.0[index] = self.0[index].wrapping_sub(other.0[index]);
+        }
+    }
+
+    /// Compresses the hash to the 16 bytes that are sent.
+    pub fn compute_digest(&self, salt: u64) -> [u8; 16] {
+        let mut digest = [0; 16];
+        blake3::Hasher::new_derive_key("lumen root digest v1")
+            .update(&salt.to_le_bytes())
+            .update(&self.to_bytes())
+            .finalize_xof()
+            .fill(&mut digest);
+        digest
+    }
+}
