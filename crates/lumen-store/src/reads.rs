@@ -56,7 +56,7 @@ impl Store {
             let mut catalog = self.catalog.write();
             if catalog.get_receipt_location(id) == Some(location) {
                 tracing::warn!(file_number, offset, "a receipt is damaged");
-                catalog.discard_receipts(file_number, range);
+                catalog.discard_receipts(file_number, &[range]);
             }
         }
     }
@@ -76,6 +76,7 @@ pub(crate) fn read_indexed_records(
             .collect();
         drop(guard);
         targets.sort_unstable_by_key(|(_, location)| location.0);
+        let mut failed_targets = Vec::new();
         for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1)) {
             let (file_number, start_offset) = run[0].1.position();
             let end_offset = run
@@ -92,12 +93,13 @@ pub(crate) fn read_indexed_records(
                 );
                 match frame.and_then(|frame| frame.entry.into_record()) {
                     Some(record) if record.id().prefix() == id => records.push(record),
-                    _ => {
-                        discard_unless_moved(&mut catalog.write(), id, location);
-                        ids.push(id);
-                    }
+                    _ => failed_targets.push((id, location)),
                 }
             }
+        }
+        if !failed_targets.is_empty() {
+            catalog.write().discard_records(&failed_targets);
+            ids.extend(failed_targets.iter().map(|(id, _)| id));
         }
     }
     Ok(records)
@@ -107,12 +109,4 @@ fn can_merge_reads(first: Location, second: Location) -> bool {
     first.file_number() == second.file_number()
         && first.offset() / MERGED_BLOCK_BYTES == second.offset() / MERGED_BLOCK_BYTES
         && second.offset() <= first.enclosing_range().end + MAX_MERGED_GAP_BYTES
-}
-
-fn discard_unless_moved(catalog: &mut Catalog, id: IdPrefix, location: Location) {
-    if catalog.get_location(&id) == Some(location) {
-        let (file_number, offset) = location.position();
-        tracing::warn!(file_number, offset, %id, "a record is damaged");
-        catalog.discard_records(file_number, &[id]);
-    }
 }

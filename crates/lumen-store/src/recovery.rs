@@ -211,7 +211,7 @@ fn discard_lost_files(
     for (file_number, file_length) in truncated_files {
         if catalog.files.get(file_number).is_some() {
             catalog.damage.add_range(AddressRange::FULL);
-            catalog.discard_range(file_number, file_length..u64::MAX);
+            catalog.discard_file_tail(file_number, file_length);
             catalog.files.set_length(file_number, file_length);
         }
     }

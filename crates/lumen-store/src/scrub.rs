@@ -1,5 +1,7 @@
 //! Finds damage in parts of the log that nothing reads.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::frame::LogEntry;
@@ -34,16 +36,28 @@ impl Store {
     ) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
         let mut report = ScrubReport::default();
         while let Some(file_length) = self.seek_unchecked_file(&mut cursor) {
+            if report.checked_bytes >= max_bytes.max(1) {
+                return Ok((report, Some(cursor)));
+            }
+            let mut damaged_ranges = Vec::new();
             for item in scan_log_file(
                 &self.log_files,
                 cursor.file_number,
                 cursor.offset..file_length,
             ) {
-                if report.checked_bytes >= max_bytes.max(1) {
-                    return Ok((report, Some(cursor)));
+                let (range, is_valid) = self.check_item(cursor.file_number, item?, &mut report);
+                cursor.offset = range.end;
+                report.checked_bytes += range.end - range.start;
+                if !is_valid {
+                    damaged_ranges.push(range);
                 }
-                cursor.offset = self.check_item(cursor.file_number, item?, &mut report);
+                if report.checked_bytes >= max_bytes {
+                    break;
+                }
             }
+            let record_count = self.discard_ranges(cursor.file_number, &damaged_ranges) as u64;
+            report.checked_record_count += record_count;
+            report.damaged_record_count += record_count;
         }
         Ok((report, None))
     }
@@ -64,27 +78,38 @@ impl Store {
         Some(file.length)
     }
 
-    /// Returns the end offset of `item`.
-    fn check_item(&self, file_number: u32, item: LogItem, report: &mut ScrubReport) -> u64 {
-        let (range, is_valid) = match item {
-            LogItem::Gap(range) => (range, false),
-            LogItem::Frame(frame) => {
-                let is_indexed = matches!(&frame.entry, LogEntry::Record { id, .. }
-                    if self.catalog.read().get_location(id).map(Location::position) == Some((file_number, frame.offset)));
-                let is_valid = !is_indexed || frame.entry.into_record().is_some();
-                report.checked_record_count += u64::from(is_indexed && is_valid);
-                (frame.offset..frame.offset + frame.length, is_valid)
-            }
+    /// Returns the offsets of `item` and whether it is valid. Counts a valid, indexed record.
+    fn check_item(
+        &self,
+        file_number: u32,
+        item: LogItem,
+        report: &mut ScrubReport,
+    ) -> (Range<u64>, bool) {
+        let frame = match item {
+            LogItem::Gap(range) => return (range, false),
+            LogItem::Frame(frame) => frame,
         };
-        if !is_valid {
-            let record_count = self
-                .catalog
-                .write()
-                .discard_range(file_number, range.clone()) as u64;
-            report.checked_record_count += record_count;
-            report.damaged_record_count += record_count;
+        let range = frame.offset..frame.offset + frame.length;
+        let LogEntry::Record { id, .. } = &frame.entry else {
+            return (range, true);
+        };
+        let position = self.catalog.read().get_location(id).map(Location::position);
+        let is_valid = frame.entry.into_record().is_some();
+        report.checked_record_count +=
+            u64::from(is_valid && position == Some((file_number, range.start)));
+        (range, is_valid)
+    }
+
+    /// Removes the entries in the damaged `ranges` of a file. Returns the number of records.
+    fn discard_ranges(&self, file_number: u32, ranges: &[Range<u64>]) -> usize {
+        if ranges.is_empty() {
+            return 0;
         }
-        report.checked_bytes += range.end - range.start;
-        range.end
+        // The scan of the index holds no lock.
+        let snapshot = self.catalog.read().clone();
+        let records = snapshot.find_records(file_number, ranges);
+        let mut catalog = self.catalog.write();
+        catalog.discard_receipts(file_number, ranges);
+        catalog.discard_records(&records)
     }
 }

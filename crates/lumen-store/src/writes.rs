@@ -60,12 +60,11 @@ impl Store {
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
             }
             let catalog = self.catalog.read();
-            let is_own = |id: &IdPrefix| {
-                catalog
-                    .get_location(id)
-                    .is_some_and(|location| location.origin() == Origin::Own)
-            };
-            let own_ids: Vec<_> = ids.iter().copied().filter(is_own).collect();
+            let own_ids: Vec<_> = ids
+                .iter()
+                .copied()
+                .filter(|id| catalog.is_own_record(id))
+                .collect();
             entries.extend(own_ids.chunks(MAX_IDS_PER_FRAME).map(|ids| {
                 LogEntry::Control(ControlEntry::Receipt {
                     ids: ids.to_vec(),

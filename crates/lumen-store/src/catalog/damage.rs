@@ -38,17 +38,27 @@ impl Damage {
 }
 
 impl Catalog {
-    /// Removes the records `ids`, which are indexed in the file `file_number`, as damaged.
-    pub fn discard_records(&mut self, file_number: u32, ids: &[IdPrefix]) {
-        self.files.mark_stale(file_number);
-        for id in ids {
-            self.damage.add_record(AddressRange::new(id.address(), 1));
+    /// Removes damaged records, except those that have moved from the given location.
+    /// Returns the number removed.
+    pub fn discard_records(&mut self, records: &[(IdPrefix, Location)]) -> usize {
+        let mut ids = Vec::new();
+        for &(id, location) in records {
+            if self.get_location(&id) == Some(location) {
+                self.files.mark_stale(location.file_number());
+                self.damage.add_record(AddressRange::new(id.address(), 1));
+                ids.push(id);
+            }
         }
-        self.remove_records(ids);
+        if let Some(first_id) = ids.first() {
+            tracing::warn!(record_count = ids.len(), %first_id, "damaged records left the index");
+            self.remove_records(&ids);
+        }
+        ids.len()
     }
 
-    /// Removes the receipts that overlap `range` of a file. Their records return to the outbox.
-    pub fn discard_receipts(&mut self, file_number: u32, range: Range<u64>) {
+    /// Removes the receipts that overlap the ascending, damaged `ranges` of a file. Their records
+    /// return to the outbox.
+    pub fn discard_receipts(&mut self, file_number: u32, ranges: &[Range<u64>]) {
         self.files.mark_stale(file_number);
         self.damage.event_count += 1;
         let receipts = self.receipts.iter_after(None);
@@ -57,43 +67,53 @@ impl Catalog {
                 receipt.location,
                 receipt.location.content_bytes(),
                 file_number,
-                &range,
+                ranges,
             )
         });
         for id in damaged.map(|(id, _)| id).collect::<Vec<_>>() {
             self.receipts.remove(&id);
             self.files.release_reference(file_number, 0);
-            if self
-                .get_location(&id)
-                .is_some_and(|location| location.origin() == crate::Origin::Own)
-            {
+            if self.is_own_record(&id) {
                 self.outbox.insert(id, ());
             }
         }
     }
 
-    /// Removes the records and receipts that overlap `range` of a file, by a scan of the whole
-    /// index. Returns the number of records.
-    pub fn discard_range(&mut self, file_number: u32, range: Range<u64>) -> usize {
-        let damaged = self.index.iter_range(AddressRange::FULL).filter(|entry| {
-            let location = Location::from_entry(entry);
-            overlaps(location, location.record_frame_bytes(), file_number, &range)
-        });
-        let ids: Vec<_> = damaged.map(|entry| entry.id).collect();
-        tracing::warn!(
-            file_number,
-            ?range,
-            record_count = ids.len(),
-            "a log file is damaged"
-        );
-        self.discard_records(file_number, &ids);
-        self.discard_receipts(file_number, range);
-        ids.len()
+    /// Scans the whole index for the records that overlap the ascending `ranges` of a file.
+    pub fn find_records(
+        &self,
+        file_number: u32,
+        ranges: &[Range<u64>],
+    ) -> Vec<(IdPrefix, Location)> {
+        self.index
+            .iter_range(AddressRange::FULL)
+            .map(|entry| (entry.id, Location::from_entry(&entry)))
+            .filter(|(_, location)| {
+                overlaps(
+                    *location,
+                    location.record_frame_bytes(),
+                    file_number,
+                    ranges,
+                )
+            })
+            .collect()
+    }
+
+    /// Removes the records and receipts that extend past the first `file_length` bytes of a file.
+    pub fn discard_file_tail(&mut self, file_number: u32, file_length: u64) {
+        let tail = file_length..u64::MAX;
+        let ranges = std::slice::from_ref(&tail);
+        self.discard_records(&self.find_records(file_number, ranges));
+        self.discard_receipts(file_number, ranges);
     }
 }
 
-fn overlaps(location: Location, frame_bytes: u64, file_number: u32, range: &Range<u64>) -> bool {
-    location.file_number() == file_number
-        && location.offset() < range.end
-        && range.start < location.offset() + frame_bytes
+fn overlaps(location: Location, frame_bytes: u64, file_number: u32, ranges: &[Range<u64>]) -> bool {
+    if location.file_number() != file_number {
+        return false;
+    }
+    let index = ranges.partition_point(|range| range.end <= location.offset());
+    ranges
+        .get(index)
+        .is_some_and(|range| range.start < location.offset() + frame_bytes)
 }

@@ -68,6 +68,10 @@ impl Catalog {
         self.index.get(id).as_ref().map(Location::from_entry)
     }
 
+    pub fn is_own_record(&self, id: &IdPrefix) -> bool {
+        self.get_location(id).map(Location::origin) == Some(Origin::Own)
+    }
+
     pub fn get_receipt_location(&self, id: &IdPrefix) -> Option<Location> {
         self.receipts.get(id).map(|receipt| receipt.location)
     }
@@ -213,7 +217,7 @@ impl Catalog {
             .get(file_number)
             .is_some_and(|file| file.reference_count > 0)
         {
-            self.discard_range(file_number, 0..u64::MAX);
+            self.discard_file_tail(file_number, 0);
         }
         self.files.remove(file_number);
     }

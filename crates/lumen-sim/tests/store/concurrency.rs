@@ -1,0 +1,128 @@
+//! Group commit, reads during an fsync, and the number of open files.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use lumen_sim::disk::SimulatedDisk;
+use lumen_store::{File, FileSystem, Origin, Store};
+use parking_lot::Mutex;
+
+use crate::support::*;
+
+/// Runs during each file sync. Every open file holds one reference.
+type SyncHook = Arc<Mutex<Box<dyn Fn() + Send>>>;
+
+struct Instrumented<T: ?Sized>(Arc<T>, SyncHook);
+
+impl FileSystem for Instrumented<dyn FileSystem> {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Instrumented(
+            self.0.create_file(name)?,
+            self.1.clone(),
+        )))
+    }
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Instrumented(
+            self.0.open_file(name)?,
+            self.1.clone(),
+        )))
+    }
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.0.list_files()
+    }
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.0.rename_file(old_name, new_name)
+    }
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+}
+
+impl File for Instrumented<dyn File> {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+    fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(data, offset)
+    }
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_length(length)
+    }
+    fn sync_data(&self) -> io::Result<()> {
+        self.1.lock()();
+        self.0.sync_data()
+    }
+}
+
+fn open_instrumented_store(disk: &SimulatedDisk, log_file_bytes: u64) -> (Arc<Store>, SyncHook) {
+    let hook: SyncHook = Arc::new(Mutex::new(Box::new(|| {})));
+    let file_system = Arc::new(Instrumented(disk.mount(), hook.clone()));
+    (
+        Arc::new(Store::open(file_system, create_options(log_file_bytes)).unwrap()),
+        hook,
+    )
+}
+
+#[test]
+fn reads_complete_during_an_fsync_and_see_only_durable_records() {
+    let (store, hook) = open_instrumented_store(&SimulatedDisk::new(0), 1 << 20);
+    let durable_records = create_records(0..2, 10);
+    store.append_records(&durable_records, Origin::Own).unwrap();
+    let weak_store = Arc::downgrade(&store);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    // A read that needed a lock of the syncing thread would deadlock here.
+    *hook.lock() = Box::new(move || {
+        let store = weak_store.upgrade().unwrap();
+        assert_holds_exactly(&store, &durable_records);
+        sender
+            .send((
+                store.get_statistics().pending_write_count,
+                scrub_store(&store),
+            ))
+            .unwrap();
+    });
+    store
+        .append_records(&create_records(2..4, 10), Origin::Own)
+        .unwrap();
+    assert_eq!(receiver.try_recv(), Ok((2, (2, 0))));
+}
+
+#[test]
+fn concurrent_appends_share_fsyncs() {
+    let disk = SimulatedDisk::new(0);
+    let (store, hook) = open_instrumented_store(&disk, 1 << 20);
+    *hook.lock() = Box::new(|| thread::sleep(Duration::from_millis(30)));
+    let records = create_records(0..160, 10);
+    thread::scope(|scope| {
+        for thread_records in records.chunks(10) {
+            scope.spawn(|| {
+                for batch in thread_records.chunks(1) {
+                    assert_eq!(
+                        store.append_records(batch, Origin::Replica).unwrap(),
+                        [true]
+                    );
+                }
+            });
+        }
+    });
+    assert!(disk.get_sync_count() < 80);
+    assert_holds_exactly(&open_store(&disk.clone_durable_image(), 1 << 20), &records);
+}
+
+#[test]
+fn open_file_count_is_bounded() {
+    let disk = SimulatedDisk::new(0);
+    let (store, hook) = open_instrumented_store(&disk, 100);
+    let records = create_records(0..300, 10);
+    store.append_records(&records, Origin::Replica).unwrap();
+    assert!(disk.read_files().len() >= 300);
+    assert_holds_exactly(&store, &records);
+    assert!(Arc::strong_count(&hook) < 70);
+}

@@ -1,0 +1,140 @@
+//! The quota, a full disk and the space that compaction returns.
+
+use lumen_core::{Timestamp, VerifiedRecord};
+use lumen_sim::disk::SimulatedDisk;
+use lumen_store::{Origin, Store, StoreError, StoreOptions};
+
+use crate::support::*;
+
+const QUOTA_BYTES: u64 = 1_000_000;
+
+fn create_quota_options(quota_bytes: u64) -> StoreOptions {
+    StoreOptions {
+        quota_bytes,
+        ..StoreOptions::default()
+    }
+}
+
+/// The disk is as large as the quota, so exceeding the quota for a moment fails an operation.
+fn create_store_with_quota() -> (SimulatedDisk, Store) {
+    let disk = SimulatedDisk::new(0);
+    disk.set_capacity(Some(QUOTA_BYTES));
+    let store = Store::open(disk.mount(), create_quota_options(QUOTA_BYTES)).unwrap();
+    (disk, store)
+}
+
+/// Appends records of 400 bytes until the store is full, and returns them.
+fn fill_store(store: &Store, first_timestamp_us: i64, origin: Origin) -> Vec<VerifiedRecord> {
+    let mut records = Vec::new();
+    loop {
+        let start = first_timestamp_us + records.len() as i64;
+        let batch = create_records(start..start + 5, 295);
+        match store.append_records(&batch, origin) {
+            Err(StoreError::Full) => return records,
+            result => assert_eq!(result.unwrap(), [true; 5]),
+        }
+        records.extend(batch);
+    }
+}
+
+#[test]
+fn deletion_and_compaction_work_at_the_quota() {
+    let (disk, store) = create_store_with_quota();
+    let mut records = Vec::new();
+    for cycle in 0..6 {
+        records.extend(fill_store(&store, cycle * 10_000, Origin::Replica));
+        assert!(records.len() as u64 >= create_quota_options(QUOTA_BYTES).get_record_capacity(400));
+        assert_eq!(
+            store
+                .append_records(&records[..1], Origin::Replica)
+                .unwrap(),
+            [false]
+        );
+        store.write_snapshot().unwrap();
+        store.write_snapshot().unwrap();
+        records.sort_by_key(|record| record.id().0[cycle as usize]);
+        for id in collect_ids(&records.split_off(records.len() * (5 - cycle as usize) / 6)) {
+            assert_eq!(store.delete_records(&[id]).unwrap(), 1);
+            store.run_maintenance().unwrap();
+        }
+        finish_maintenance(&store, &disk, || {});
+        assert_holds_exactly(&store, &records);
+        assert!(
+            store
+                .get_statistics()
+                .directory_bytes
+                .abs_diff(disk.get_used_bytes())
+                < 1000
+        );
+    }
+    assert!(disk.get_used_bytes() < QUOTA_BYTES / 20);
+}
+
+#[test]
+fn receipts_for_a_full_outbox_fit_the_quota() {
+    let (_, store) = create_store_with_quota();
+    let records = fill_store(&store, 0, Origin::Own);
+    store.write_snapshot().unwrap();
+    for id in collect_ids(&records) {
+        store
+            .mark_saved(&[(vec![id], create_replicas(1))], Timestamp(1))
+            .unwrap();
+    }
+    store.write_snapshot().unwrap();
+    assert_eq!(
+        store.list_saved_writes(Timestamp(1)).unwrap().len(),
+        records.len()
+    );
+}
+
+#[test]
+fn store_shrinks_to_a_lowered_quota() {
+    let (disk, store) = create_store_with_quota();
+    let mut records = fill_store(&store, 0, Origin::Replica);
+    store.write_snapshot().unwrap();
+    let store = Store::open(disk.mount(), create_quota_options(QUOTA_BYTES / 4)).unwrap();
+    assert_eq!(fill_store(&store, 10_000, Origin::Replica), []);
+    records.sort_by_key(|record| record.id());
+    store
+        .delete_records(&collect_ids(&records.split_off(300)))
+        .unwrap();
+    finish_maintenance(&store, &disk, || assert_holds_exactly(&store, &records));
+    assert!(fill_store(&store, 10_000, Origin::Replica).len() > 100);
+    assert!(disk.get_used_bytes() < QUOTA_BYTES / 4);
+}
+
+#[test]
+fn other_files_count_toward_the_quota() {
+    let disk = SimulatedDisk::new(0);
+    disk.mount()
+        .create_file("import-journal")
+        .unwrap()
+        .set_length(QUOTA_BYTES / 2)
+        .unwrap();
+    let store = Store::open(disk.mount(), create_quota_options(QUOTA_BYTES)).unwrap();
+    assert!(!fill_store(&store, 0, Origin::Replica).is_empty());
+    assert!(disk.get_used_bytes() < QUOTA_BYTES);
+}
+
+#[test]
+fn store_opens_on_a_full_disk_and_continues_when_space_returns() {
+    let disk = SimulatedDisk::new(0);
+    disk.set_capacity(Some(100_000));
+    let mut records = fill_store(&open_store(&disk, 30_000), 0, Origin::Replica);
+    disk.lose_power();
+    disk.set_capacity(Some(0));
+    let store = open_store(&disk, 30_000);
+    assert_holds_exactly(&store, &records);
+    assert_eq!(fill_store(&store, 10_000, Origin::Replica), []);
+    assert!(matches!(store.write_snapshot(), Err(StoreError::Full)));
+
+    disk.set_capacity(Some(200_000));
+    records.extend(fill_store(&store, 10_000, Origin::Replica));
+    assert!(records.len() > 440);
+    let stored_ids = read_all_ids(&open_store(&disk.clone_durable_image(), 30_000));
+    assert!(
+        collect_ids(&records)
+            .iter()
+            .all(|id| stored_ids.contains(id))
+    );
+}

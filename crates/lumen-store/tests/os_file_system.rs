@@ -1,0 +1,137 @@
+//! The store on the real file system, with real threads.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fs, thread};
+
+use lumen_core::{AddressRange, IdPrefix, SecretKey, Timestamp, VerifiedRecord};
+use lumen_store::{
+    LogCursor, Origin, OsFileSystem, StateFiles, Store, StoreError, StoreOptions, WriteState,
+};
+
+fn open_store(directory: &Path) -> Store {
+    let options = StoreOptions {
+        log_file_bytes: 8192,
+        ..StoreOptions::default()
+    };
+    Store::open(OsFileSystem::open(directory).unwrap(), options).unwrap()
+}
+
+fn create_records(author: u8, count: i64) -> Vec<VerifiedRecord> {
+    let key = SecretKey::from_bytes([author; 32]);
+    (0..count)
+        .map(|index| VerifiedRecord::sign(&key, Timestamp(index), &[7; 100]).unwrap())
+        .collect()
+}
+
+fn collect_ids(records: &[VerifiedRecord]) -> Vec<IdPrefix> {
+    records.iter().map(|record| record.id().prefix()).collect()
+}
+
+#[test]
+fn directory_is_private_and_locked_until_dropped() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("nested/data");
+    let files = StateFiles::new(OsFileSystem::open(&directory).unwrap());
+    files.write_value("key", 1, &5u8).unwrap();
+    let get_mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    assert_eq!(get_mode(&directory), 0o700);
+    assert_eq!(get_mode(&directory.join("key.state")), 0o600);
+    assert!(matches!(
+        OsFileSystem::open(&directory),
+        Err(StoreError::Locked)
+    ));
+
+    let reader = StateFiles::new(OsFileSystem::open_without_lock(&directory).unwrap());
+    assert!(reader.write_value("key", 1, &6u8).is_err());
+    assert_eq!(reader.read_value("key", 1).unwrap(), Some(5u8));
+    drop(files);
+    assert!(OsFileSystem::open(&directory).is_ok());
+}
+
+#[test]
+fn concurrent_appends_report_each_record_as_new_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let records = create_records(1, 600);
+    let new_count = AtomicUsize::new(0);
+    thread::scope(|scope| {
+        for batch_length in 5..13 {
+            let (store, records, new_count) = (&store, &records, &new_count);
+            scope.spawn(move || {
+                for batch in records.chunks(batch_length) {
+                    let origin = [Origin::Own, Origin::Replica][batch_length % 2];
+                    for (record, is_new) in batch
+                        .iter()
+                        .zip(store.append_records(batch, origin).unwrap())
+                    {
+                        new_count.fetch_add(is_new.into(), Ordering::Relaxed);
+                        assert!(store.contains_record(&record.id().prefix()));
+                    }
+                }
+            });
+        }
+    });
+    assert_eq!(new_count.into_inner(), records.len());
+    drop(store);
+    let statistics = open_store(directory.path()).get_statistics();
+    assert_eq!(
+        (statistics.record_count, statistics.pending_write_count),
+        (600, 600)
+    );
+}
+
+#[test]
+fn readers_of_an_old_snapshot_miss_nothing_during_compaction() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let (retained, deleted) = (create_records(1, 300), create_records(2, 3000));
+    for (own, replicas) in retained.chunks(3).zip(deleted.chunks(30)) {
+        store.append_records(own, Origin::Own).unwrap();
+        store
+            .mark_saved(&[(collect_ids(own), Vec::new())], Timestamp(1))
+            .unwrap();
+        store.append_records(replicas, Origin::Replica).unwrap();
+    }
+    let mut old_entries: Vec<_> = store.get_index().iter_range(AddressRange::FULL).collect();
+    old_entries.retain(|entry| Store::get_origin(entry) == Origin::Own);
+    let initial_bytes = store.get_statistics().directory_bytes;
+    let check_records = |store: &Store| {
+        assert_eq!(
+            store.read_records(&old_entries).unwrap().len(),
+            retained.len()
+        );
+        for entry in &old_entries {
+            assert!(matches!(
+                store.get_write_state(&entry.id),
+                Ok(Some(WriteState::Saved { .. }))
+            ));
+        }
+    };
+    thread::scope(|scope| {
+        let deleter = scope.spawn(|| {
+            for batch in deleted.chunks(30) {
+                assert_eq!(store.delete_records(&collect_ids(batch)).unwrap(), 30);
+                store.scrub_log(LogCursor::default(), 100_000).unwrap();
+            }
+        });
+        let compactor = scope.spawn(|| {
+            while !deleter.is_finished() {
+                store.run_maintenance().unwrap();
+            }
+            deleter.join().unwrap();
+            (0..150).for_each(|_| store.run_maintenance().unwrap());
+        });
+        while !compactor.is_finished() {
+            check_records(&store);
+        }
+    });
+    assert_eq!(store.take_damaged_ranges(), []);
+    assert!(store.get_statistics().directory_bytes < initial_bytes / 4);
+    drop(store);
+    fs::remove_file(directory.path().join("index.snapshot")).unwrap();
+    let store = open_store(directory.path());
+    check_records(&store);
+    assert_eq!(store.get_index().len(), retained.len());
+}
