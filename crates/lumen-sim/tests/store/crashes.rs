@@ -174,3 +174,31 @@ fn state_file_replacement_is_atomic() {
         assert!(value == new_value || result.is_err() && value == old_value);
     }
 }
+
+/// An interrupted compaction leaves two copies of a replica, and a tombstone names only the newer.
+#[test]
+fn deleted_record_does_not_return_from_the_source_of_an_interrupted_compaction() {
+    let records = create_records(0..20, 100);
+    for operation_index in 0..20 {
+        let disk = SimulatedDisk::new(0);
+        // Damage to the last record makes the newest file the next one to be compacted.
+        let append_with_damage = |records| {
+            let store = open_store(&disk, 1 << 20);
+            store.append_records(records, Origin::Replica).unwrap();
+            let (name, content) = disk.read_files().pop_last().unwrap();
+            disk.flip_bits(&name, content.len() as u64 - 50, 1);
+            scrub_store(&store);
+            store
+        };
+        let store = append_with_damage(&records[..2]);
+        disk.schedule_crash(operation_index, CrashKind::ProcessKill, || {});
+        let _ = store.run_maintenance();
+        disk.cancel_crash();
+
+        let store = append_with_damage(&records[2..]);
+        store.delete_records(&collect_ids(&records)).unwrap();
+        finish_maintenance(&store, &disk, || {
+            assert_eq!(lumen_store::read_stored_records(disk.mount()).unwrap(), [])
+        });
+    }
+}
