@@ -40,10 +40,15 @@ impl Identity {
         })
     }
 
-    /// Replaces the stored keys. Blocks.
-    pub fn write_keys(&self, files: &StateFiles) -> Result<(), StoreError> {
-        files.write_value(PEER_KEY_FILE, FORMAT_VERSION, &self.peer_key.to_bytes())?;
-        files.write_value(AUTHOR_KEY_FILE, FORMAT_VERSION, &self.author_key.to_bytes())
+    /// Reads the author key; `None` if the directory has none yet. Blocks.
+    pub fn read_author_key(files: &StateFiles) -> Result<Option<SecretKey>, StoreError> {
+        let seed = files.read_value(AUTHOR_KEY_FILE, FORMAT_VERSION)?;
+        Ok(seed.map(SecretKey::from_bytes))
+    }
+
+    /// Replaces the author key. Blocks.
+    pub fn write_author_key(files: &StateFiles, key: &SecretKey) -> Result<(), StoreError> {
+        files.write_value(AUTHOR_KEY_FILE, FORMAT_VERSION, &key.to_bytes())
     }
 }
 

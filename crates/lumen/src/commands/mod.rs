@@ -1,7 +1,23 @@
 //! The command line. Each command has its own module, with its `Arguments` and `run_command`.
 
+mod cluster;
+mod completions;
+mod coverage;
+mod demo;
+mod format;
+mod get;
+mod input;
+mod invite;
+mod key;
+mod leave;
+mod pause;
+mod peers;
+mod put;
 mod relay;
 mod run;
+mod scrub;
+mod status;
+mod sync;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -14,7 +30,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
-use crate::runtime::build_runtime;
+use crate::runtime::{build_runtime, listen_for_termination};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 
@@ -34,6 +50,38 @@ enum Command {
     Run(run::Arguments),
     /// Serve as a relay for peers behind NAT
     Relay(relay::Arguments),
+    /// Print a ticket with which another peer can join
+    Invite,
+    /// Sign and save one payload, and print the record's ID
+    Put(put::Arguments),
+    /// Print the payload of a record
+    Get(get::Arguments),
+    /// Show this peer's state and problems
+    Status,
+    /// List this peer's online neighbors
+    Peers,
+    /// Count the replicas around the whole ring
+    Coverage,
+    /// Run a sync round now and show its cost
+    Sync(sync::Arguments),
+    /// Verify the store and fetch damaged records again
+    Scrub,
+    /// Stop all network traffic
+    Pause,
+    /// Resume network traffic and catch up
+    Resume,
+    /// Hand off every record and exit
+    Leave(leave::Arguments),
+    /// Back up or restore the author key
+    #[command(subcommand)]
+    Key(key::Arguments),
+    /// Run a network of peer processes on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Arguments),
+    /// Show a peer catching up after a week offline, on a temporary local cluster
+    Demo(demo::Arguments),
+    /// Print a shell completion script
+    Completions(completions::Arguments),
 }
 
 impl Command {
@@ -41,6 +89,21 @@ impl Command {
         match self {
             Self::Run(arguments) => run::run_command(context, arguments).await,
             Self::Relay(arguments) => relay::run_command(context, arguments).await,
+            Self::Invite => invite::run_command(context).await,
+            Self::Put(arguments) => put::run_command(context, arguments).await,
+            Self::Get(arguments) => get::run_command(context, arguments).await,
+            Self::Status => status::run_command(context).await,
+            Self::Peers => peers::run_command(context).await,
+            Self::Coverage => coverage::run_command(context).await,
+            Self::Sync(arguments) => sync::run_command(context, arguments).await,
+            Self::Scrub => scrub::run_command(context).await,
+            Self::Pause => pause::run_command(context, true).await,
+            Self::Resume => pause::run_command(context, false).await,
+            Self::Leave(arguments) => leave::run_command(context, arguments).await,
+            Self::Key(arguments) => key::run_command(context, arguments),
+            Self::Cluster(arguments) => cluster::run_command(context, arguments).await,
+            Self::Demo(arguments) => demo::run_command(context, arguments).await,
+            Self::Completions(arguments) => completions::run_command(arguments),
         }
     }
 }
@@ -67,7 +130,6 @@ struct Context {
     json: bool,
 }
 
-#[allow(dead_code)]
 impl Context {
     fn get_data_directory(&self) -> anyhow::Result<PathBuf> {
         self.data_dir
@@ -112,6 +174,17 @@ fn execute_command(command_line: CommandLine) -> anyhow::Result<Outcome> {
     let result = runtime.block_on(command_line.command.dispatch(&command_line.context));
     runtime.shutdown_background();
     result
+}
+
+/// Drops `work` at SIGINT or SIGTERM, so that it removes the processes and files that it owns.
+async fn run_until_interrupted<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        () = listen_for_termination()? => anyhow::bail!("interrupted"),
+        result = work => result,
+    }
 }
 
 /// A peer that lost one of its tasks would look healthy while it no longer does its work.

@@ -1,0 +1,66 @@
+//! The file that describes a cluster between commands.
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::ClusterSpec;
+
+const FILE_NAME: &str = "cluster.json";
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub format_version: u16,
+    pub peer_count: usize,
+    pub replication: u8,
+    pub machine_count: Option<std::num::NonZeroUsize>,
+    pub run_options: Vec<String>,
+}
+
+impl Manifest {
+    pub const FORMAT_VERSION: u16 = 1;
+
+    pub fn get_path(directory: &Path) -> PathBuf {
+        directory.join(FILE_NAME)
+    }
+
+    /// `None` if `directory` holds no cluster.
+    pub fn read_file(directory: &Path) -> anyhow::Result<Option<Self>> {
+        let path = Self::get_path(directory);
+        let content = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let manifest: Self = serde_json::from_slice(&content)
+            .with_context(|| format!("invalid {}", path.display()))?;
+        let version = manifest.format_version;
+        ensure!(
+            version == Self::FORMAT_VERSION,
+            "{} has the unknown format_version {version}",
+            path.display()
+        );
+        Ok(Some(manifest))
+    }
+
+    pub fn write_file(&self, directory: &Path) -> std::io::Result<()> {
+        std::fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(&serde_json::to_vec_pretty(self)?)?;
+        file.as_file().sync_all()?;
+        file.persist(Self::get_path(directory))?;
+        Ok(())
+    }
+
+    pub fn build_spec(&self, directory: &Path) -> std::io::Result<ClusterSpec> {
+        Ok(ClusterSpec {
+            binary: std::env::current_exe()?,
+            directory: directory.into(),
+            replication: self.replication,
+            machine_count: self.machine_count.map_or(usize::MAX, usize::from),
+            extra_arguments: self.run_options.clone(),
+            is_detached: true,
+        })
+    }
+}

@@ -1,0 +1,280 @@
+//! `lumen cluster`: a network of background peers on loopback.
+
+mod manifest;
+mod status;
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context as _, ensure};
+use lumen_peer::NetworkChoice;
+use rustix::process::{Signal, kill_process};
+
+use self::manifest::Manifest;
+use super::{Context, Outcome, run_until_interrupted};
+use crate::client::Client;
+use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, poll_until, start_peers};
+use crate::data_directory::read_pid;
+
+const DEFAULT_PEER_COUNT: usize = 8;
+const MAX_PEER_COUNT: i64 = 10_000;
+/// How long `up` waits for every slice to be complete.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a peer may take to exit after a signal.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+const TICKET_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub(super) enum Arguments {
+    /// Start a cluster in the background and wait until every peer is complete
+    Up(UpArguments),
+    /// Show every peer
+    Status,
+    /// Stop peers and keep their data
+    Stop {
+        /// The peers to stop [default: all]
+        indexes: Vec<usize>,
+        /// Send SIGKILL, as in a crash
+        #[arg(long)]
+        kill: bool,
+    },
+    /// Start stopped peers
+    Start {
+        /// The peers to start [default: all]
+        indexes: Vec<usize>,
+    },
+    /// Stop the whole cluster; `up` starts it again
+    Down {
+        /// Also delete the records, keys and logs of its peers
+        #[arg(long)]
+        delete_data: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub(super) struct UpArguments {
+    /// The number of peers [default: 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_PEER_COUNT))]
+    peers: Option<u16>,
+    /// The number of machines that cover each address [default: 12]
+    #[arg(long, value_name = "N",
+        value_parser = clap::value_parser!(u8).range(i64::from(NetworkChoice::MIN_REPLICATION)..))]
+    replication: Option<u8>,
+    /// The number of distinct machine IDs [default: one per peer]
+    #[arg(long, value_name = "N")]
+    machines: Option<NonZeroUsize>,
+    /// Options of `lumen run` for every peer
+    #[arg(last = true)]
+    run_options: Vec<String>,
+}
+
+pub(super) async fn run_command(
+    context: &Context,
+    arguments: Arguments,
+) -> anyhow::Result<Outcome> {
+    let mut directory = std::path::absolute(context.get_data_directory()?)?;
+    if context.data_dir.is_none() {
+        directory.set_file_name("lumen-cluster");
+    }
+    let stored_manifest = Manifest::read_file(&directory)?;
+    let manifest = match &arguments {
+        Arguments::Up(arguments) => plan_cluster(&directory, stored_manifest, arguments)?,
+        _ => stored_manifest.with_context(|| {
+            format!(
+                "{} holds no cluster: run `lumen cluster up`, or pass its --data-dir",
+                directory.display()
+            )
+        })?,
+    };
+    let spec = manifest.build_spec(&directory)?;
+    let select = |indexes| select_peers(&spec, manifest.peer_count, indexes);
+    match arguments {
+        Arguments::Up(_) => {
+            manifest
+                .write_file(&directory)
+                .with_context(|| format!("cannot write to {}", directory.display()))?;
+            run_until_interrupted(start_cluster(spec.clone(), manifest.peer_count)).await?;
+        }
+        Arguments::Status => {}
+        Arguments::Stop { indexes, kill } => stop_peers(&select(indexes)?, kill).await?,
+        Arguments::Start { indexes } => {
+            let ticket = find_ticket(&select(Vec::new())?).await;
+            run_until_interrupted(start_stopped_peers(select(indexes)?, ticket)).await?;
+        }
+        Arguments::Down { delete_data } => {
+            let peers = select(Vec::new())?;
+            stop_peers(&peers, delete_data).await?;
+            let message = if delete_data {
+                delete_cluster(&directory, &peers)?;
+                "The cluster is stopped and deleted.".into()
+            } else {
+                format!(
+                    "The cluster is stopped. Its data stays in {}; --delete-data deletes it.",
+                    directory.display()
+                )
+            };
+            context.print_result(&serde_json::json!({"is_deleted": delete_data}), |_| message)?;
+            return Ok(Outcome::Success);
+        }
+    }
+    status::print_status(context, &spec, manifest.peer_count).await?;
+    Ok(Outcome::Success)
+}
+
+/// Combines the arguments with the settings of the stopped cluster in `directory`, if there is one.
+fn plan_cluster(
+    directory: &Path,
+    stored: Option<Manifest>,
+    arguments: &UpArguments,
+) -> anyhow::Result<Manifest> {
+    let stored_peer_count = stored.as_ref().map_or(0, |manifest| manifest.peer_count);
+    let mut manifest = stored.unwrap_or(Manifest {
+        format_version: Manifest::FORMAT_VERSION,
+        peer_count: DEFAULT_PEER_COUNT,
+        replication: arguments
+            .replication
+            .unwrap_or(NetworkChoice::DEFAULT_REPLICATION),
+        machine_count: None,
+        run_options: Vec::new(),
+    });
+    manifest.peer_count = arguments.peers.map_or(manifest.peer_count, usize::from);
+    manifest.machine_count = arguments.machines.or(manifest.machine_count);
+    manifest.run_options = arguments.run_options.clone();
+    ensure!(
+        manifest.peer_count >= stored_peer_count
+            && arguments
+                .replication
+                .is_none_or(|value| value == manifest.replication),
+        "{} holds a cluster with --peers {stored_peer_count} --replication {}: run `lumen cluster down \
+         --delete-data` first, or pass another --data-dir",
+        directory.display(),
+        manifest.replication
+    );
+    let spec = manifest.build_spec(directory)?;
+    for index in 0..manifest.peer_count {
+        let path = spec.build_peer_spec(index).data_directory;
+        ensure!(
+            index < stored_peer_count || !path.exists(),
+            "{} exists and belongs to no cluster: pass another --data-dir",
+            path.display()
+        );
+        ensure!(
+            read_pid(&path)?.is_none(),
+            "the cluster in {} is already running: use `lumen cluster status`, `start` or `down`",
+            directory.display()
+        );
+    }
+    Ok(manifest)
+}
+
+/// The peers at `indexes`, or all peers if it is empty.
+fn select_peers(
+    spec: &ClusterSpec,
+    peer_count: usize,
+    indexes: Vec<usize>,
+) -> anyhow::Result<Vec<PeerSpec>> {
+    let mut indexes = BTreeSet::from_iter(indexes);
+    match indexes.last() {
+        Some(&index) => ensure!(
+            index < peer_count,
+            "there is no peer {index}: the cluster has {peer_count}, numbered from 0"
+        ),
+        None => indexes.extend(0..peer_count),
+    }
+    Ok(indexes
+        .into_iter()
+        .map(|index| spec.build_peer_spec(index))
+        .collect())
+}
+
+async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<()> {
+    eprintln!(
+        "Starting {peer_count} peers in {}",
+        spec.directory.display()
+    );
+    let cluster = LocalCluster::start(spec, peer_count).await?;
+    cluster.wait_until_complete(COMPLETION_TIMEOUT).await?;
+    eprintln!(
+        "Ready. Try: lumen status --data-dir {:?}",
+        cluster.peers[0].spec.data_directory
+    );
+    cluster.peers.into_iter().for_each(PeerProcess::detach);
+    Ok(())
+}
+
+/// A ticket from any peer that answers, which lets a peer with an emptied directory join again.
+async fn find_ticket(peers: &[PeerSpec]) -> Option<String> {
+    for peer in peers {
+        if let Ok(client) = Client::from_data_directory(&peer.data_directory)
+            && let Ok(Ok(ticket)) =
+                tokio::time::timeout(TICKET_TIMEOUT, client.create_ticket()).await
+        {
+            return Some(ticket);
+        }
+    }
+    None
+}
+
+async fn start_stopped_peers(peers: Vec<PeerSpec>, ticket: Option<String>) -> anyhow::Result<()> {
+    let mut stopped_peers = Vec::new();
+    for peer in peers {
+        if read_pid(&peer.data_directory)?.is_none() {
+            stopped_peers.push(PeerSpec {
+                ticket: ticket.clone(),
+                ..peer
+            });
+        }
+    }
+    start_peers(stopped_peers)
+        .await?
+        .into_iter()
+        .for_each(PeerProcess::detach);
+    Ok(())
+}
+
+async fn stop_peers(peers: &[PeerSpec], is_forced: bool) -> anyhow::Result<()> {
+    if is_forced || signal_peers(peers, Signal::TERM).await.is_err() {
+        signal_peers(peers, Signal::KILL).await?;
+    }
+    Ok(())
+}
+
+/// Sends `signal` to each running peer and waits until all have exited.
+async fn signal_peers(peers: &[PeerSpec], signal: Signal) -> anyhow::Result<()> {
+    for peer in peers {
+        if let Some(pid) = read_pid(&peer.data_directory)? {
+            match kill_process(pid, signal) {
+                Err(rustix::io::Errno::SRCH) => {}
+                result => {
+                    result.with_context(|| format!("cannot signal process {}", pid.as_raw_pid()))?
+                }
+            }
+        }
+    }
+    for PeerSpec { data_directory, .. } in peers {
+        let description = format!("the peer in {} to exit", data_directory.display());
+        poll_until(&description, EXIT_TIMEOUT, || async {
+            Ok(read_pid(data_directory)?.is_none().then_some(()))
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+/// Deletes only the files that the cluster created, and `directory` if nothing else is in it.
+fn delete_cluster(directory: &Path, peers: &[PeerSpec]) -> std::io::Result<()> {
+    let allow_absent = |result: std::io::Result<()>| match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    for peer in peers {
+        allow_absent(std::fs::remove_dir_all(&peer.data_directory))?;
+        allow_absent(std::fs::remove_file(peer.get_log_path()))?;
+    }
+    std::fs::remove_file(Manifest::get_path(directory))?;
+    let _ = std::fs::remove_dir(directory);
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! `lumen coverage`.
+
+use std::collections::BTreeMap;
+
+use lumen_core::RING_LENGTH;
+use lumen_peer::reads::CoverageRange;
+
+use super::format::{format_range, format_ring_share, format_table};
+use super::{Context, Outcome};
+use crate::api::Coverage;
+
+/// A saved record is on this many machines, so fewer complete ones are reported as a shortfall.
+const MIN_COMPLETE_MACHINES: usize = 4;
+
+pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
+    let coverage = context.create_client()?.measure_coverage().await?;
+    context.print_result(&coverage, format_coverage)?;
+    Ok(if coverage.ranges.iter().any(is_under_replicated) {
+        Outcome::Incomplete
+    } else {
+        Outcome::Success
+    })
+}
+
+fn is_under_replicated(range: &CoverageRange) -> bool {
+    range.complete_machine_count < MIN_COMPLETE_MACHINES
+}
+
+fn format_coverage(coverage: &Coverage) -> String {
+    let mut length_by_machine_count = BTreeMap::<usize, u64>::new();
+    for range in &coverage.ranges {
+        *length_by_machine_count
+            .entry(range.complete_machine_count)
+            .or_default() += range.range.length();
+    }
+    let total: u64 = length_by_machine_count
+        .iter()
+        .map(|(&count, length)| count as u64 * length)
+        .sum();
+    let header = ["MACHINES WITH A COMPLETE COPY", "SHARE OF THE RING"].map(String::from);
+    let rows = length_by_machine_count
+        .iter()
+        .map(|(count, &length)| [count.to_string(), format_ring_share(length)]);
+    let mut text = format_table(std::iter::once(header).chain(rows));
+    text += &format!(
+        "\n\nMean: {:.1} machines",
+        total as f64 / RING_LENGTH as f64
+    );
+    for range in coverage
+        .ranges
+        .iter()
+        .filter(|range| is_under_replicated(range))
+    {
+        text += &format!(
+            "\nUnder-replicated: {} is complete on {} of the required {MIN_COMPLETE_MACHINES} machines",
+            format_range(range.range),
+            range.complete_machine_count
+        );
+    }
+    text
+}

@@ -1,0 +1,174 @@
+//! `lumen demo`: a peer misses a week and catches up, on a temporary local cluster.
+
+mod report;
+mod verification;
+mod writer;
+
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use lumen_core::{RING_LENGTH, Timestamp};
+use lumen_peer::{Clock, NetworkChoice, PeerStatus};
+use tokio_util::sync::CancellationToken;
+
+use self::report::Report;
+use self::writer::{SavedRecord, Writer};
+use super::format::format_ring_share;
+use super::{Context, Outcome, run_until_interrupted};
+use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess};
+use crate::runtime::SystemClock;
+use crate::workload::{HISTORY_DURATION, WEEK};
+
+/// The first peers take the writes. The next `CHURN_PEER_COUNT` fail during the catch-up.
+const WRITING_PEER_COUNT: usize = 4;
+const CHURN_PEER_COUNT: usize = 2;
+/// The promised convergence time. Every wait of the demo fails after it.
+const TIMEOUT: Duration = Duration::from_mins(10);
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    /// The number of peer processes
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(16..=1000))]
+    peers: u16,
+    /// The number of records: half before the peer goes offline, half during its week away
+    #[arg(long, value_name = "N", default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(100..=10_000_000))]
+    records: u32,
+}
+
+pub(super) async fn run_command(
+    context: &Context,
+    arguments: Arguments,
+) -> anyhow::Result<Outcome> {
+    let directory = tempfile::Builder::new().prefix("lumen-demo-").tempdir()?;
+    let mut spec = ClusterSpec::new(std::env::current_exe()?, directory.path());
+    spec.replication = NetworkChoice::MIN_REPLICATION;
+    let scenario = run_scenario(spec, arguments.peers.into(), arguments.records as usize / 2);
+    context.print_result(&run_until_interrupted(scenario).await?, Report::format_text)?;
+    Ok(Outcome::Success)
+}
+
+fn print_step(number: usize, description: &str) {
+    eprintln!("[{number}/6] {description}");
+}
+
+async fn run_scenario(
+    spec: ClusterSpec,
+    peer_count: usize,
+    phase_record_count: usize,
+) -> anyhow::Result<Report> {
+    print_step(1, &format!("Starting {peer_count} peer processes"));
+    let mut cluster = LocalCluster::start(spec, peer_count).await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    let clients = cluster.peers[..WRITING_PEER_COUNT]
+        .iter()
+        .map(|peer| peer.client().clone());
+    let mut writer = Writer::new(clients.collect());
+    let now = get_current_time();
+    let week_start = now.saturating_sub(WEEK);
+    let count_text = HumanCount(phase_record_count as u64);
+
+    print_step(
+        2,
+        &format!("Saving {count_text} observations from past years"),
+    );
+    let mut saved = writer
+        .save_period(
+            phase_record_count,
+            now.saturating_sub(HISTORY_DURATION)..week_start,
+        )
+        .await?;
+
+    let statuses = cluster.wait_until_complete(TIMEOUT).await?;
+    let index = select_returning_peer(&statuses)?;
+    print_step(3, &describe_failure(&statuses, index));
+    verification::wait_for_records(&cluster.peers[index], &saved).await?;
+    let ids_before = cluster.peers[index].client().list_local_ids().await?;
+    cluster.peers[index].kill();
+
+    print_step(
+        4,
+        &format!("Saving {count_text} more during its week offline, late uploads included"),
+    );
+    saved.extend(
+        writer
+            .save_period(phase_record_count, week_start..now)
+            .await?,
+    );
+
+    print_step(
+        5,
+        &format!(
+            "Restarting it while writes continue, {CHURN_PEER_COUNT} peers fail and {CHURN_PEER_COUNT} join"
+        ),
+    );
+    let stop_writing = CancellationToken::new();
+    let catch_up = async {
+        let _stop_writing_on_return = stop_writing.drop_guard_ref();
+        restart_under_churn(&mut cluster, index, &saved).await
+    };
+    let (concurrently_saved, (peer, status, catch_up_time)) =
+        tokio::try_join!(writer.save_until_cancelled(&stop_writing), catch_up)?;
+
+    print_step(6, "Comparing its disk with the writer's own list");
+    let mut report = Report::new(&status, catch_up_time, &saved, &ids_before);
+    saved.extend(concurrently_saved);
+    report.verified_record_count = verification::verify_disk(&peer, &saved).await?;
+    Ok(report)
+}
+
+/// Selects the largest partial slice among the peers that neither take writes nor fail.
+fn select_returning_peer(statuses: &[PeerStatus]) -> anyhow::Result<usize> {
+    (WRITING_PEER_COUNT + CHURN_PEER_COUNT..statuses.len())
+        .filter(|&index| statuses[index].slice.length() < RING_LENGTH)
+        .max_by_key(|&index| statuses[index].slice.length())
+        .context("no peer has a partial slice")
+}
+
+fn describe_failure(statuses: &[PeerStatus], index: usize) -> String {
+    let mut lengths: Vec<_> = statuses
+        .iter()
+        .map(|status| status.slice.length())
+        .collect();
+    let share = format_ring_share(lengths.swap_remove(index));
+    lengths.sort_unstable();
+    let [smallest, largest] = [lengths[0], lengths[lengths.len() - 1]].map(format_ring_share);
+    format!(
+        "Killing peer {index}, which holds {share} of the ring; the others hold {smallest} to {largest}"
+    )
+}
+
+/// Restarts the peer at `index`. Returns it, its status and the time since its start, once it
+/// holds all of `saved` that lies in its slice.
+async fn restart_under_churn(
+    cluster: &mut LocalCluster,
+    index: usize,
+    saved: &[SavedRecord],
+) -> anyhow::Result<(PeerProcess, PeerStatus, Duration)> {
+    let mut spec = cluster.peers[index].spec.clone();
+    // The peer must find the network through the contacts on its disk.
+    spec.ticket = None;
+    let churn = async {
+        cluster.peers[WRITING_PEER_COUNT..][..CHURN_PEER_COUNT]
+            .iter_mut()
+            .for_each(PeerProcess::kill);
+        cluster.add_peers(CHURN_PEER_COUNT).await
+    };
+    let catch_up = async {
+        let start = Instant::now();
+        let peer = PeerProcess::start(spec).await?;
+        let (status, end) = verification::wait_for_records(&peer, saved).await?;
+        Ok((peer, status, end - start))
+    };
+    Ok(tokio::try_join!(churn, catch_up)?.1)
+}
+
+fn get_current_time() -> Timestamp {
+    SystemClock::default().get_time()
+}
+
+/// Creates a bar on stderr that counts records and disappears when dropped.
+fn create_progress_bar(record_count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("      {bar:40} {human_pos}/{human_len} records");
+    ProgressBar::new(record_count as u64).with_style(style.expect("the template is valid"))
+}

@@ -1,0 +1,68 @@
+//! Comparison of a peer's disk with the writer's list.
+
+use std::collections::HashSet;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt};
+use lumen_core::ChunkState;
+use lumen_peer::PeerStatus;
+
+use super::writer::{SavedRecord, filter_by_slice};
+use super::{TIMEOUT, create_progress_bar};
+use crate::cluster::{PeerProcess, poll_until};
+
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// Waits until the peer is complete and lists all of `saved` that lies in its slice. Returns its
+/// status and the time at which that listing was requested.
+pub(super) async fn wait_for_records(
+    peer: &PeerProcess,
+    saved: &[SavedRecord],
+) -> anyhow::Result<(PeerStatus, Instant)> {
+    let progress = create_progress_bar(0);
+    poll_until(
+        "the peer to hold every saved record of its slice",
+        TIMEOUT,
+        || async {
+            let status = peer.client().get_status().await?;
+            progress.set_length(status.record_count + status.sync.remaining_record_count);
+            progress.set_position(status.record_count);
+            if status.state != ChunkState::Complete {
+                return Ok(None);
+            }
+            let listing_time = Instant::now();
+            let stored_ids = peer.client().list_local_ids().await?;
+            let has_all = filter_by_slice(saved, status.slice)
+                .all(|record| stored_ids.binary_search(&record.id).is_ok());
+            Ok(has_all.then_some((status, listing_time)))
+        },
+    )
+    .await
+}
+
+/// Checks that the peer stores nothing but `saved`, and reads back and verifies each of those
+/// records that lies in its slice. Returns their number.
+pub(super) async fn verify_disk(peer: &PeerProcess, saved: &[SavedRecord]) -> anyhow::Result<u64> {
+    let (status, _) = wait_for_records(peer, saved).await?;
+    let saved_ids: HashSet<_> = saved.iter().map(|record| record.id).collect();
+    for id in peer.client().list_local_ids().await? {
+        ensure!(
+            saved_ids.contains(&id),
+            "the peer stores record {id}, which was never written"
+        );
+    }
+    let progress = create_progress_bar(filter_by_slice(saved, status.slice).count());
+    let reads = filter_by_slice(saved, status.slice).map(async |record| {
+        let stored = peer.client().read_local_record(record.id).await?;
+        progress.inc(1);
+        stored
+            .map(drop)
+            .with_context(|| format!("the peer lists record {} but does not return it", record.id))
+    });
+    futures::stream::iter(reads)
+        .buffer_unordered(MAX_CONCURRENT_READS)
+        .try_collect::<()>()
+        .await?;
+    Ok(progress.position())
+}

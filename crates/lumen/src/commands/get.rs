@@ -1,0 +1,49 @@
+//! `lumen get`.
+
+use std::io::{IsTerminal, Write};
+
+use lumen_core::RecordId;
+
+use super::format::escape_control_characters;
+use super::{Context, Outcome};
+use crate::api::DecodedRecord;
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    /// The record's ID: 64 hexadecimal digits
+    id: RecordId,
+    /// Print the whole signed record
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+}
+
+pub(super) async fn run_command(
+    context: &Context,
+    arguments: Arguments,
+) -> anyhow::Result<Outcome> {
+    let Some(record) = context.create_client()?.read_record(arguments.id).await? else {
+        eprintln!("error: record {} does not exist", arguments.id);
+        return Ok(Outcome::NotFound);
+    };
+    let bytes = if arguments.raw {
+        record.bytes()
+    } else {
+        record.payload()
+    };
+    let mut stdout = std::io::stdout();
+    if context.json {
+        writeln!(
+            stdout,
+            "{}",
+            serde_json::to_string(&DecodedRecord::from(&*record))?
+        )?;
+    } else if stdout.is_terminal() {
+        for line in String::from_utf8_lossy(bytes).lines() {
+            writeln!(stdout, "{}", escape_control_characters(line))?;
+        }
+    } else {
+        stdout.write_all(bytes)?;
+    }
+    stdout.flush()?;
+    Ok(Outcome::Success)
+}

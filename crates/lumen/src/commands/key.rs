@@ -1,0 +1,143 @@
+//! `lumen key export` and `lumen key import`. Neither destroys a key.
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, bail};
+use lumen_core::SecretKey;
+use lumen_peer::Identity;
+use lumen_store::{OsFileSystem, StateFiles, StoreError};
+use serde_json::json;
+
+use super::input::read_input;
+use super::{Context, Outcome};
+
+/// The text form is this prefix, the seed and the public key, which detects a mistyped digit.
+const TEXT_PREFIX: &str = "lumen-author-key-v1:";
+const MAX_KEY_FILE_BYTES: usize = 1024;
+
+#[derive(clap::Subcommand)]
+pub(super) enum Arguments {
+    /// Write the secret author key to a new file that only you can read
+    Export {
+        /// `-` is stdout
+        #[arg(default_value = "-")]
+        file: PathBuf,
+    },
+    /// Sign with an exported key from now on, keeping a backup of the current one
+    Import {
+        /// `-` is stdin
+        #[arg(default_value = "-")]
+        file: PathBuf,
+    },
+}
+
+pub(super) fn run_command(context: &Context, arguments: Arguments) -> anyhow::Result<Outcome> {
+    match arguments {
+        Arguments::Export { file } => export_key(context, &file)?,
+        Arguments::Import { file } => import_key(context, &file)?,
+    }
+    Ok(Outcome::Success)
+}
+
+fn export_key(context: &Context, path: &Path) -> anyhow::Result<()> {
+    let directory = context.get_data_directory()?;
+    let describe_absence = || {
+        format!(
+            "{} has no author key: `lumen run` creates one",
+            directory.display()
+        )
+    };
+    let file_system = OsFileSystem::open_without_lock(&directory).with_context(describe_absence)?;
+    let key =
+        Identity::read_author_key(&StateFiles::new(file_system))?.with_context(describe_absence)?;
+    let author = key.public_key();
+    if path == "-" {
+        return context.print_result(&json!({"author": author, "key": format_key(&key)}), |_| {
+            format_key(&key)
+        });
+    }
+    write_key_file(path, &key)?;
+    context.print_result(&json!({"author": author}), |_| {
+        format!(
+            "Wrote the key of author {author} to {}. Keep it secret.",
+            path.display()
+        )
+    })
+}
+
+fn import_key(context: &Context, path: &Path) -> anyhow::Result<()> {
+    let key = read_key_file(path)?;
+    let author = key.public_key();
+    let directory = context.get_data_directory()?;
+    let files = match OsFileSystem::open(&directory) {
+        Err(StoreError::Locked) => bail!(
+            "a peer is running in {}: stop it first",
+            directory.display()
+        ),
+        result => StateFiles::new(result?),
+    };
+    let mut backup_file = None;
+    if let Some(previous_key) = Identity::read_author_key(&files)?
+        && previous_key.public_key() != author
+    {
+        let path = directory.join(format!(
+            "replaced-author-{:.16}.key",
+            previous_key.public_key()
+        ));
+        write_key_file(&path, &previous_key)?;
+        eprintln!("The previous key is kept in {}.", path.display());
+        backup_file = Some(path.display().to_string());
+    }
+    Identity::write_author_key(&files, &key)?;
+    context.print_result(
+        &json!({"author": author, "backup_file": backup_file}),
+        |_| format!("The peer now signs as author {author}."),
+    )
+}
+
+fn format_key(key: &SecretKey) -> String {
+    format!(
+        "{TEXT_PREFIX}{}:{}",
+        hex::encode(key.to_bytes()),
+        key.public_key()
+    )
+}
+
+fn parse_key(text: &[u8]) -> Option<SecretKey> {
+    let (seed, author) = str::from_utf8(text)
+        .ok()?
+        .trim()
+        .strip_prefix(TEXT_PREFIX)?
+        .split_once(':')?;
+    let key = SecretKey::from_bytes(hex::FromHex::from_hex(seed).ok()?);
+    (author.parse() == Ok(key.public_key())).then_some(key)
+}
+
+fn read_key_file(path: &Path) -> anyhow::Result<SecretKey> {
+    parse_key(&read_input(path, MAX_KEY_FILE_BYTES)?)
+        .context("the input is not an intact key from `lumen key export`")
+}
+
+/// Creates a durable file that only its owner can read. An existing file must hold the same key.
+fn write_key_file(path: &Path, key: &SecretKey) -> anyhow::Result<()> {
+    let create_file = || -> std::io::Result<()> {
+        let mut directory = std::path::absolute(path)?;
+        directory.pop();
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+        writeln!(file, "{}", format_key(key))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        std::fs::File::open(directory)?.sync_all()
+    };
+    match create_file() {
+        Err(error)
+            if error.kind() == ErrorKind::AlreadyExists
+                && read_key_file(path)
+                    .is_ok_and(|stored| stored.public_key() == key.public_key()) =>
+        {
+            Ok(())
+        }
+        result => result.with_context(|| format!("cannot create {}", path.display())),
+    }
+}

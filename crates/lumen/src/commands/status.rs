@@ -1,0 +1,54 @@
+//! `lumen status`.
+
+use indicatif::HumanCount;
+use lumen_core::ChunkState;
+use lumen_peer::PeerStatus;
+
+use super::format::{format_bytes, format_fields, format_range, format_state};
+use super::{Context, Outcome};
+
+pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
+    context.print_result(&context.create_client()?.get_status().await?, format_status)?;
+    Ok(Outcome::Success)
+}
+
+fn format_status(status: &PeerStatus) -> String {
+    let explanation = match status.state {
+        ChunkState::Syncing => "looking for records that this peer missed",
+        ChunkState::Partial => "in sync with the online peers, but older records may be missing",
+        ChunkState::Complete => "the slice is up to date",
+    };
+    let (used, quota) = (
+        format_bytes(status.store.directory_bytes),
+        format_bytes(status.disk_quota_bytes),
+    );
+    let (sent, received) = (
+        format_bytes(status.bytes_sent),
+        format_bytes(status.bytes_received),
+    );
+    let mut text = format_fields([
+        (
+            "State",
+            format!("{}: {explanation}", format_state(status.state)),
+        ),
+        ("Slice", format_range(status.slice)),
+        ("Records", HumanCount(status.record_count).to_string()),
+        (
+            "Pending writes",
+            HumanCount(status.pending_write_count).to_string(),
+        ),
+        ("Neighbors", status.neighbor_count.to_string()),
+        ("Disk", format!("{used} of {quota}")),
+        (
+            "Traffic",
+            format!("{sent} sent, {received} received since the start"),
+        ),
+        ("Peer ID", status.peer_id.to_string()),
+        ("Author", status.author.to_string()),
+        ("Machine ID", status.machine_id.to_string()),
+    ]);
+    for problem in &status.problems {
+        text += &format!("\n\nProblem: {}", problem.message);
+    }
+    text
+}

@@ -1,0 +1,182 @@
+//! The responses of the HTTP API to valid requests.
+
+use anyhow::Result;
+use bytes::Bytes;
+use hyper::Method;
+use lumen::api::{DecodedRecord, ListParameters, RecordPage};
+use lumen::client::Client;
+use lumen_core::{Record, RecordId, append_to_record_stream};
+use serde_json::json;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn write_status_codes_are_2xx_only_after_a_save() -> Result<()> {
+    let mut stream = Vec::new();
+    append_to_record_stream(&mut stream, &sign_record(0, 0, b"lynx"));
+    for (peer_count, timeout_ms, expected_statuses) in
+        [(3, 100, [503, 503]), (4, TIMEOUT.as_millis(), [201, 200])]
+    {
+        let cluster = TestCluster::start(peer_count).await?;
+        let client = cluster.get_client(0);
+        for (path, expected_status) in ["/v1/records", "/v1/records/batch"]
+            .into_iter()
+            .zip(expected_statuses)
+        {
+            let request =
+                client.build_request(Method::POST, &format!("{path}?timeout_ms={timeout_ms}"));
+            assert_eq!(
+                client
+                    .send_request(request, stream.clone().into())
+                    .await?
+                    .status(),
+                expected_status
+            );
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn resubmission_is_idempotent_and_results_survive_a_restart() -> Result<()> {
+    let mut cluster = TestCluster::start(4).await?;
+    let records = create_records(0..20);
+    save_records(cluster.get_client(0), &records).await?;
+    let results = save_records(
+        cluster.get_client(0),
+        &[&records[..], &records[..]].concat(),
+    )
+    .await?;
+    cluster.peers[0].restart().await?;
+    let client = cluster.get_client(0);
+    assert_eq!(
+        client.get_write_result(results[0].id).await?.as_ref(),
+        Some(&results[0])
+    );
+    assert_eq!(client.get_status().await?.record_count, 20);
+    Ok(())
+}
+
+#[tokio::test]
+async fn record_is_decoded_only_for_clients_that_accept_json() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let client = cluster.get_client(0);
+    let record = sign_record(0, -5, b"<b>");
+    let id = client
+        .write_records(std::slice::from_ref(&record), Default::default())
+        .await?[0]
+        .id;
+    let read_as = |media_type| {
+        let request = client.build_request(Method::GET, &format!("/v1/records/{id}"));
+        client.send_request(request.header("accept", media_type), Bytes::new())
+    };
+    let response = read_as("text/html, */*").await?;
+    assert_eq!(
+        response.headers()["content-type"],
+        "application/octet-stream"
+    );
+    assert_eq!(response.headers()["x-content-type-options"], "nosniff");
+    assert_eq!(response.body(), &record);
+    let expected = json!({
+        "id": id,
+        "author": create_author_key(0).public_key(),
+        "timestamp_us": -5,
+        "payload_base64": "PGI+",
+        "payload_text": "<b>",
+        "signature": hex::encode(&record[record.len() - 64..]),
+    });
+    assert_eq!(
+        serde_json::from_slice::<serde_json::Value>(read_as("application/json").await?.body())?,
+        expected
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn local_ids_status_and_metrics_agree() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let client = cluster.get_client(0);
+    assert_eq!(client.list_local_ids().await?, []);
+    let records = create_records(0..10_000);
+    client.write_records(&records, Default::default()).await?;
+    let mut expected_ids: Vec<_> = records.iter().map(compute_id).collect();
+    expected_ids.sort();
+    assert_eq!(client.list_local_ids().await?, expected_ids);
+    assert_eq!(client.get_status().await?.record_count, 10_000);
+    assert!(
+        str::from_utf8(&client.get_bytes("/metrics").await?)?.contains("\nlumen_records 10000")
+    );
+    Ok(())
+}
+
+async fn list_all_pages(client: &Client, mut parameters: ListParameters) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    loop {
+        let page = client.list_records(&parameters).await?;
+        assert_eq!(page.uncovered_ranges, []);
+        assert!(
+            parameters
+                .limit
+                .is_none_or(|limit| page.records.len() <= limit)
+        );
+        records.extend(page.records);
+        parameters.cursor = page.next_cursor;
+        if parameters.cursor.is_none() {
+            return Ok(records);
+        }
+    }
+}
+
+#[tokio::test]
+async fn listing_pages_through_the_filtered_records_of_the_whole_ring() -> Result<()> {
+    let cluster = TestCluster::start(12).await?;
+    let encoded_records = create_records(0..600);
+    save_records(cluster.get_client(0), &encoded_records).await?;
+    cluster
+        .wait_for_convergence(&encoded_records, TIMEOUT)
+        .await?;
+    let mut records = encoded_records
+        .into_iter()
+        .map(Record::decode)
+        .collect::<Result<Vec<_>, _>>()?;
+    records.sort_by_key(Record::id);
+    let client = cluster.get_client(11);
+    assert_eq!(
+        list_all_pages(
+            client,
+            ListParameters {
+                limit: Some(70),
+                ..Default::default()
+            }
+        )
+        .await?,
+        records
+    );
+
+    let body = client
+        .get_bytes("/v1/records?since_us=&until_us=&author=")
+        .await?;
+    let page: RecordPage<DecodedRecord> = serde_json::from_slice(&body)?;
+    let is_in_page = |id: &RecordId| page.next_cursor.is_none_or(|cursor| id.prefix() < cursor);
+    assert!(
+        page.records
+            .iter()
+            .map(|record| record.id)
+            .eq(records.iter().map(Record::id).filter(is_in_page))
+    );
+
+    let author = create_author_key(1).public_key();
+    records.retain(|record| record.author() == author);
+    let mut timestamps: Vec<_> = records.iter().map(|record| record.timestamp().0).collect();
+    timestamps.sort();
+    let (since_us, until_us) = (timestamps[50], timestamps[150]);
+    records.retain(|record| (since_us..until_us).contains(&record.timestamp().0));
+    let filter = ListParameters {
+        since_us: Some(since_us),
+        until_us: Some(until_us),
+        author: Some(author),
+        ..Default::default()
+    };
+    assert_eq!(list_all_pages(client, filter).await?, records);
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! Tests of real `lumen` processes on loopback, with default timers and fsync.
+
+mod api;
+mod cluster_commands;
+mod commands;
+mod invalid_input;
+mod promises;
+mod recovery;
+mod run;
+mod support;

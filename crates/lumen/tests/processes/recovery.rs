@@ -1,0 +1,87 @@
+//! Peers that restart under changed conditions.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use lumen::api::WriteStatus;
+use lumen::cluster::PeerProcess;
+use lumen_core::{ChunkState, RING_LENGTH};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn peer_that_starts_offline_takes_writes_and_saves_them_later() -> Result<()> {
+    let mut cluster = TestCluster::start(5).await?;
+    let records = create_records(0..2);
+    save_records(cluster.get_client(4), &records[..1]).await?;
+    for peer in &mut cluster.peers {
+        peer.terminate().await?;
+        peer.spec.ticket = None;
+    }
+    cluster.peers[4].restart().await?;
+    assert_readable(cluster.get_client(4), &records[..1]).await?;
+    let result = cluster
+        .get_client(4)
+        .write_records(&records[1..], Duration::from_millis(200))
+        .await?
+        .remove(0);
+    assert_eq!(result.status, WriteStatus::Pending);
+
+    cluster.peers[4].restart().await?;
+    let status = cluster.get_client(4).get_status().await?;
+    assert_eq!(
+        (status.state, status.pending_write_count),
+        (ChunkState::Syncing, 1)
+    );
+    assert_eq!(status.problems[0].code, "no_contacts");
+
+    futures::future::try_join_all(cluster.peers[..4].iter_mut().map(PeerProcess::restart)).await?;
+    wait_until_saved(cluster.get_client(4), result.id).await?;
+    assert_readable(cluster.get_client(0), &records).await
+}
+
+#[tokio::test]
+async fn peer_with_an_empty_disk_fetches_its_slice() -> Result<()> {
+    let mut cluster = TestCluster::start(6).await?;
+    let records = create_records(0..2000);
+    save_records(cluster.get_client(1), &records).await?;
+    cluster.wait_for_convergence(&records, TIMEOUT).await?;
+    let founder = &mut cluster.peers[0];
+    founder.kill();
+    std::fs::remove_dir_all(&founder.spec.data_directory)?;
+    founder.restart().await?;
+    assert!(founder.wait_until_complete(TIMEOUT).await?.record_count > 0);
+    assert_eq!(count_missing_records(founder, &records).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn lowered_disk_quota_shrinks_the_slice_by_handoff() -> Result<()> {
+    const QUOTA_BYTES: u64 = 8_000_000;
+    let mut cluster = TestCluster::start(5).await?;
+    let records = create_records_of_size(0..3000, 4000);
+    save_records(cluster.get_client(0), &records).await?;
+    cluster.wait_for_convergence(&records, TIMEOUT).await?;
+    let peer = &mut cluster.peers[4];
+    let status = peer.client().get_status().await?;
+    assert!(status.store.directory_bytes > QUOTA_BYTES && status.slice.length() == RING_LENGTH);
+
+    peer.spec.extra_arguments.push("--disk-quota=8MB".into());
+    peer.restart().await?;
+    let status = peer
+        .wait_for_status(TIMEOUT, |status| {
+            status.state == ChunkState::Complete && status.store.directory_bytes <= QUOTA_BYTES
+        })
+        .await?;
+    assert!(
+        status.slice.length() < RING_LENGTH && status.record_count > 0,
+        "{status:?}"
+    );
+    let entries = std::fs::read_dir(&peer.spec.data_directory)?;
+    let file_bytes: u64 = entries
+        .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+        .sum();
+    assert!(file_bytes <= QUOTA_BYTES, "{file_bytes}");
+    assert_eq!(count_missing_records(peer, &records).await?, 0);
+    assert_readable(peer.client(), &records).await
+}

@@ -1,0 +1,125 @@
+//! The options and life cycle of `lumen run`.
+
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::Result;
+use lumen::client::Client;
+use lumen::cluster::{PeerProcess, PeerSpec};
+use lumen_net::{PeerAddress, Ticket};
+use rustix::process::Signal;
+
+use crate::support::*;
+
+async fn get_own_address(client: &Client) -> Result<PeerAddress> {
+    let peer_id = client.get_status().await?.peer_id;
+    let ticket: Ticket = client.create_ticket().await?.parse()?;
+    Ok(ticket
+        .contacts
+        .into_iter()
+        .find(|contact| contact.peer_id == peer_id)
+        .unwrap())
+}
+
+#[tokio::test]
+async fn peer_exits_cleanly_on_a_signal_and_keeps_its_identity_and_address() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let peer = &mut cluster.peers[0];
+    peer.spec.new_network_replication = None;
+    let (address, token) = (
+        get_own_address(peer.client()).await?,
+        peer.client().token().to_owned(),
+    );
+    let token_file = peer.spec.data_directory.join("api-token").metadata()?;
+    assert_eq!(token_file.permissions().mode() & 0o777, 0o600);
+    for signal in [Signal::TERM, Signal::INT] {
+        peer.send_signal(signal)?;
+        assert!(peer.wait_for_exit(TIMEOUT).await?.success());
+        peer.restart().await?;
+        assert_eq!(get_own_address(peer.client()).await?, address);
+        assert_eq!(peer.client().token(), token);
+    }
+
+    peer.kill();
+    let _port_occupant = std::net::UdpSocket::bind(address.socket_addresses[0])?;
+    peer.restart().await?;
+    assert_ne!(get_own_address(peer.client()).await?, address);
+    Ok(())
+}
+
+#[tokio::test]
+async fn flag_overrides_variable_which_overrides_config_file() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let spec = PeerSpec::new(BINARY, directory.path().join("peer"), "laptop");
+    std::fs::create_dir(&spec.data_directory)?;
+    std::fs::write(
+        spec.data_directory.join("config.toml"),
+        "new_network = true\ndisk_quota = \"1GB\"",
+    )?;
+    let mut peer = PeerProcess::start(spec).await?;
+    assert_eq!(
+        peer.client().get_status().await?.disk_quota_bytes,
+        1_000_000_000
+    );
+
+    peer.spec.command_prefix = vec!["env".into(), "LUMEN_DISK_QUOTA=2.5GB".into()];
+    peer.restart().await?;
+    assert_eq!(
+        peer.client().get_status().await?.disk_quota_bytes,
+        2_500_000_000
+    );
+
+    peer.spec.extra_arguments.push("--disk-quota=3GiB".into());
+    peer.restart().await?;
+    assert_eq!(peer.client().get_status().await?.disk_quota_bytes, 3 << 30);
+    Ok(())
+}
+
+#[test]
+fn invalid_options_are_named_in_the_error() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let cases: [(&[&str], _, _); 7] = [
+        (&[], 1, "--new-network or --join"),
+        (&["--join=abc"], 1, "invalid ticket"),
+        (&["--new-network", "--join=abc"], 2, "cannot be used with"),
+        (&["--new-network", "--replication=4"], 2, "--replication"),
+        (&["--new-network", "--disk-quota=much"], 2, "--disk-quota"),
+        (
+            &["--new-network", "--upload-limit=5"],
+            1,
+            "--upload-limit is 5 B",
+        ),
+        (&["--new-network", "--machine-id="], 1, "machine ID"),
+    ];
+    let build_run_command = || build_command(directory.path(), &["run", "--machine-id=laptop"]);
+    for (options, expected_code, expected_message) in cases {
+        assert_failure(
+            build_run_command().args(options),
+            expected_code,
+            expected_message,
+        );
+    }
+    std::fs::write(directory.path().join("config.toml"), "disk_qouta = \"1GB\"")?;
+    assert_failure(&mut build_run_command(), 1, "unknown field `disk_qouta`");
+    Ok(())
+}
+
+#[tokio::test]
+async fn directory_of_a_running_peer_or_of_another_network_is_refused() -> Result<()> {
+    let (mut cluster, other_cluster) = (TestCluster::start(1).await?, TestCluster::start(1).await?);
+    let mut command = cluster.build_command(0, &["run", "--machine-id=laptop"]);
+    assert_failure(&mut command, 1, "another process");
+    cluster.build_command(0, &["status"]).assert().success();
+
+    cluster.peers[0].kill();
+    assert_failure(
+        &mut cluster.build_command(0, &["status"]),
+        1,
+        "no peer is running",
+    );
+    assert_failure(
+        command.args(["--join", &other_cluster.create_ticket().await?]),
+        1,
+        "different network",
+    );
+    Ok(())
+}
