@@ -8,9 +8,10 @@ use std::ops::Range;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
+pub(crate) use self::node::MAX_LEAF_ENTRIES;
 use self::node::{Content, Node, to_sort_key};
-use self::query::Subtree;
 pub(crate) use self::query::to_intervals;
+use self::query::{LeafPart, Subtree};
 use crate::lthash::LtHash;
 
 /// One record in the index.
@@ -139,12 +140,16 @@ impl RegionIndex {
             .map_or(0, |root| root.count_entries(interval, time_bound))
     }
 
-    pub(crate) fn iter_interval(&self, interval: Range<u64>) -> impl Iterator<Item = &IndexEntry> {
+    pub(crate) fn iter_leaves(&self, interval: Range<u64>) -> impl Iterator<Item = LeafPart<'_>> {
         self.subtree()
             .map(|root| root.iter_leaves(interval))
             .into_iter()
             .flatten()
-            .flatten()
+    }
+
+    pub(crate) fn iter_interval(&self, interval: Range<u64>) -> impl Iterator<Item = &IndexEntry> {
+        self.iter_leaves(interval)
+            .flat_map(|(leaf, indexes)| &leaf[indexes])
     }
 
     pub(crate) fn accumulate_hash(

@@ -8,7 +8,7 @@ use super::IndexEntry;
 use crate::lthash::LtHash;
 
 /// A leaf is reallocated at its exact size on every update, so it is small.
-pub(super) const MAX_LEAF_ENTRIES: usize = 64;
+pub(crate) const MAX_LEAF_ENTRIES: usize = 64;
 /// Trades the 2 kB hash of a branch against the entries that are hashed at the ends of a range.
 pub(super) const MAX_BRANCH_CHILDREN: usize = 32;
 

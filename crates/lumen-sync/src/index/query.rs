@@ -1,6 +1,7 @@
 //! Queries over an interval of addresses that does not wrap.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use lumen_core::{AddressRange, RING_LENGTH, Timestamp};
 
@@ -15,6 +16,9 @@ pub(crate) fn to_intervals(range: AddressRange) -> impl Iterator<Item = Range<u6
         start..start + part.length()
     })
 }
+
+/// A leaf with the indexes of its selected entries.
+pub(crate) type LeafPart<'a> = (&'a Arc<[IndexEntry]>, Range<usize>);
 
 /// A node with an exclusive upper bound of its addresses.
 #[derive(Clone, Copy)]
@@ -56,24 +60,24 @@ impl<'a> Subtree<'a> {
         })
     }
 
-    /// The part of this leaf's `entries` that lies in `interval`.
-    fn clip_entries(self, entries: &'a [IndexEntry], interval: &Range<u64>) -> &'a [IndexEntry] {
+    /// The indexes of this leaf's `entries` that lie in `interval`.
+    fn find_indexes(self, entries: &[IndexEntry], interval: &Range<u64>) -> Range<usize> {
         if self.is_within(interval) {
-            return entries;
+            return 0..entries.len();
         }
         let find_index =
             |address| entries.partition_point(|entry| u64::from(entry.id.address()) < address);
-        &entries[find_index(interval.start)..find_index(interval.end)]
+        find_index(interval.start)..find_index(interval.end)
     }
 
-    /// Iterates over the entries in `interval`, one leaf at a time.
-    pub fn iter_leaves(self, interval: Range<u64>) -> impl Iterator<Item = &'a [IndexEntry]> {
+    /// Iterates over the leaves that overlap `interval`.
+    pub fn iter_leaves(self, interval: Range<u64>) -> impl Iterator<Item = LeafPart<'a>> {
         let mut stack = vec![self];
         std::iter::from_fn(move || {
             loop {
                 let subtree = stack.pop()?;
                 if let Content::Leaf(entries) = &subtree.node.content {
-                    return Some(subtree.clip_entries(entries, &interval));
+                    return Some((entries, subtree.find_indexes(entries, &interval)));
                 }
                 stack.extend(
                     subtree
@@ -95,7 +99,7 @@ impl<'a> Subtree<'a> {
         }
         match &self.node.content {
             Content::Leaf(entries) => {
-                let entries = self.clip_entries(entries, interval).iter();
+                let entries = entries[self.find_indexes(entries, interval)].iter();
                 entries
                     .filter(|entry| entry.timestamp <= time_bound)
                     .count()

@@ -1,0 +1,186 @@
+//! What a side says about one region, and its encoding.
+
+use crate::RoundError;
+use crate::bits::{BitReader, BitWriter};
+use crate::region::{ALL_QUANTA, MAX_FANOUT, MAX_TIME_BOUNDARIES, MAX_TIME_EXPONENT, Split};
+use crate::snapshot::FINGERPRINT_BITS;
+
+pub(crate) const MAX_LIST_LENGTH: usize = 1 << 16;
+/// The largest record count that a side may claim.
+pub(crate) const MAX_COUNT: u64 = 1 << 30;
+
+/// A listed record. A list of n items divides its region's addresses into n buckets, so a tag is
+/// compared with one other tag on average, however long the list is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ListItem {
+    pub bucket: u32,
+    pub tag: u32,
+}
+
+pub(crate) enum Action {
+    /// Closes the region.
+    Done,
+    /// The sender's count and fingerprint. Needs a reply.
+    Summary { count: usize, fingerprint: u32 },
+    /// The sender has no record in the region, so the receiver sends all of its own.
+    Empty,
+    /// All the sender's records, in bucket order. Needs `Request` or `Done` as the reply.
+    List(Vec<ListItem>),
+    /// The ascending indexes of the listed records that the sender lacks.
+    Request(Vec<usize>),
+    /// Replaces the region by its children. The sender's next actions are about them.
+    Split(Split),
+}
+
+impl Action {
+    pub fn needs_reply(&self) -> bool {
+        matches!(self, Self::Summary { .. } | Self::List(_))
+    }
+}
+
+/// The state of one message's encoding: each count is relative to the previous one.
+#[derive(Default)]
+pub(crate) struct ActionCodec {
+    previous_count: usize,
+}
+
+impl ActionCodec {
+    pub fn write_action(&mut self, writer: &mut BitWriter, action: &Action) {
+        match action {
+            Action::Done => writer.write_unary(0),
+            Action::Summary { count, fingerprint } => {
+                writer.write_unary(1);
+                self.write_count(writer, *count);
+                writer.write_bits((*fingerprint).into(), FINGERPRINT_BITS);
+            }
+            Action::Empty => writer.write_unary(2),
+            Action::List(items) => {
+                writer.write_unary(3);
+                write_list(writer, items);
+            }
+            Action::Request(indexes) => {
+                writer.write_unary(4);
+                write_indexes(writer, indexes);
+            }
+            Action::Split(split) => {
+                writer.write_unary(5);
+                write_split(writer, *split);
+            }
+        }
+    }
+
+    pub fn write_end(self, writer: &mut BitWriter) {
+        writer.write_unary(6);
+    }
+
+    /// Returns `None` at the end of the message.
+    pub fn read_action(&mut self, reader: &mut BitReader) -> Result<Option<Action>, RoundError> {
+        Ok(Some(match reader.read_unary(6)? {
+            0 => Action::Done,
+            1 => Action::Summary {
+                count: self.read_count(reader)?,
+                fingerprint: reader.read_bits(FINGERPRINT_BITS)? as u32,
+            },
+            2 => Action::Empty,
+            3 => Action::List(read_list(reader)?),
+            4 => Action::Request(read_indexes(reader)?),
+            5 => Action::Split(read_split(reader)?),
+            _ => return Ok(None),
+        }))
+    }
+
+    /// The counts of equal address parts differ by about their square root.
+    fn get_count_order(&self) -> u32 {
+        (self.previous_count + 1).ilog2() / 2 + 1
+    }
+
+    fn write_count(&mut self, writer: &mut BitWriter, count: usize) {
+        writer.write_signed_number(
+            count as i64 - self.previous_count as i64,
+            self.get_count_order(),
+        );
+        self.previous_count = count;
+    }
+
+    fn read_count(&mut self, reader: &mut BitReader) -> Result<usize, RoundError> {
+        let count =
+            self.previous_count as i64 + reader.read_signed_number(self.get_count_order())?;
+        if !(0..=MAX_COUNT as i64).contains(&count) {
+            return Err(RoundError::Malformed);
+        }
+        self.previous_count = count as usize;
+        Ok(self.previous_count)
+    }
+}
+
+fn write_list(writer: &mut BitWriter, items: &[ListItem]) {
+    writer.write_number(items.len() as u64, 4);
+    let mut bucket = 0;
+    for item in items {
+        writer.write_unary((item.bucket - bucket).into());
+        writer.write_bits(item.tag.into(), u32::BITS);
+        bucket = item.bucket;
+    }
+}
+
+fn read_list(reader: &mut BitReader) -> Result<Vec<ListItem>, RoundError> {
+    let length = reader.read_number(4, MAX_LIST_LENGTH as u64)?;
+    let mut bucket = 0;
+    let read_item = |_| {
+        bucket += reader.read_unary(length - 1 - bucket)?;
+        Ok(ListItem {
+            bucket: bucket as u32,
+            tag: reader.read_bits(u32::BITS)? as u32,
+        })
+    };
+    (0..length).map(read_item).collect()
+}
+
+fn write_indexes(writer: &mut BitWriter, indexes: &[usize]) {
+    writer.write_number(indexes.len() as u64, 1);
+    let mut next_index = 0;
+    for index in indexes {
+        writer.write_number((index - next_index) as u64, 1);
+        next_index = index + 1;
+    }
+}
+
+fn read_indexes(reader: &mut BitReader) -> Result<Vec<usize>, RoundError> {
+    let length = reader.read_number(1, MAX_LIST_LENGTH as u64)?;
+    let mut next_index = 0;
+    let read_index = |_| {
+        next_index += reader.read_number(1, MAX_LIST_LENGTH as u64)? + 1;
+        Ok((next_index - 1) as usize)
+    };
+    (0..length).map(read_index).collect()
+}
+
+fn write_split(writer: &mut BitWriter, split: Split) {
+    writer.write_flag(matches!(split, Split::Time { .. }));
+    match split {
+        Split::Address { fanout } => writer.write_number(fanout as u64 - 2, 2),
+        Split::Time {
+            end,
+            exponent,
+            boundary_count,
+        } => {
+            writer.write_number((end - ALL_QUANTA.start) as u64, MAX_TIME_EXPONENT);
+            writer.write_number(exponent.map_or(0, |exponent| exponent + 1).into(), 3);
+            writer.write_number(boundary_count as u64 - 1, 3);
+        }
+    }
+}
+
+fn read_split(reader: &mut BitReader) -> Result<Split, RoundError> {
+    if !reader.read_flag()? {
+        return Ok(Split::Address {
+            fanout: reader.read_number(2, MAX_FANOUT as u64 - 2)? as usize + 2,
+        });
+    }
+    Ok(Split::Time {
+        end: ALL_QUANTA.start
+            + reader.read_number(MAX_TIME_EXPONENT, 1 << MAX_TIME_EXPONENT)? as i64,
+        exponent: (reader.read_number(3, u64::from(MAX_TIME_EXPONENT) + 1)? as u32).checked_sub(1),
+        boundary_count: reader.read_number(3, MAX_TIME_BOUNDARIES as u64 - 1)? as usize + 1,
+    })
+}

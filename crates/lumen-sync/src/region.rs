@@ -1,0 +1,84 @@
+//! Regions of addresses and time, and the ways to split them.
+
+use std::ops::Range;
+
+use lumen_core::Timestamp;
+
+/// A quantum, the smallest time segment, is 2^28 microseconds (268 s).
+const QUANTUM_BITS: u32 = 28;
+/// The quanta of all `i64` timestamps.
+pub(crate) const ALL_QUANTA: Range<i64> = i64::MIN >> QUANTUM_BITS..(i64::MAX >> QUANTUM_BITS) + 1;
+/// A segment of 2^36 quanta is as long as all time.
+pub(crate) const MAX_TIME_EXPONENT: u32 = i64::BITS - QUANTUM_BITS;
+pub(crate) const MAX_TIME_BOUNDARIES: usize = 40;
+pub(crate) const MAX_FANOUT: usize = 4096;
+
+pub(crate) fn to_quantum(timestamp: Timestamp) -> i64 {
+    timestamp.0 >> QUANTUM_BITS
+}
+
+/// A region with this side's records in it.
+pub(crate) struct Region {
+    /// Offsets into the concatenation of the round's address ranges. Never empty.
+    pub offsets: Range<u64>,
+    /// The number of actions on the region and its ancestors.
+    pub depth: usize,
+    pub members: Members,
+}
+
+pub(crate) enum Members {
+    /// The region spans all time, so the index answers queries about it.
+    AllTime { count: usize },
+    /// The region spans one time segment. These handles, in address order, refer to its entries.
+    Segment(Vec<u32>),
+}
+
+impl Region {
+    pub fn count(&self) -> usize {
+        match &self.members {
+            Members::AllTime { count } => *count,
+            Members::Segment(handles) => handles.len(),
+        }
+    }
+
+    pub fn address_count(&self) -> u64 {
+        self.offsets.end - self.offsets.start
+    }
+
+    /// The offsets of part `index` out of `part_count` equal parts.
+    pub fn get_part_offsets(&self, index: usize, part_count: usize) -> Range<u64> {
+        let get_start = |index: usize| {
+            self.offsets.start + (self.address_count() * index as u64).div_ceil(part_count as u64)
+        };
+        get_start(index)..get_start(index + 1)
+    }
+
+    /// The index of the part, out of `part_count` equal parts, that contains `offset`.
+    pub fn find_part(&self, offset: u64, part_count: usize) -> u32 {
+        ((offset - self.offsets.start) * part_count as u64 / self.address_count()) as u32
+    }
+}
+
+/// A partition of a region into children.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Split {
+    /// Equal parts of the addresses.
+    Address { fanout: usize },
+    /// Aligned time segments that end at quantum `end`, and one child each for all earlier and all
+    /// later time. The segments have 2^`exponent` quanta, or telescope if it is `None`.
+    Time {
+        end: i64,
+        exponent: Option<u32>,
+        boundary_count: usize,
+    },
+}
+
+/// The first quanta of all children of a [`Split::Time`] but the earliest, in ascending order.
+pub(crate) fn list_time_boundaries(end: i64, exponent: Option<u32>, count: usize) -> Vec<i64> {
+    let mut boundaries = vec![end; count];
+    for (step, index) in (1..count).rev().enumerate() {
+        let exponent = exponent.unwrap_or(step as u32 + 1);
+        boundaries[index - 1] = (boundaries[index] - 1) >> exponent << exponent;
+    }
+    boundaries
+}

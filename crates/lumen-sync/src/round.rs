@@ -1,0 +1,349 @@
+//! One side of a round: the handshake, the message sequence and the final digest.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasherDefault, DefaultHasher};
+
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
+
+use crate::bits::{BitReader, BitWriter};
+use crate::discovery::Discovery;
+use crate::error::check_limit;
+use crate::handshake::{Handshake, MAX_EXCLUDED_COUNT};
+use crate::lthash::LtHash;
+use crate::snapshot::{Snapshot, to_short_id};
+use crate::{IndexEntry, RegionIndex, RoundError};
+
+const PROTOCOL_VERSION: u8 = 1;
+/// No round sends or accepts a larger message.
+pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
+const MAX_MESSAGE_COUNT: usize = 256;
+
+/// One side's input to a round.
+#[derive(Clone)]
+pub struct RoundInput {
+    /// The snapshot on which the round runs.
+    pub index: RegionIndex,
+    /// The initiator's is the range to reconcile; the responder's is what it is willing to
+    /// reconcile. The round covers their whole intersection, which can be two arcs.
+    pub range: AddressRange,
+    /// The round covers timestamps up to the lower of the two sides' limits, inclusive.
+    pub admission_limit: Timestamp,
+    /// Used only if the initiator sets [`RoundOptions::excludes_recent_arrivals`].
+    pub recent_arrivals: RecentArrivals,
+}
+
+/// Records that may still be in flight to the other side.
+#[derive(Clone, Default)]
+pub struct RecentArrivals {
+    /// Arrivals of the last 3 s, which both sides leave out. A side proposes none if the two lists
+    /// together would exceed 250 records within the round's range.
+    pub proposed: Vec<IdPrefix>,
+    /// Not read: the other side's proposals are matched against the whole index.
+    pub earlier: Vec<IdPrefix>,
+}
+
+/// The initiator's choices.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundOptions {
+    /// Random, and new for each round.
+    pub salt: u64,
+    /// Whether both sides leave out the union of their recent arrivals.
+    pub excludes_recent_arrivals: bool,
+}
+
+/// What the caller must transmit.
+#[derive(Debug, Default)]
+pub struct RoundStep {
+    /// Records that the other side lacks. The caller may send them after `message`, or
+    /// interleaved with later steps, so that transfer never delays discovery.
+    pub records_to_send: Vec<IndexEntry>,
+    /// The input of the other side's next `handle_message`. It must be sent even if discovery has
+    /// finished on this side.
+    pub message: Option<Vec<u8>>,
+}
+
+enum Phase {
+    AwaitingRequest {
+        proposed: Vec<IdPrefix>,
+    },
+    AwaitingResponse,
+    /// The responder cannot tell whether the sets differ under the final bounds and exclusions.
+    AwaitingVerdict,
+    Narrowing,
+    Agreed,
+    Failed,
+}
+
+/// One side of a round.
+///
+/// Call order: `initiate` or `respond`, then `handle_message` for each message until
+/// `is_discovery_finished`; `handle_received_records` at any time after the first message. If
+/// `is_agreed`, the round is over. Otherwise each side sends its remaining records and an end
+/// marker, and after the other side's end marker it sends `compute_final_digest`. Equal digests
+/// prove equal sets. On a mismatch the initiator starts a new round with `initiate_fallback`.
+pub struct Round {
+    phase: Phase,
+    own_range: AddressRange,
+    snapshot: Snapshot,
+    discovery: Discovery,
+    message_count: usize,
+    /// The hash of the snapshot and of `received_ids`.
+    hash: Box<LtHash>,
+    received_ids: HashSet<IdPrefix, BuildHasherDefault<DefaultHasher>>,
+}
+
+impl Round {
+    /// Creates the initiator and its first message.
+    pub fn initiate(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, false)
+    }
+
+    /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
+    pub fn initiate_fallback(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, true)
+    }
+
+    /// Creates the responder, whose first `handle_message` takes the initiator's first message.
+    pub fn respond(mut input: RoundInput) -> Self {
+        let proposed = std::mem::take(&mut input.recent_arrivals.proposed);
+        Self::new(input, Phase::AwaitingRequest { proposed })
+    }
+
+    /// May scan the snapshot, so an asynchronous caller runs it on a compute thread.
+    pub fn handle_message(&mut self, message: &[u8]) -> Result<RoundStep, RoundError> {
+        if self.is_discovery_finished() {
+            return Err(RoundError::UnexpectedMessage);
+        }
+        let phase = std::mem::replace(&mut self.phase, Phase::Failed);
+        self.message_count += 1;
+        check_limit("message count", self.message_count, MAX_MESSAGE_COUNT)?;
+        check_limit("message size", message.len(), MAX_MESSAGE_BYTES)?;
+        let (mut reader, mut writer) = (BitReader::new(message), BitWriter::default());
+        let phase = match phase {
+            Phase::AwaitingRequest { proposed } => {
+                self.handle_request(&mut reader, &mut writer, &proposed)?
+            }
+            Phase::AwaitingResponse => self.handle_response(&mut reader, &mut writer)?,
+            Phase::AwaitingVerdict => self.handle_verdict(&mut reader)?,
+            Phase::Narrowing => self.handle_actions(&mut reader)?,
+            Phase::Agreed | Phase::Failed => return Err(RoundError::UnexpectedMessage),
+        };
+        reader.check_end()?;
+        if !self.discovery.is_finished() {
+            self.discovery.write_actions(&mut writer);
+        }
+        self.phase = phase;
+        Ok(RoundStep {
+            records_to_send: std::mem::take(&mut self.discovery.records_to_send),
+            message: Some(writer.into_bytes()).filter(|bytes| !bytes.is_empty()),
+        })
+    }
+
+    /// Adds records that arrived in this round and are now stored. Duplicates, and records that the
+    /// round does not cover, are ignored.
+    pub fn handle_received_records(&mut self, records: &[(IdPrefix, Timestamp)]) {
+        for (id, timestamp) in records {
+            if self.snapshot.covers_record(id, *timestamp)
+                && !self.snapshot.contains_record(id)
+                && self.received_ids.insert(*id)
+            {
+                self.hash.add(&LtHash::from_id(id));
+            }
+        }
+    }
+
+    /// Whether this side expects no further message.
+    pub fn is_discovery_finished(&self) -> bool {
+        matches!(self.phase, Phase::Agreed | Phase::Narrowing) && self.discovery.is_finished()
+    }
+
+    /// Whether the root digests were equal, so that no final digest is needed.
+    pub fn is_agreed(&self) -> bool {
+        matches!(self.phase, Phase::Agreed)
+    }
+
+    /// The addresses that the round covers, known after the first `handle_message`.
+    pub fn covered_ranges(&self) -> &[AddressRange] {
+        &self.snapshot.ranges
+    }
+
+    /// The upper time bound of the round, known after the first `handle_message`.
+    pub fn time_bound(&self) -> Timestamp {
+        self.snapshot.time_bound
+    }
+
+    /// The salted root digest of the snapshot plus the received records.
+    pub fn compute_final_digest(&self) -> [u8; 16] {
+        self.hash.compute_digest(self.snapshot.salt)
+    }
+
+    fn new(input: RoundInput, phase: Phase) -> Self {
+        Self {
+            phase,
+            own_range: input.range,
+            snapshot: Snapshot::new(input.index, input.range, input.admission_limit),
+            discovery: Discovery::default(),
+            message_count: 0,
+            hash: Box::new(LtHash::EMPTY),
+            received_ids: HashSet::default(),
+        }
+    }
+
+    fn create_initiator(
+        mut input: RoundInput,
+        options: RoundOptions,
+        is_fallback: bool,
+    ) -> (Self, Vec<u8>) {
+        let proposed = std::mem::take(&mut input.recent_arrivals.proposed);
+        let mut round = Self::new(input, Phase::AwaitingResponse);
+        round.snapshot.salt = options.salt;
+        round.snapshot.is_fallback = is_fallback;
+        round
+            .snapshot
+            .restrict_ranges(round.own_range, AddressRange::FULL);
+        *round.hash = round.snapshot.compute_hash();
+        let max_count = if options.excludes_recent_arrivals {
+            MAX_EXCLUDED_COUNT
+        } else {
+            0
+        };
+        let excluded = round.exclude_own_arrivals(&proposed, max_count);
+        let mut writer = BitWriter::default();
+        writer.write_bits(PROTOCOL_VERSION.into(), 8);
+        writer.write_bits(options.salt, 64);
+        writer.write_flag(is_fallback);
+        writer.write_flag(options.excludes_recent_arrivals);
+        round.create_handshake(excluded).write_to(&mut writer);
+        (round, writer.into_bytes())
+    }
+
+    fn handle_request(
+        &mut self,
+        reader: &mut BitReader,
+        writer: &mut BitWriter,
+        proposed: &[IdPrefix],
+    ) -> Result<Phase, RoundError> {
+        let version = reader.read_bits(8)? as u8;
+        if version != PROTOCOL_VERSION {
+            return Err(RoundError::UnsupportedVersion(version));
+        }
+        self.snapshot.salt = reader.read_bits(64)?;
+        self.snapshot.is_fallback = reader.read_flag()?;
+        let max_count = if reader.read_flag()? {
+            MAX_EXCLUDED_COUNT
+        } else {
+            0
+        };
+        let request = Handshake::read_from(reader)?;
+        check_limit("excluded records", request.excluded.len(), max_count)?;
+        self.snapshot.restrict_ranges(request.range, self.own_range);
+        self.apply_handshake(&request);
+        let digest_with_own_arrivals = self.compute_final_digest();
+        let is_equal = digest_with_own_arrivals == request.digest;
+        let excluded = self.exclude_own_arrivals(
+            if is_equal { &[] } else { proposed },
+            max_count - request.excluded.len(),
+        );
+        let response = self.create_handshake(excluded);
+        response.write_to(writer);
+        // The initiator's count can only fall when it applies the response.
+        let is_agreed = response.digest == request.digest || self.snapshot.ranges.is_empty();
+        let has_verdict = is_agreed || response.count >= request.count;
+        writer.write_flag(has_verdict);
+        if has_verdict {
+            self.write_verdict(writer, is_agreed, request.count)
+        } else {
+            Ok(Phase::AwaitingVerdict)
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        reader: &mut BitReader,
+        writer: &mut BitWriter,
+    ) -> Result<Phase, RoundError> {
+        let response = Handshake::read_from(reader)?;
+        self.snapshot
+            .restrict_ranges(self.own_range, response.range);
+        self.apply_handshake(&response);
+        let is_agreed = self.compute_final_digest() == response.digest;
+        if self.snapshot.ranges.is_empty() && !is_agreed {
+            return Err(RoundError::Malformed);
+        }
+        if !reader.read_flag()? {
+            return self.write_verdict(writer, is_agreed, response.count);
+        }
+        match (reader.read_flag()?, is_agreed) {
+            (true, true) => Ok(Phase::Agreed),
+            (false, false) => self.handle_root_actions(reader),
+            _ => Err(RoundError::Malformed),
+        }
+    }
+
+    fn write_verdict(
+        &mut self,
+        writer: &mut BitWriter,
+        is_agreed: bool,
+        remote_count: usize,
+    ) -> Result<Phase, RoundError> {
+        writer.write_flag(is_agreed);
+        if is_agreed {
+            return Ok(Phase::Agreed);
+        }
+        let root = self.snapshot.create_root_region();
+        self.discovery
+            .resolve_region(&mut self.snapshot, root, remote_count)?;
+        Ok(Phase::Narrowing)
+    }
+
+    fn handle_verdict(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
+        if reader.read_flag()? {
+            Ok(Phase::Agreed)
+        } else {
+            self.handle_root_actions(reader)
+        }
+    }
+
+    fn handle_root_actions(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
+        self.discovery
+            .expect_action(self.snapshot.create_root_region());
+        self.handle_actions(reader)
+    }
+
+    fn handle_actions(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
+        self.discovery.read_actions(&mut self.snapshot, reader)?;
+        Ok(Phase::Narrowing)
+    }
+
+    fn apply_handshake(&mut self, remote: &Handshake) {
+        self.snapshot.time_bound = self.snapshot.time_bound.min(remote.time_bound);
+        self.snapshot.exclude_records(&remote.excluded);
+        *self.hash = self.snapshot.compute_hash();
+    }
+
+    /// Excludes the covered part of `proposed` if it has at most `max_count` records, and returns
+    /// their short IDs. A partial list could not make the digests equal.
+    fn exclude_own_arrivals(&mut self, proposed: &[IdPrefix], max_count: usize) -> Vec<u64> {
+        let covered = proposed
+            .iter()
+            .filter(|id| self.snapshot.covers_record(id, Timestamp::MIN));
+        let short_ids: Vec<_> = covered.map(to_short_id).take(max_count + 1).collect();
+        if short_ids.len() > max_count {
+            return Vec::new();
+        }
+        for entry in self.snapshot.exclude_records(&short_ids) {
+            self.hash.subtract(&LtHash::from_id(&entry.id));
+        }
+        short_ids
+    }
+
+    fn create_handshake(&self, excluded: Vec<u64>) -> Handshake {
+        Handshake {
+            range: self.own_range,
+            time_bound: self.snapshot.time_bound,
+            excluded,
+            count: self.snapshot.create_root_region().count(),
+            digest: self.compute_final_digest(),
+        }
+    }
+}

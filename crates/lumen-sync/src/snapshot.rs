@@ -1,0 +1,240 @@
+//! The records that one side compares in a round, and the queries on their regions.
+
+use std::hash::Hasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lumen_core::{AddressRange, IdPrefix, Timestamp};
+use siphasher::sip::SipHasher13;
+
+use crate::index::{MAX_LEAF_ENTRIES, to_intervals};
+use crate::lthash::LtHash;
+use crate::region::{Members, Region, Split, list_time_boundaries, to_quantum};
+use crate::{IndexEntry, RegionIndex};
+
+pub(crate) const FINGERPRINT_BITS: u32 = 24;
+
+/// The first 8 bytes of `id`, by which a recent arrival is excluded.
+pub(crate) fn to_short_id(id: &IdPrefix) -> u64 {
+    (u128::from_be_bytes(id.0) >> 64) as u64
+}
+
+pub(crate) struct Snapshot {
+    index: RegionIndex,
+    pub ranges: Vec<AddressRange>,
+    pub time_bound: Timestamp,
+    pub salt: u64,
+    pub is_fallback: bool,
+    /// Sorted short IDs.
+    excluded: Vec<u64>,
+    /// A handle is an index into this table times `MAX_LEAF_ENTRIES`, plus an index into the leaf.
+    leaves: Vec<Arc<[IndexEntry]>>,
+}
+
+impl Snapshot {
+    pub fn new(index: RegionIndex, range: AddressRange, time_bound: Timestamp) -> Self {
+        Self {
+            index,
+            ranges: vec![range],
+            time_bound,
+            salt: 0,
+            is_fallback: false,
+            excluded: Vec::new(),
+            leaves: Vec::new(),
+        }
+    }
+
+    /// Restricts the snapshot to the overlap of the two sides' ranges, and releases the rest.
+    pub fn restrict_ranges(
+        &mut self,
+        initiator_range: AddressRange,
+        responder_range: AddressRange,
+    ) {
+        self.ranges = initiator_range.intersect(responder_range).collect();
+        self.index = self.index.clone_range(initiator_range);
+    }
+
+    /// Removes every record with one of `short_ids`, and returns those within the round's bounds.
+    pub fn exclude_records(&mut self, short_ids: &[u64]) -> Vec<IndexEntry> {
+        let ids: Vec<_> = short_ids
+            .iter()
+            .flat_map(|&short_id| {
+                let address = short_id >> 32;
+                let entries = self.index.iter_interval(address..address + 1);
+                entries.filter(move |entry| to_short_id(&entry.id) == short_id)
+            })
+            .filter(|entry| self.covers_record(&entry.id, entry.timestamp))
+            .map(|entry| entry.id)
+            .collect();
+        self.excluded.extend_from_slice(short_ids);
+        self.excluded.sort_unstable();
+        self.index.remove_batch(&ids)
+    }
+
+    /// Whether the round compares this record.
+    pub fn covers_record(&self, id: &IdPrefix, timestamp: Timestamp) -> bool {
+        timestamp <= self.time_bound
+            && self.ranges.iter().any(|range| range.contains(id.address()))
+            && self.excluded.binary_search(&to_short_id(id)).is_err()
+    }
+
+    pub fn contains_record(&self, id: &IdPrefix) -> bool {
+        self.index.get(id).is_some()
+    }
+
+    pub fn compute_hash(&self) -> LtHash {
+        let mut hash = LtHash::EMPTY;
+        for interval in self.ranges.iter().copied().flat_map(to_intervals) {
+            self.index
+                .accumulate_hash(&interval, self.time_bound, &mut hash);
+        }
+        hash
+    }
+
+    pub fn create_root_region(&self) -> Region {
+        let offsets = 0..self.ranges.iter().map(|range| range.length()).sum();
+        Region {
+            members: self.count_members(&offsets),
+            offsets,
+            depth: 0,
+        }
+    }
+
+    fn count_members(&self, offsets: &Range<u64>) -> Members {
+        let intervals = self.map_offsets(offsets.clone());
+        let counts =
+            intervals.map(|interval| self.index.count_interval(&interval, self.time_bound));
+        Members::AllTime {
+            count: counts.sum(),
+        }
+    }
+
+    /// The address intervals at `offsets`.
+    fn map_offsets(&self, mut offsets: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.ranges.iter().flat_map(move |range| {
+            let start = range.start().wrapping_add(offsets.start as u32);
+            let length = offsets
+                .end
+                .min(range.length())
+                .saturating_sub(offsets.start);
+            offsets = offsets.start.saturating_sub(range.length())
+                ..offsets.end.saturating_sub(range.length());
+            to_intervals(AddressRange::new(start, length))
+        })
+    }
+
+    /// The offset of an entry of the round.
+    pub fn get_offset(&self, entry: &IndexEntry) -> u64 {
+        let mut offset = 0;
+        for range in &self.ranges {
+            if range.contains(entry.id.address()) {
+                return offset + u64::from(entry.id.address().wrapping_sub(range.start()));
+            }
+            offset += range.length();
+        }
+        offset
+    }
+
+    fn get_entry(&self, handle: u32) -> &IndexEntry {
+        &self.leaves[handle as usize / MAX_LEAF_ENTRIES][handle as usize % MAX_LEAF_ENTRIES]
+    }
+
+    /// Iterates over the region's entries in offset order.
+    pub fn iter_entries<'a>(&'a self, region: &'a Region) -> impl Iterator<Item = &'a IndexEntry> {
+        let (offsets, handles) = match &region.members {
+            Members::AllTime { .. } => (region.offsets.clone(), &[][..]),
+            Members::Segment(handles) => (0..0, &handles[..]),
+        };
+        self.map_offsets(offsets)
+            .flat_map(|interval| self.index.iter_interval(interval))
+            .filter(|entry| entry.timestamp <= self.time_bound)
+            .chain(handles.iter().map(|handle| self.get_entry(*handle)))
+    }
+
+    /// The 32 bits that stand for a record below the root.
+    pub fn compute_tag(&self, entry: &IndexEntry) -> u32 {
+        if self.is_fallback {
+            let mut hasher = SipHasher13::new_with_keys(self.salt, 0);
+            hasher.write(&entry.id.0);
+            hasher.finish() as u32
+        } else {
+            to_short_id(&entry.id) as u32
+        }
+    }
+
+    pub fn compute_fingerprint(&self, region: &Region) -> u32 {
+        let sum = self
+            .iter_entries(region)
+            .fold(0, |sum, entry| sum ^ self.compute_tag(entry));
+        sum % (1 << FINGERPRINT_BITS)
+    }
+
+    pub fn split_region(&mut self, region: Region, split: Split) -> Vec<Region> {
+        match split {
+            Split::Address { fanout } => self.split_by_address(&region, fanout),
+            Split::Time {
+                end,
+                exponent,
+                boundary_count,
+            } => self.split_by_time(
+                &region,
+                &list_time_boundaries(end, exponent, boundary_count),
+            ),
+        }
+    }
+
+    fn split_by_address(&self, region: &Region, fanout: usize) -> Vec<Region> {
+        let mut start = 0;
+        let create_child = |index| {
+            let offsets = region.get_part_offsets(index, fanout);
+            let members = match &region.members {
+                Members::AllTime { .. } => self.count_members(&offsets),
+                Members::Segment(handles) => {
+                    let count = handles[start..].partition_point(|handle| {
+                        self.get_offset(self.get_entry(*handle)) < offsets.end
+                    });
+                    start += count;
+                    Members::Segment(handles[start - count..start].to_vec())
+                }
+            };
+            Region {
+                offsets,
+                depth: region.depth,
+                members,
+            }
+        };
+        (0..fanout).map(create_child).collect()
+    }
+
+    fn split_by_time(&mut self, region: &Region, boundaries: &[i64]) -> Vec<Region> {
+        let mut segments = vec![Vec::new(); boundaries.len() + 1];
+        let mut add_entry = |handle: u32, entry: &IndexEntry| {
+            let quantum = to_quantum(entry.timestamp);
+            segments[boundaries.partition_point(|boundary| *boundary <= quantum)].push(handle);
+        };
+        if let Members::Segment(handles) = &region.members {
+            handles
+                .iter()
+                .for_each(|handle| add_entry(*handle, self.get_entry(*handle)));
+        } else {
+            for interval in self.map_offsets(region.offsets.clone()).collect::<Vec<_>>() {
+                for (leaf, indexes) in self.index.iter_leaves(interval) {
+                    let first_handle = self.leaves.len() * MAX_LEAF_ENTRIES;
+                    for index in indexes.filter(|index| leaf[*index].timestamp <= self.time_bound) {
+                        add_entry((first_handle + index) as u32, &leaf[index]);
+                    }
+                    self.leaves.push(leaf.clone());
+                }
+            }
+        }
+        let create_child = |mut handles: Vec<u32>| {
+            handles.shrink_to_fit();
+            Region {
+                offsets: region.offsets.clone(),
+                depth: region.depth,
+                members: Members::Segment(handles),
+            }
+        };
+        segments.into_iter().map(create_child).collect()
+    }
+}

@@ -1,0 +1,4 @@
+//! Seeded property tests of the index and of rounds, through the public interface.
+
+mod harness;
+mod rounds;
