@@ -7,17 +7,20 @@ use lumen_core::{AddressRange, Chunk, IdPrefix};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every [`Request`].
-pub(super) const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 1;
 /// The size limit of a [`Request`].
-pub(super) const MAX_REQUEST_BYTES: usize = 16 << 10;
+pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// The initiator's first frame.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Request {
+pub struct Request {
+    /// [`PROTOCOL_VERSION`].
     pub version: u8,
+    /// Determines what is left out and whether IDs are offered.
     pub purpose: Purpose,
     /// Whether this round repeats one whose final digests differed.
     pub is_fallback: bool,
+    /// The round covers the part of this range that lies in the responder's slice.
     pub range: AddressRange,
     /// The first reconciliation message; empty in a handoff.
     pub message: Bytes,
@@ -25,13 +28,16 @@ pub(super) struct Request {
 
 /// Why the initiator runs the round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Purpose {
+pub enum Purpose {
     /// Leaves nothing out, whatever the responder's state.
     Full,
     /// Like `Full`, but only with a responder that is complete in the whole range.
     CatchUp,
     /// Fetches what catch-up's sources lacked, leaving out arrivals up to `max_arrival_age`.
-    CrossCheck { max_arrival_age: Duration },
+    CrossCheck {
+        /// The time since the initiator's catch-up began.
+        max_arrival_age: Duration,
+    },
     /// Leaves out recent arrivals.
     Gossip,
     /// Offers records without reconciliation.
@@ -57,11 +63,11 @@ impl Request {
 }
 
 /// The responder's first frame.
-pub(super) type Response = Result<Acceptance, Refusal>;
+pub type Response = Result<Acceptance, Refusal>;
 
 /// The responder takes part in the round.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Acceptance {
+pub struct Acceptance {
     /// The responder's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
     /// The reply to [`Request::message`]; empty in a handoff.
@@ -84,33 +90,37 @@ pub enum Refusal {
 
 /// Every later frame, in both directions.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Frame {
+pub enum Frame {
     /// A message of `lumen_sync::Round`.
     Reconciliation(Bytes),
     /// IDs of records that the sender can send.
     Offer(Vec<IdPrefix>),
     /// One bit per ID of the oldest unanswered offer, least significant first; 1 requests the record.
     Selection(Vec<u8>),
+    /// Records that the receiver lacks.
     Batch(Batch),
     /// No reconciliation message, offer or batch follows.
     EndOfRecords,
+    /// The sender's result.
     Summary(Summary),
 }
 
 /// Compressed records.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Batch {
+pub struct Batch {
+    /// The number of records.
     pub record_count: u32,
     /// The total size of the records, for which the receiver reserves memory before decoding.
     pub record_bytes: u32,
     /// How many more records the sender has queued so far. An estimate for scheduling only.
     pub remaining_count: u32,
+    /// The output of `lumen_net::encode_batch`.
     pub encoded_records: Bytes,
 }
 
 /// Sent once everything before the other side's `EndOfRecords` is durable.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Summary {
+pub struct Summary {
     /// The final digest; `None` in a handoff.
     pub digest: Option<[u8; 16]>,
     /// The sender's states in the range, from before its snapshot until now.

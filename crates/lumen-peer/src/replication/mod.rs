@@ -5,7 +5,7 @@
 //! frames and both schedules.
 
 mod catch_up;
-mod frame;
+pub mod frame;
 mod gossip;
 mod initiator;
 mod monitor;
@@ -17,7 +17,7 @@ mod statistics;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-pub use frame::Refusal;
+use frame::Refusal;
 pub(crate) use initiator::{run_round, sync_with_peer};
 use lumen_core::{Chunk, ChunkState, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;

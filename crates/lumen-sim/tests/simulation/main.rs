@@ -1,5 +1,8 @@
 //! Tests that run in the deterministic simulator.
 
+mod catch_up;
 mod checker;
+mod gossip;
 mod membership;
+mod sync_stream;
 mod transport;

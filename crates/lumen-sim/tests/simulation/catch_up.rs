@@ -1,0 +1,168 @@
+//! Catch-up on home links. All durations are virtual time.
+
+use std::time::Duration;
+
+use lumen_core::{ChunkState, VerifiedRecord};
+use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use lumen_store::Origin;
+use tokio::time::sleep;
+
+const SOURCE_COUNT: usize = 10;
+/// With 4 kB payloads, this many records occupy a home downlink for [`DOWNLINK_TIME`].
+const LARGE_RECORD_COUNT: usize = 12_000;
+const DOWNLINK_TIME: Duration = Duration::from_secs(4);
+
+/// Puts `records` on the disks of `peers` without any network traffic.
+pub fn append_records(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
+    for peer in peers {
+        peer.peer()
+            .store()
+            .append_records(records, Origin::Replica)
+            .unwrap();
+    }
+}
+
+/// A stopped peer, and sources that hold records that it lacks. Every slice is the whole ring.
+struct Fixture {
+    simulation: Simulation,
+    returning: SimulatedPeer,
+    sources: Vec<SimulatedPeer>,
+    missing: Vec<VerifiedRecord>,
+}
+
+impl Fixture {
+    async fn create(simulation: Simulation, missing_count: usize) -> Self {
+        simulation
+            .network()
+            .set_default_link_profile(LinkProfile::HOME);
+        let mut sources = simulation.add_peers(SOURCE_COUNT + 1).await;
+        append_records(&sources, &simulation.create_records(2000, 100));
+        let returning = sources.pop().unwrap();
+        returning.kill();
+        sleep(Duration::from_secs(120)).await;
+        let missing = simulation.create_records(missing_count, 4000);
+        append_records(&sources, &missing);
+        Self {
+            simulation,
+            returning,
+            sources,
+            missing,
+        }
+    }
+
+    /// Checks the store at the moment when the peer reports `complete`, and returns the wait.
+    async fn wait_for_catch_up(&self) -> Duration {
+        let peer = self.returning.peer();
+        let is_complete = || peer.get_status().state == ChunkState::Complete;
+        let duration = self
+            .simulation
+            .wait_until(
+                "the peer is complete",
+                Duration::from_secs(120),
+                is_complete,
+            )
+            .await;
+        assert_eq!(self.returning.count_missing_records(&self.missing), 0);
+        assert_eq!(peer.get_status().sync.duplicate_records_received, 0);
+        println!(
+            "{duration:?}, {} bytes received",
+            peer.get_status().bytes_received
+        );
+        duration
+    }
+}
+
+#[test]
+fn large_difference_fills_the_downlink() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT).await;
+        let peer = fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < DOWNLINK_TIME + Duration::from_millis(1500));
+        let segments = peer.get_region_progress().segments;
+        let mapped_count: u32 = segments
+            .iter()
+            .flat_map(|segment| &segment.record_counts)
+            .sum();
+        assert_eq!(mapped_count as usize, LARGE_RECORD_COUNT);
+    });
+}
+
+#[test]
+fn dead_neighbors_do_not_delay_a_small_difference() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::create(simulation, 50).await;
+        fixture
+            .sources
+            .iter()
+            .step_by(2)
+            .for_each(SimulatedPeer::kill);
+        fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
+    });
+}
+
+#[test]
+fn idle_sources_take_work_from_a_slow_and_a_dying_source() {
+    run_simulation(3, async |simulation| {
+        let slow_link = LinkProfile {
+            upload_bytes_per_second: Some(125_000),
+            ..LinkProfile::HOME
+        };
+        simulation.network().set_link_profile(2, slow_link);
+        let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT).await;
+        fixture.returning.start().await;
+        sleep(DOWNLINK_TIME / 2).await;
+        let fastest = fixture
+            .sources
+            .iter()
+            .max_by_key(|source| source.peer().get_status().sync.records_sent);
+        fastest.unwrap().kill();
+        assert!(fixture.wait_for_catch_up().await + DOWNLINK_TIME / 2 < 2 * DOWNLINK_TIME);
+    });
+}
+
+#[test]
+fn restart_resumes_from_the_disk() {
+    run_simulation(4, async |simulation| {
+        let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT / 2).await;
+        fixture.returning.start().await;
+        sleep(DOWNLINK_TIME / 2).await;
+        let missing_count = fixture.returning.count_missing_records(&fixture.missing);
+        assert!(
+            (1..fixture.missing.len() * 3 / 4).contains(&missing_count),
+            "{missing_count}"
+        );
+        fixture.simulation.cut_power(fixture.returning.machine());
+        let peer = fixture.returning.start().await;
+        fixture.wait_for_catch_up().await;
+        assert!(peer.get_status().sync.records_received <= missing_count as u64);
+    });
+}
+
+#[test]
+fn complete_includes_records_that_only_three_holders_have() {
+    run_simulation(5, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        for holders in fixture.sources.windows(3) {
+            let records = fixture.simulation.create_records(100, 100);
+            append_records(holders, &records);
+            fixture.missing.extend(records);
+        }
+        fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
+    });
+}
+
+#[test]
+fn full_disk_never_reports_complete() {
+    run_simulation(6, async |simulation| {
+        let fixture = Fixture::create(simulation, 1000).await;
+        fixture.returning.disk().set_capacity(Some(2_000_000));
+        let peer = fixture.returning.start().await;
+        sleep(Duration::from_secs(200)).await;
+        assert_eq!(peer.get_status().state, ChunkState::Syncing);
+        fixture.returning.disk().set_capacity(None);
+        fixture.simulation.wait_until_complete().await;
+        assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);
+    });
+}

@@ -1,0 +1,113 @@
+//! Background gossip and the cost of a round. All durations are virtual time.
+
+use std::time::Duration;
+
+use lumen_core::VerifiedRecord;
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+
+async fn wait_for_convergence(simulation: &Simulation, records: &[VerifiedRecord]) {
+    let peers = simulation.get_online_peers();
+    let has_converged = || {
+        peers
+            .iter()
+            .all(|peer| peer.count_missing_records(records) == 0)
+    };
+    let duration = simulation
+        .wait_until(
+            "every holder has every record",
+            Duration::from_secs(180),
+            has_converged,
+        )
+        .await;
+    println!("converged after {duration:?}");
+}
+
+#[test]
+fn holders_converge_with_push_disabled() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation
+            .add_configured_peers(40, |config| config.is_push_enabled = false)
+            .await;
+        for record_count in [1, 500] {
+            sleep(Duration::from_secs(100)).await;
+            let records = simulation.create_records(record_count, 100);
+            peers[0].save_records(&records).await;
+            wait_for_convergence(&simulation, &records).await;
+        }
+    });
+}
+
+#[test]
+fn holders_converge_after_a_partition_with_writes_on_both_sides() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(20).await;
+        simulation
+            .network()
+            .partition_machines(0..10, Direction::Both);
+        sleep(Duration::from_secs(300)).await;
+        let records = simulation.create_records(400, 100);
+        peers[0].save_records(&records[..200]).await;
+        peers[19].save_records(&records[200..]).await;
+        simulation.network().heal_partitions();
+        wait_for_convergence(&simulation, &records).await;
+    });
+}
+
+#[test]
+fn records_in_flight_are_not_fetched() {
+    run_simulation(3, async |simulation| {
+        simulation
+            .network()
+            .set_default_link_profile(LinkProfile::HOME);
+        let peers = simulation.add_peers(7).await;
+        let sum_status = |peers: &[SimulatedPeer]| {
+            let statuses = peers.iter().map(|peer| peer.peer().get_status().sync);
+            statuses.fold((0, 0), |sum, status| {
+                (
+                    sum.0 + status.round_count - status.failed_round_count,
+                    sum.1 + status.records_received,
+                )
+            })
+        };
+        let (initial_round_count, _) = sum_status(&peers);
+        // 1,000 writes/s overflow the lists of recent arrivals, so the rounds must use offers.
+        let writes = (0..500).map(async |index| {
+            sleep(Duration::from_millis(50) * index).await;
+            peers[index as usize % peers.len()]
+                .save_records(&simulation.create_records(50, 20))
+                .await;
+        });
+        futures::future::join_all(writes).await;
+        let (round_count, received_count) = sum_status(&peers);
+        assert!(round_count >= initial_round_count + 10);
+        assert_eq!(received_count, 0);
+    });
+}
+
+#[test]
+fn round_repairs_both_sides_and_then_agrees_in_one_round_trip() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(2).await;
+        let records = simulation.create_records(9000, 400);
+        append_records(&peers[..1], &records[..5000]);
+        append_records(&peers[1..], &records[3000..]);
+        let (initiator, responder_id) = (peers[0].peer(), Some(peers[1].peer_id()));
+        let report = initiator.sync_with_peer(responder_id).await.unwrap();
+        assert_eq!((report.records_sent, report.records_received), (3000, 4000));
+        assert!(
+            peers
+                .iter()
+                .all(|peer| peer.count_missing_records(&records) == 0)
+        );
+        sleep(Duration::from_secs(1)).await;
+        let report = initiator.sync_with_peer(responder_id).await.unwrap();
+        assert_eq!(report.round_trips, 1);
+        assert!(
+            report.bytes_sent + report.bytes_received < 500,
+            "{report:?}"
+        );
+    });
+}
