@@ -1,0 +1,137 @@
+//! The records of the benchmark's slice.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::ensure;
+use lumen::workload::{HISTORY_DURATION, WEEK, Workload};
+use lumen_core::{RecordError, Timestamp, VerifiedRecord};
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+
+use super::Case;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Timestamps {
+    /// Recent arrivals, with late uploads and clock offsets
+    Reference,
+    /// One timestamp for every record
+    Single,
+    /// Every missing record is over a year old
+    OldMissing,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct CorpusArguments {
+    /// The records in the slice
+    #[arg(long = "records", default_value_t = 1_000_000)]
+    pub record_count: u64,
+    /// The seed of the generator
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The distribution of timestamps
+    #[arg(long, default_value = "reference")]
+    timestamps: Timestamps,
+    /// Use incompressible payloads of this size instead of observations
+    #[arg(long, conflicts_with = "payload_file")]
+    random_payload_bytes: Option<usize>,
+    /// Use the lines of this file as payloads, repeating them if needed
+    #[arg(long)]
+    payload_file: Option<PathBuf>,
+}
+
+pub struct Corpus {
+    arguments: CorpusArguments,
+    workload: Workload,
+    payload_lines: Vec<String>,
+    created_at: Timestamp,
+}
+
+pub fn get_current_time() -> Timestamp {
+    Timestamp(0).saturating_add(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+}
+
+impl Corpus {
+    pub fn new(arguments: CorpusArguments) -> anyhow::Result<Self> {
+        let mut payload_lines = Vec::new();
+        if let Some(path) = &arguments.payload_file {
+            payload_lines.extend(std::fs::read_to_string(path)?.lines().map(String::from));
+            ensure!(!payload_lines.is_empty(), "{} is empty", path.display());
+        }
+        Ok(Self {
+            workload: Workload::new(arguments.seed),
+            arguments,
+            payload_lines,
+            created_at: get_current_time(),
+        })
+    }
+
+    /// The returning peer of `case` has the records below this index.
+    pub fn get_first_missing_index(&self, case: Case) -> u64 {
+        let record_count = self.arguments.record_count;
+        let missing_count = match case {
+            Case::Overnight => 500,
+            Case::OrdinaryWeek => 10_000,
+            Case::PeakWeek => 500_000,
+            Case::EmptyDisk => return 0,
+        };
+        record_count - missing_count.min(record_count / 2)
+    }
+
+    pub fn generate_records(
+        &self,
+        indexes: Range<u64>,
+    ) -> Result<Vec<VerifiedRecord>, RecordError> {
+        indexes
+            .into_par_iter()
+            .map(|index| self.generate_record(index))
+            .collect()
+    }
+
+    pub fn generate_record(&self, index: u64) -> Result<VerifiedRecord, RecordError> {
+        let arrival = self
+            .workload
+            .draw_arrival(index, &self.get_arrival_period(index));
+        let (key, mut timestamp) = self.workload.draw_author_and_timestamp(index, arrival);
+        let has_single_timestamp = matches!(self.arguments.timestamps, Timestamps::Single);
+        if has_single_timestamp {
+            timestamp = self.created_at;
+        }
+        if let Some(payload_bytes) = self.arguments.random_payload_bytes {
+            let mut payload = vec![0; payload_bytes];
+            rand_chacha::ChaCha8Rng::seed_from_u64(index).fill_bytes(&mut payload);
+            VerifiedRecord::sign(key, timestamp, &payload)
+        } else if !self.payload_lines.is_empty() {
+            VerifiedRecord::sign(
+                key,
+                timestamp,
+                self.payload_lines[index as usize % self.payload_lines.len()].as_bytes(),
+            )
+        } else if has_single_timestamp {
+            VerifiedRecord::sign(
+                key,
+                timestamp,
+                self.workload.generate_record(index, arrival).payload(),
+            )
+        } else {
+            Ok(self.workload.generate_record(index, arrival))
+        }
+    }
+
+    fn get_arrival_period(&self, index: u64) -> Range<Timestamp> {
+        let is_missing_in = |case| index >= self.get_first_missing_index(case);
+        let (max_age, min_age) = if !is_missing_in(Case::PeakWeek) {
+            (HISTORY_DURATION, WEEK)
+        } else if matches!(self.arguments.timestamps, Timestamps::OldMissing) {
+            (HISTORY_DURATION, HISTORY_DURATION / 3)
+        } else if is_missing_in(Case::Overnight) {
+            (Duration::from_hours(8), Duration::ZERO)
+        } else if is_missing_in(Case::OrdinaryWeek) {
+            (HISTORY_DURATION, Duration::ZERO)
+        } else {
+            (WEEK, Duration::ZERO)
+        };
+        self.created_at.saturating_sub(max_age)..self.created_at.saturating_sub(min_age)
+    }
+}

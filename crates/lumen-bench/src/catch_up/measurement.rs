@@ -1,0 +1,257 @@
+//! One timed and checked catch-up.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use lumen::cluster::PeerProcess;
+use lumen_core::ChunkState;
+use lumen_peer::PeerStatus;
+use serde::Serialize;
+
+use super::fixture::{Fixture, TIMEOUT};
+use super::{Case, Disturbance};
+use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// At the start of one run in this many, a source is killed and another restarts.
+const RUNS_PER_CHURN_EVENT: usize = 5;
+const SLOW_SOURCE_FACTOR: f64 = 20.0;
+
+#[derive(Serialize)]
+pub struct Measurement {
+    pub case: Case,
+    pub disturbance: Disturbance,
+    pub has_churn_event: bool,
+    pub missing_record_count: u64,
+    pub missing_bytes: u64,
+    #[serde(flatten)]
+    pub cost: Cost,
+    #[serde(skip)]
+    pub write_latencies_ms: Vec<f64>,
+}
+
+/// What the returning peer spent, summed over its processes.
+#[derive(Default, Serialize)]
+pub struct Cost {
+    /// From process start until the slice is complete.
+    pub seconds: f64,
+    pub first_sync_message_seconds: Option<f64>,
+    pub cpu_seconds: f64,
+    pub peak_anonymous_mib: f64,
+    /// UDP payload in both directions, counted by the shaper if there is one.
+    pub wire_bytes: u64,
+    pub discovery_bytes: u64,
+    pub duplicate_record_count: u64,
+}
+
+impl Cost {
+    fn add_process(&mut self, pid: u32, status: &PeerStatus) -> anyhow::Result<()> {
+        self.cpu_seconds += read_cpu_seconds(pid)?;
+        self.wire_bytes += status.bytes_sent + status.bytes_received;
+        self.discovery_bytes += status.sync.discovery_bytes;
+        self.duplicate_record_count += status.sync.duplicate_records_received;
+        Ok(())
+    }
+}
+
+pub async fn measure_catch_up(
+    fixture: &mut Fixture,
+    case: Case,
+    disturbance: Disturbance,
+    run_index: usize,
+) -> anyhow::Result<Measurement> {
+    let returning_count = if disturbance == Disturbance::MassReturn {
+        fixture.returning_index / 2
+    } else {
+        1
+    };
+    let returning_indexes = fixture.returning_index..fixture.returning_index + returning_count;
+    for index in returning_indexes.clone() {
+        fixture.restore_disk(index, case)?;
+    }
+    let has_churn_event = run_index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
+    let restarted_source = has_churn_event.then_some(fixture.offline_index);
+    if has_churn_event {
+        fixture.offline_index = get_next_source_index(fixture);
+        fixture.peers[fixture.offline_index].kill();
+    }
+    set_link_disturbance(fixture, disturbance, true)?;
+    fixture.writer.take_latencies_ms();
+    let (saved_count, saved_bytes) = {
+        let ledger = fixture.writer.ledger.lock();
+        (ledger.saved_ids.len() as u64, ledger.saved_bytes)
+    };
+    let missing_record_count = saved_count - fixture.corpus.get_first_missing_index(case);
+    let initial_link_bytes = read_link_bytes(fixture);
+
+    let started_at = Instant::now();
+    let starting =
+        fixture.peers.iter_mut().enumerate().filter(|(index, _)| {
+            returning_indexes.contains(index) || restarted_source == Some(*index)
+        });
+    try_join_all(starting.map(|(_, peer)| peer.restart())).await?;
+    let (mut cost, record_count) = observe_catch_up(
+        fixture,
+        disturbance,
+        started_at,
+        saved_count - missing_record_count / 2,
+    )
+    .await?;
+    if let Some((initial, current)) = initial_link_bytes.zip(read_link_bytes(fixture)) {
+        cost.wire_bytes = current - initial;
+    }
+    let write_latencies_ms = fixture.writer.take_latencies_ms();
+
+    ensure!(
+        record_count >= saved_count,
+        "the peer reported `complete` with {record_count} of {saved_count} records"
+    );
+    set_link_disturbance(fixture, disturbance, false)?;
+    for index in returning_indexes {
+        check_records(fixture, index, saved_count as usize).await?;
+        // A clean exit tells the sources, so the next run again starts as an offline peer.
+        fixture.peers[index].terminate().await?;
+    }
+    for index in (0..fixture.returning_index).filter(|&index| index != fixture.offline_index) {
+        if !fixture.peers[index].is_running() {
+            fixture.peers[index].restart().await?;
+        }
+        fixture.peers[index].wait_until_complete(TIMEOUT).await?;
+    }
+    let missing_bytes = saved_bytes * missing_record_count / saved_count;
+    Ok(Measurement {
+        case,
+        disturbance,
+        has_churn_event,
+        missing_record_count,
+        missing_bytes,
+        cost,
+        write_latencies_ms,
+    })
+}
+
+/// Polls the returning peer until it is complete, and returns its cost and its record count then.
+async fn observe_catch_up(
+    fixture: &mut Fixture,
+    disturbance: Disturbance,
+    started_at: Instant,
+    halfway_count: u64,
+) -> anyhow::Result<(Cost, u64)> {
+    let mut cost = Cost::default();
+    let mut pending_disturbance = Some(disturbance);
+    let (sources, others) = fixture.peers.split_at_mut(fixture.returning_index);
+    let (sources, peer) = (&mut sources[1..], &mut others[0]);
+    let initial_bytes_sent = read_bytes_sent(sources).await?;
+    loop {
+        let status = peer.client().get_status().await?;
+        let pid = peer.pid().context("the returning peer is not running")?;
+        cost.seconds = started_at.elapsed().as_secs_f64();
+        cost.peak_anonymous_mib = cost.peak_anonymous_mib.max(read_anonymous_mib(pid)?);
+        if status.sync.discovery_bytes > 0 {
+            cost.first_sync_message_seconds.get_or_insert(cost.seconds);
+        }
+        if status.state == ChunkState::Complete {
+            cost.add_process(pid, &status)?;
+            return Ok((cost, status.record_count));
+        }
+        ensure!(
+            started_at.elapsed() < TIMEOUT,
+            "catch-up timed out: {status:?}"
+        );
+        match pending_disturbance.take_if(|_| status.record_count >= halfway_count) {
+            Some(Disturbance::KilledHalfway) => {
+                cost.add_process(pid, &status)?;
+                peer.restart().await?;
+            }
+            Some(Disturbance::SourceDies) => {
+                let bytes_sent = read_bytes_sent(sources).await?;
+                let fastest_index = (0..sources.len())
+                    .max_by_key(|&index| bytes_sent[index] - initial_bytes_sent[index]);
+                sources[fastest_index.context("there is no source")?].kill();
+            }
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    }
+}
+
+async fn read_bytes_sent(sources: &[PeerProcess]) -> anyhow::Result<Vec<u64>> {
+    let read = async |source: &PeerProcess| {
+        Ok(if source.is_running() {
+            source.client().get_status().await?.bytes_sent
+        } else {
+            0
+        })
+    };
+    try_join_all(sources.iter().map(read)).await
+}
+
+/// The peer lists the hash of each record that it reads back from its disk.
+async fn check_records(
+    fixture: &Fixture,
+    peer_index: usize,
+    saved_count: usize,
+) -> anyhow::Result<()> {
+    let peer = &fixture.peers[peer_index];
+    peer.wait_until_complete(TIMEOUT).await?;
+    let local_ids: HashSet<_> = peer.client().list_local_ids().await?.into_iter().collect();
+    let mut ledger = fixture.writer.ledger.lock();
+    let missing_count = ledger.saved_ids[..saved_count]
+        .iter()
+        .filter(|id| !local_ids.contains(id))
+        .count();
+    ensure!(
+        missing_count == 0,
+        "{missing_count} saved records are missing after catch-up"
+    );
+    ensure!(
+        local_ids.is_subset(&ledger.submitted_ids),
+        "the peer holds a record that was never written"
+    );
+    ledger.error.take().map_or(Ok(()), Err)
+}
+
+/// The online source after the offline one, never source 0, which takes the writes.
+fn get_next_source_index(fixture: &Fixture) -> usize {
+    1 + fixture.offline_index % (fixture.returning_index - 1)
+}
+
+fn read_link_bytes(fixture: &Fixture) -> Option<u64> {
+    Some(
+        fixture
+            .shaper
+            .as_ref()?
+            .with_link(fixture.returning_index, |link| {
+                link.uplink.offered_bytes + link.downlink.offered_bytes
+            }),
+    )
+}
+
+fn set_link_disturbance(
+    fixture: &Fixture,
+    disturbance: Disturbance,
+    is_active: bool,
+) -> anyhow::Result<()> {
+    let shaper = fixture
+        .shaper
+        .as_ref()
+        .context("this disturbance needs shaped links");
+    match disturbance {
+        Disturbance::SlowSource => {
+            let factor = if is_active {
+                SLOW_SOURCE_FACTOR.recip()
+            } else {
+                SLOW_SOURCE_FACTOR
+            };
+            shaper?.with_link(get_next_source_index(fixture), |link| {
+                link.uplink.bits_per_second *= factor
+            });
+        }
+        Disturbance::PacketLoss => shaper?.with_link(fixture.returning_index, |link| {
+            link.loss_probability = if is_active { 0.01 } else { 0.0 }
+        }),
+        _ => {}
+    }
+    Ok(())
+}

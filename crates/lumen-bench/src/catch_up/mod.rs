@@ -1,0 +1,132 @@
+//! The benchmark of the main job: a killed peer restarts and catches up on its slice, while the
+//! network takes writes and churns.
+
+mod corpus;
+mod fixture;
+mod live_writer;
+mod measurement;
+mod report;
+
+use std::path::PathBuf;
+
+use clap::ValueEnum;
+use serde::Serialize;
+
+use self::corpus::CorpusArguments;
+use self::fixture::Fixture;
+use crate::{link_shaper, roofline};
+
+/// What the returning peer lacks. Each case also lacks the records of the cases before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+enum Case {
+    /// 500 records of the last 8 hours
+    Overnight,
+    /// 10,000 records, scattered over all of history
+    OrdinaryWeek,
+    /// 500,000 records of the last week, or half of a smaller slice
+    PeakWeek,
+    /// Every record
+    EmptyDisk,
+}
+
+/// What goes wrong during each catch-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+enum Disturbance {
+    /// Only the usual writes and churn
+    None,
+    /// The source that has sent the most is killed halfway
+    SourceDies,
+    /// One source has a twentieth of the uplink
+    SlowSource,
+    /// The returning peer's link loses 1% of the packets in each direction
+    PacketLoss,
+    /// The returning peer is killed halfway and restarted at once
+    KilledHalfway,
+    /// A third of the online neighborhood returns at the same time
+    MassReturn,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The `lumen` binary to measure
+    #[arg(long, default_value_os_t = crate::get_default_binary())]
+    binary: PathBuf,
+    /// The cases to run
+    #[arg(
+        long = "case",
+        value_delimiter = ',',
+        default_value = "overnight,ordinary_week,peak_week,empty_disk"
+    )]
+    cases: Vec<Case>,
+    /// The disturbances under which each case runs
+    #[arg(long = "disturbance", value_delimiter = ',', default_value = "none")]
+    disturbances: Vec<Disturbance>,
+    /// Catch-ups per case and disturbance; a p99 is reported from 300 up
+    #[arg(long = "runs", default_value_t = 5)]
+    run_count: usize,
+    /// Use loopback speed instead of home links (20 Mbit/s up, 100 Mbit/s down, 80 ms round trip)
+    #[arg(long = "unshaped")]
+    is_unshaped: bool,
+    /// The sources online at any time
+    #[arg(long = "sources", default_value_t = 8, value_parser = clap::value_parser!(u8).range(4..=60))]
+    source_count: u8,
+    /// The cores of the returning peer
+    #[arg(long = "cores", default_value_t = 4)]
+    core_count: usize,
+    /// The index of its first core
+    #[arg(long, default_value_t = 0)]
+    first_core: usize,
+    /// Writes per second into the slice; 1.5 is its share of 3,000 in the whole network
+    #[arg(long, default_value_t = 1.5)]
+    write_rate: f64,
+    /// Where the data directories are created [default: the temporary directory]
+    #[arg(long)]
+    work_directory: Option<PathBuf>,
+    /// Write each catch-up's measurements to this file as JSON Lines
+    #[arg(long)]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    corpus: CorpusArguments,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    if !arguments.is_unshaped {
+        link_shaper::enter_network_namespace()?;
+    }
+    tokio::runtime::Runtime::new()?.block_on(async {
+        tokio::select! {
+            result = run_cases(&arguments) => result,
+            _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        }
+    })
+}
+
+async fn run_cases(arguments: &Arguments) -> anyhow::Result<()> {
+    let mut report = report::Report::create(arguments.output.as_deref())?;
+    let mut fixture = Fixture::build(arguments).await?;
+    let idle_write_latencies = fixture.writer.take_latencies_ms();
+    for &case in &arguments.cases {
+        for &disturbance in &arguments.disturbances {
+            for run_index in 0..arguments.run_count {
+                report.add_measurement(
+                    measurement::measure_catch_up(&mut fixture, case, disturbance, run_index)
+                        .await?,
+                )?;
+            }
+        }
+    }
+    drop(fixture);
+    if arguments.is_unshaped {
+        println!(
+            "roofline on {} cores: {:.0} records/s",
+            arguments.core_count,
+            roofline::measure_records_per_second(arguments.core_count)?
+        );
+    }
+    report.print_summary(idle_write_latencies);
+    Ok(())
+}

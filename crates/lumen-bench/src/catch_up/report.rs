@@ -1,0 +1,132 @@
+//! The output of the catch-up benchmark.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use super::measurement::Measurement;
+use crate::statistics::compute_quantile;
+
+/// A p99 of fewer runs would be their maximum or close to it.
+const MIN_RUNS_FOR_P99: usize = 300;
+
+pub struct Report {
+    output: Option<File>,
+    measurements: Vec<Measurement>,
+}
+
+impl Report {
+    pub fn create(output_path: Option<&Path>) -> anyhow::Result<Self> {
+        Ok(Self {
+            output: output_path.map(File::create).transpose()?,
+            measurements: Vec::new(),
+        })
+    }
+
+    pub fn add_measurement(&mut self, measurement: Measurement) -> anyhow::Result<()> {
+        let Measurement {
+            case,
+            disturbance,
+            missing_record_count,
+            cost,
+            ..
+        } = &measurement;
+        let churn_note = if measurement.has_churn_event {
+            ", with a source replaced"
+        } else {
+            ""
+        };
+        eprintln!(
+            "{} {}: {missing_record_count} records in {:.3} s{churn_note}",
+            get_name(case),
+            get_name(disturbance),
+            cost.seconds
+        );
+        if let Some(output) = &mut self.output {
+            writeln!(output, "{}", serde_json::to_string(&measurement)?)?;
+        }
+        self.measurements.push(measurement);
+        Ok(())
+    }
+
+    /// Prints a Markdown table. Columns are medians unless their heading says otherwise.
+    pub fn print_summary(&self, idle_write_latencies_ms: Vec<f64>) {
+        println!(
+            "p99 write latency without catch-up: {:.0} ms",
+            compute_quantile(idle_write_latencies_ms, 0.99)
+        );
+        println!(
+            "| case | disturbance | runs | missing | median s | p99 s | max s | records/s | first sync ms | CPU s | wire/raw | discovery B/record | max duplicates % | max MiB | p99 write ms |"
+        );
+        println!("|{}", "---|".repeat(15));
+        for runs in self.measurements.chunk_by(|left, right| {
+            (left.case, left.disturbance) == (right.case, right.disturbance)
+        }) {
+            let quantile = |fraction: f64, get_value: fn(&Measurement) -> f64| {
+                compute_quantile(runs.iter().map(get_value), fraction)
+            };
+            let format_seconds =
+                |fraction: f64| format!("{:.2}", quantile(fraction, |run| run.cost.seconds));
+            let cells = [
+                get_name(&runs[0].case),
+                get_name(&runs[0].disturbance),
+                runs.len().to_string(),
+                quantile(0.5, |run| run.missing_record_count as f64).to_string(),
+                format_seconds(0.5),
+                if runs.len() >= MIN_RUNS_FOR_P99 {
+                    format_seconds(0.99)
+                } else {
+                    "-".into()
+                },
+                format_seconds(1.0),
+                format!(
+                    "{:.0}",
+                    quantile(0.5, |run| run.missing_record_count as f64
+                        / run.cost.seconds)
+                ),
+                format!(
+                    "{:.0}",
+                    quantile(0.5, |run| run
+                        .cost
+                        .first_sync_message_seconds
+                        .unwrap_or(f64::NAN)
+                        * 1e3)
+                ),
+                format!("{:.2}", quantile(0.5, |run| run.cost.cpu_seconds)),
+                format!(
+                    "{:.3}",
+                    quantile(0.5, |run| run.cost.wire_bytes as f64
+                        / run.missing_bytes as f64)
+                ),
+                format!(
+                    "{:.1}",
+                    quantile(0.5, |run| run.cost.discovery_bytes as f64
+                        / run.missing_record_count as f64)
+                ),
+                format!(
+                    "{:.2}",
+                    quantile(1.0, |run| 100.0 * run.cost.duplicate_record_count as f64
+                        / run.missing_record_count as f64)
+                ),
+                format!("{:.0}", quantile(1.0, |run| run.cost.peak_anonymous_mib)),
+                format!(
+                    "{:.0}",
+                    compute_quantile(
+                        runs.iter()
+                            .flat_map(|run| run.write_latencies_ms.iter().copied()),
+                        0.99
+                    )
+                ),
+            ];
+            println!("| {} |", cells.join(" | "));
+        }
+    }
+}
+
+fn get_name(value: &impl clap::ValueEnum) -> String {
+    value
+        .to_possible_value()
+        .unwrap_or_default()
+        .get_name()
+        .into()
+}

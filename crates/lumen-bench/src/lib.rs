@@ -1,1 +1,0 @@
-//! Load generator, fault runner and benchmarks.

@@ -1,0 +1,31 @@
+//! The memory and CPU use of a process, as Linux reports it.
+
+use anyhow::Context;
+
+/// The unit of the times in `/proc/PID/stat`, which is fixed by the kernel's interface.
+const TICKS_PER_SECOND: f64 = 100.0;
+
+/// Reads the resident anonymous memory in MiB.
+pub fn read_anonymous_mib(pid: u32) -> anyhow::Result<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let mut words = status
+        .split_whitespace()
+        .skip_while(|&word| word != "RssAnon:");
+    Ok(words
+        .nth(1)
+        .context("the process has no RssAnon")?
+        .parse::<f64>()?
+        / 1024.0)
+}
+
+/// Reads the user and system time of all threads.
+pub fn read_cpu_seconds(pid: u32) -> anyhow::Result<f64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    let (_, fields) = stat.rsplit_once(')').context("stat has no command name")?;
+    let ticks = fields
+        .split_whitespace()
+        .skip(11)
+        .take(2)
+        .map(str::parse::<f64>);
+    Ok(ticks.sum::<Result<f64, _>>()? / TICKS_PER_SECOND)
+}
