@@ -115,6 +115,7 @@ impl Initiator<'_> {
     ) -> Result<RoundOutcome, SyncError> {
         let mut stream = self.open_stream().await?;
         let meter = stream.meter.clone();
+        self.monitor.set_meter(meter.clone());
         let mut round_trips = 0;
         let mut result = match handoff_snapshot {
             Some(snapshot) => {

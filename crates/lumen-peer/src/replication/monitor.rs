@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_net::TrafficMeter;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -15,8 +16,10 @@ const EXTENSION_PER_BYTE: Duration = Duration::from_millis(1);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(30 * 60);
 /// The weight that earlier batches keep in the rate estimate when a batch arrives.
 const RATE_DECAY: f64 = 0.8;
-/// A batch may take this many times as long as the previous one without counting as a stall.
-const BATCH_WAIT_TOLERANCE: u32 = 3;
+/// Less traffic than this, such as a keep-alive, does not show that the remote peer is sending.
+const MIN_ACTIVITY_BYTES: u64 = 1000;
+/// While the connection delivers other bytes, a wait counts as a stall this many times shorter.
+const ACTIVE_CONNECTION_TOLERANCE: u32 = 8;
 
 /// Shared by a round and its scheduler.
 pub(super) struct RoundMonitor {
@@ -29,6 +32,7 @@ pub(super) struct RoundMonitor {
 #[derive(Default)]
 struct State {
     deadline_extension: Duration,
+    connection: Option<ConnectionActivity>,
     /// Set while the round waits for the remote peer instead of for local work.
     waiting_since: Option<Instant>,
     /// Exponentially decayed sums of the waits for batches, and of their records.
@@ -41,14 +45,32 @@ struct State {
     records_received: u64,
 }
 
+/// When the connection was last seen to deliver bytes. On a congested link a whole frame can take
+/// seconds, so frames alone do not distinguish a slow peer from a dead one.
+struct ConnectionActivity {
+    meter: TrafficMeter,
+    bytes_received: u64,
+    active_at: Instant,
+}
+
+impl ConnectionActivity {
+    fn measure_idle_duration(&mut self) -> Duration {
+        let bytes_received = self.meter.get_traffic().bytes_received;
+        if bytes_received >= self.bytes_received + MIN_ACTIVITY_BYTES {
+            (self.bytes_received, self.active_at) = (bytes_received, Instant::now());
+        }
+        self.active_at.elapsed()
+    }
+}
+
 /// A reading of a [`RoundMonitor`].
 pub(super) struct RoundProgress {
-    /// The current wait for a frame, less what the rate of the latest batch explains.
+    /// How long the round has waited without a sign of progress from the remote peer.
     pub stall_duration: Duration,
     /// The expected wait for the announced records. It is near zero if the local CPU or disk is the
     /// bottleneck, which another source would not change.
     pub remaining_wait: Duration,
-    /// The sum of the earlier waits.
+    /// The sum of all waits for frames.
     pub total_wait: Duration,
     pub remaining_count: u32,
     pub records_sent: u64,
@@ -62,6 +84,14 @@ impl RoundMonitor {
             state: Mutex::default(),
             ingest_lock: Arc::default(),
         })
+    }
+
+    pub fn set_meter(&self, meter: TrafficMeter) {
+        self.state.lock().connection = Some(ConnectionActivity {
+            bytes_received: meter.get_traffic().bytes_received,
+            active_at: Instant::now(),
+            meter,
+        });
     }
 
     pub fn start_waiting(&self) {
@@ -99,7 +129,11 @@ impl RoundMonitor {
     }
 
     pub fn get_progress(&self) -> RoundProgress {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        let idle_duration = state
+            .connection
+            .as_mut()
+            .map_or(Duration::MAX, ConnectionActivity::measure_idle_duration);
         let current_wait = state
             .waiting_since
             .map_or(Duration::ZERO, |since| since.elapsed());
@@ -107,12 +141,12 @@ impl RoundMonitor {
         let seconds_per_record = (state.batch_wait_seconds + excess_wait.as_secs_f64())
             / state.batch_record_count.max(1.0);
         RoundProgress {
-            stall_duration: current_wait
-                .saturating_sub(BATCH_WAIT_TOLERANCE * state.last_batch_wait),
+            stall_duration: idle_duration
+                .clamp(current_wait / ACTIVE_CONNECTION_TOLERANCE, current_wait),
             remaining_wait: Duration::from_secs_f64(
                 seconds_per_record * f64::from(state.remaining_count),
             ),
-            total_wait: state.total_wait,
+            total_wait: state.total_wait + current_wait,
             remaining_count: state.remaining_count,
             records_sent: state.records_sent,
             records_received: state.records_received,
