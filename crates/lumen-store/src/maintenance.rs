@@ -109,7 +109,11 @@ impl Store {
     fn replace_snapshot(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
         // Recovery discards a snapshot that does not list an existing file.
         self.remove_obsolete_file(state)?;
+        // The writer's lock excludes a partly applied commit.
+        let mut writer = self.writer.lock();
+        writer.finish_failed_commit(&self.catalog)?;
         let catalog = self.catalog.read().clone();
+        drop(writer);
         let length = write_snapshot(&*self.log_files.file_system, &catalog)?;
         self.snapshot_bytes.store(length, Ordering::Relaxed);
         state.replay_start = catalog.files.get_replay_start();

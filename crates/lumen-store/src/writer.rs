@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
@@ -16,6 +16,9 @@ pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// An upper bound of the length of a file header or commit frame.
 pub(crate) const MAX_TRAILER_BYTES: u64 = 20;
+
+/// Readers of the catalog wait for at most this many frames to be applied.
+const MAX_FRAMES_PER_LOCK: usize = 256;
 
 /// The log file that takes appends.
 pub(crate) struct ActiveFile {
@@ -113,6 +116,8 @@ pub(crate) struct LogWriter {
     /// Whether the active file may end in frames that the catalog lacks. Nothing is acknowledged
     /// in this state: after a crash, such a tombstone would delete an acknowledged duplicate.
     needs_truncation: bool,
+    /// The tombstones of one failed deletion, whose records have already left the index.
+    deferred_tombstones: Vec<LogEntry>,
 }
 
 impl LogWriter {
@@ -126,6 +131,7 @@ impl LogWriter {
             log_file_bytes,
             active_file,
             needs_truncation: true,
+            deferred_tombstones: Vec::new(),
         };
         writer.finish_truncation()?;
         Ok(writer)
@@ -147,7 +153,46 @@ impl LogWriter {
         entries: Vec<LogEntry>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
+        self.finish_failed_commit(catalog)?;
+        self.write_entries(entries, catalog)
+    }
+
+    /// Like `commit_entries`, but the records leave the index even if writing `tombstones` fails,
+    /// because the tombstones may be durable. The next commit then writes them again.
+    pub fn commit_tombstones(
+        &mut self,
+        tombstones: Vec<LogEntry>,
+        catalog: &RwLock<Catalog>,
+    ) -> io::Result<()> {
+        self.finish_failed_commit(catalog)?;
+        self.write_entries(tombstones.clone(), catalog)
+            .inspect_err(|_| {
+                for entry in &tombstones {
+                    if let LogEntry::Control(ControlEntry::Tombstones {
+                        file_number,
+                        records,
+                    }) = entry
+                    {
+                        catalog.write().apply_tombstones(*file_number, records);
+                    }
+                }
+                self.deferred_tombstones = tombstones;
+            })
+    }
+
+    /// Makes the durable log agree with the catalog after a failed commit, if there was one.
+    pub fn finish_failed_commit(&mut self, catalog: &RwLock<Catalog>) -> io::Result<()> {
         self.finish_truncation()?;
+        self.write_entries(self.deferred_tombstones.clone(), catalog)?;
+        self.deferred_tombstones.clear();
+        Ok(())
+    }
+
+    fn write_entries(
+        &mut self,
+        entries: Vec<LogEntry>,
+        catalog: &RwLock<Catalog>,
+    ) -> io::Result<()> {
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
             if let Err(error) = self.commit_to_one_file(&mut entries, catalog) {
@@ -197,10 +242,13 @@ impl LogWriter {
 
         let mut catalog = catalog.write();
         catalog.files.set_length(active_file.file_number, length);
-        for frame in &frames {
-            catalog.apply_frame(active_file.file_number, frame);
+        for chunk in frames.chunks(MAX_FRAMES_PER_LOCK) {
+            for frame in chunk {
+                catalog.apply_frame(active_file.file_number, frame);
+            }
+            catalog.index_staged_records();
+            RwLockWriteGuard::bump(&mut catalog);
         }
-        catalog.index_staged_records();
         Ok(())
     }
 

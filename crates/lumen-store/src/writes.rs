@@ -77,16 +77,16 @@ impl Store {
     }
 
     /// Blocks. Durably deletes replicas, never own records. Returns the number deleted. The quota
-    /// never refuses a deletion.
+    /// never refuses a deletion. After an error, any of the records may be deleted.
     pub fn delete_records(&self, ids: &[IdPrefix]) -> Result<usize, StoreError> {
         /// Bounds the memory of a deletion and the time for which it delays appends.
         const MAX_IDS_PER_COMMIT: usize = 16_384;
         ids.chunks(MAX_IDS_PER_COMMIT)
-            .map(|ids| self.commit_tombstones(ids))
+            .map(|ids| self.delete_batch(ids))
             .sum()
     }
 
-    fn commit_tombstones(&self, ids: &[IdPrefix]) -> Result<usize, StoreError> {
+    fn delete_batch(&self, ids: &[IdPrefix]) -> Result<usize, StoreError> {
         let mut writer = self.writer.lock();
         let catalog = self.catalog.read();
         let mut replicas: Vec<_> = ids
@@ -109,7 +109,7 @@ impl Store {
                         .collect(),
                 })
             });
-        writer.commit_entries(entries.collect(), &self.catalog)?;
+        writer.commit_tombstones(entries.collect(), &self.catalog)?;
         Ok(replicas.len())
     }
 

@@ -180,7 +180,7 @@ impl Catalog {
         }
     }
 
-    fn apply_tombstones(&mut self, file_number: u32, records: &[(IdPrefix, u64)]) {
+    pub fn apply_tombstones(&mut self, file_number: u32, records: &[(IdPrefix, u64)]) {
         self.index_staged_records();
         self.applied_id_count += records.len() as u64;
         let is_deleted = |(id, offset): &&(IdPrefix, u64)| {
