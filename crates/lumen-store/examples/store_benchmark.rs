@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 const BATCH_LENGTH: usize = 2048;
 const THREAD_COUNT: usize = 4;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// One maintenance interval at 100,000 records/s.
-const TAIL_RECORD_COUNT: usize = 200_000;
+/// Just below the tail length at which a bulk append writes a snapshot.
+const TAIL_RECORD_COUNT: usize = 79_000;
 const YEAR_US: u64 = 365 * 86_400 * 1_000_000;
 
 #[derive(Parser)]
@@ -62,7 +62,7 @@ fn main() -> Result<()> {
                 .find_map(|line| line.strip_prefix("VmHWM:"))
                 .context("no VmHWM")?;
             println!(
-                "  {elapsed:.0?}, {} records, peak {}",
+                "  {elapsed:.1?}, {} records, peak {}",
                 store.get_index().len(),
                 peak_memory.trim()
             );
@@ -197,13 +197,14 @@ fn measure_replicas(directory: &Path, records: &[VerifiedRecord]) -> Result<()> 
     measure_rate("ingest", head.len(), || {
         ingest_records(&store, head, Origin::Replica)
     })?;
+    let store = measure_open("directly after the ingest", store, directory)?;
     store.write_snapshot()?;
     measure_rate("ingest from one thread", tail.len(), || {
         Ok(tail
             .chunks(BATCH_LENGTH)
             .try_for_each(|batch| store.append_records(batch, Origin::Replica).map(drop))?)
     })?;
-    let store = measure_open("200,000 records after the snapshot", store, directory)?;
+    let store = measure_open("79,000 records after the snapshot", store, directory)?;
     fs::remove_file(directory.join("index.snapshot"))?;
     let store = measure_open("no snapshot", store, directory)?;
     measure_rate("snapshot", records.len(), || Ok(store.write_snapshot()?))?;

@@ -10,11 +10,13 @@ use crate::{Store, StoreError};
 /// A shorter tail replays in about a millisecond.
 const MIN_TAIL_BYTES: u64 = 1 << 20;
 /// During a bulk ingest, a snapshot is due when the tail has this fraction of the index's IDs.
-const BUSY_TAIL_DIVISOR: u64 = 8;
+const BUSY_TAIL_DIVISOR: u64 = 12;
 /// The same fraction while the store is nearly idle.
 const IDLE_TAIL_DIVISOR: u64 = 32;
 /// The store is nearly idle if less than this fraction of the IDs changed since the previous call.
 const IDLE_CHANGE_DIVISOR: u64 = 4096;
+/// A bulk append writes a due snapshot itself once the tail has this many IDs.
+const MIN_BULK_TAIL_ID_COUNT: u64 = 80_000;
 /// This many log bytes replay in about the time of one ID, which matters for large records.
 const REPLAY_BYTES_PER_ID: u64 = 1024;
 /// The other files of the directory are measured once in this many maintenance calls.
@@ -23,6 +25,7 @@ const MEASUREMENT_INTERVAL_CALLS: u64 = 32;
 /// Counters of the catalog at one moment.
 #[derive(Clone, Copy, Default)]
 struct Progress {
+    stored_id_count: u64,
     applied_id_count: u64,
     applied_bytes: u64,
     damage_event_count: u64,
@@ -31,6 +34,7 @@ struct Progress {
 impl Progress {
     fn from_catalog(catalog: &Catalog) -> Self {
         Self {
+            stored_id_count: (catalog.index.len() + catalog.receipts.len()) as u64,
             applied_id_count: catalog.applied_id_count,
             applied_bytes: catalog.applied_bytes,
             damage_event_count: catalog.damage.event_count,
@@ -50,6 +54,8 @@ pub(crate) struct MaintenanceState {
     /// The first file that the durable snapshot does not cover completely.
     replay_start: u32,
     snapshot_progress: Progress,
+    /// At the latest attempt to write a snapshot.
+    attempt_progress: Progress,
     previous_call_progress: Progress,
     call_count: u64,
     /// A compacted file whose removal is not durable yet.
@@ -88,11 +94,24 @@ impl Store {
         self.replace_snapshot(&mut self.maintenance.lock())
     }
 
+    /// Bounds the tail between two maintenance calls. Appends of other threads continue meanwhile.
+    pub(crate) fn limit_tail_length(&self) {
+        let Some(mut state) = self.maintenance.try_lock() else {
+            return;
+        };
+        let progress = Progress::from_catalog(&self.catalog.read());
+        if progress.get_replay_cost(state.attempt_progress)
+            >= MIN_BULK_TAIL_ID_COUNT.max(progress.stored_id_count / BUSY_TAIL_DIVISOR)
+        {
+            // The append has succeeded. `run_maintenance` repeats a failed snapshot and reports its error.
+            let _ = self.replace_snapshot(&mut state);
+        }
+    }
+
     fn check_snapshot_due(&self, state: &mut MaintenanceState) -> bool {
-        let catalog = self.catalog.read();
-        let progress = Progress::from_catalog(&catalog);
+        let progress = Progress::from_catalog(&self.catalog.read());
         let previous_call_progress = std::mem::replace(&mut state.previous_call_progress, progress);
-        let id_count = (catalog.index.len() + catalog.receipts.len()) as u64;
+        let id_count = progress.stored_id_count;
         let is_idle =
             progress.get_replay_cost(previous_call_progress) <= id_count / IDLE_CHANGE_DIVISOR;
         let divisor = if is_idle {
@@ -114,10 +133,11 @@ impl Store {
         writer.finish_failed_commit(&self.catalog)?;
         let catalog = self.catalog.read().clone();
         drop(writer);
+        state.attempt_progress = Progress::from_catalog(&catalog);
         let length = write_snapshot(&*self.log_files.file_system, &catalog)?;
         self.snapshot_bytes.store(length, Ordering::Relaxed);
         state.replay_start = catalog.files.get_replay_start();
-        state.snapshot_progress = Progress::from_catalog(&catalog);
+        state.snapshot_progress = state.attempt_progress;
         Ok(())
     }
 

@@ -11,6 +11,8 @@ use crate::group_commit::GroupCommit;
 use crate::quota::get_record_cost;
 use crate::{Origin, Replica, Store, StoreError};
 
+/// An append of at least this many replicas is part of a bulk transfer.
+const MIN_BULK_RECORD_COUNT: usize = 256;
 /// Keeps an escaped receipt within the frame length limit.
 const MAX_REPLICA_LIST_BYTES: usize = 48 << 10;
 
@@ -36,6 +38,10 @@ impl Store {
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}
             result => *self.append_error.lock() = result.as_ref().err().map(StoreError::to_string),
+        }
+        // Own records and small appends do not wait for a snapshot.
+        if origin == Origin::Replica && records.len() >= MIN_BULK_RECORD_COUNT {
+            self.limit_tail_length();
         }
         result
     }
