@@ -83,7 +83,8 @@ fn failure_of_every_sync_loses_nothing_acknowledged() {
 
 #[test]
 fn combined_faults_lose_nothing_acknowledged() {
-    for seed in get_seeds(30) {
+    // Seed 67 has a failed deletion whose tombstones are durable.
+    for seed in get_seeds(30).chain([67]) {
         println!("seed {seed}");
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let mut workload = Workload::new(seed, seed);

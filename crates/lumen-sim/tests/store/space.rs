@@ -138,3 +138,18 @@ fn store_opens_on_a_full_disk_and_continues_when_space_returns() {
             .all(|id| stored_ids.contains(id))
     );
 }
+
+#[test]
+fn bulk_ingest_writes_a_snapshot_without_maintenance() {
+    let disk = SimulatedDisk::new(0);
+    let store = Store::open(disk.mount(), StoreOptions::default()).unwrap();
+    let records = create_records(0..1400, 60_000);
+    store
+        .append_records(&records[..700], Origin::Replica)
+        .unwrap();
+    assert!(!disk.read_files().contains_key(SNAPSHOT_NAME));
+    store
+        .append_records(&records[700..], Origin::Replica)
+        .unwrap();
+    assert!(disk.read_files().contains_key(SNAPSHOT_NAME));
+}
