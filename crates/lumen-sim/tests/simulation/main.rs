@@ -5,4 +5,7 @@ mod checker;
 mod gossip;
 mod membership;
 mod sync_stream;
+mod mock_holders;
+mod reads;
 mod transport;
+mod writes;

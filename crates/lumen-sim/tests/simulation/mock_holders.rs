@@ -1,0 +1,231 @@
+//! Writes and reads among mock holders that forge responses or stall, and mock clients that send
+//! invalid requests. Tuples stand for the documented messages, whose encoding they share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{
+    AddressRange, ChunkState, IdPrefix, RING_LENGTH, Record, RecordId, SecretKey, Slice, Timestamp,
+    VerifiedRecord,
+};
+use lumen_net::{
+    MAX_FRAME_BYTES, NetError, Network, NetworkOptions, Service, Stream, decode_batch, encode_batch,
+};
+use lumen_peer::membership::{Membership, MembershipConfig};
+use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use tokio::time::sleep;
+
+use crate::reads::{UNFILTERED_QUERY, UNKNOWN_ID, get_sorted_ids, list_all_pages};
+use crate::writes::assert_writes_stay_pending;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    Forge,
+    Stall,
+}
+
+/// Starts a holder that advertises the whole ring as complete. Returns its network and the number
+/// of write and read requests that it has received.
+async fn start_mock_holder(
+    simulation: &Simulation,
+    inviter: &SimulatedPeer,
+    behavior: Behavior,
+) -> (Arc<Network>, Arc<AtomicUsize>) {
+    let (key, ticket) = (simulation.create_key(), inviter.peer().create_ticket());
+    let process = simulation.create_process("mock", simulation.allocate_machine());
+    let executor = process.executor();
+    let network = Network::start(
+        process.bind_transport(key.peer_id()),
+        executor.clone(),
+        ticket.secret,
+        NetworkOptions::default(),
+    );
+    let config = MembershipConfig {
+        peer_key: key.clone(),
+        machine_id: "mock".into(),
+        secret: ticket.secret,
+        replication: ticket.replication,
+        is_founder: false,
+        tickets: vec![ticket],
+    };
+    let environment = process.create_environment(simulation.create_disk().mount());
+    let membership = Membership::start(config, environment, network.clone())
+        .await
+        .unwrap();
+    membership.advertise_slice(
+        Slice::with_state(AddressRange::FULL, ChunkState::Complete),
+        RING_LENGTH,
+    );
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let handles = (network.clone(), request_count.clone());
+    process.executor().spawn_detached(async move {
+        while let Some(stream) = network.accept_stream().await {
+            let (membership, key) = (membership.clone(), key.clone());
+            request_count.fetch_add(
+                matches!(stream.service, Service::Write | Service::Read).into(),
+                Ordering::Relaxed,
+            );
+            executor.spawn_detached(async move {
+                let _ = match stream.service {
+                    Service::Membership => membership.handle_stream(stream).await,
+                    Service::Sync | Service::Slice => Ok(()),
+                    _ if behavior == Behavior::Stall => std::future::pending().await,
+                    Service::Write => forge_acknowledgements(stream, key).await,
+                    Service::Read => forge_read_response(stream, key).await,
+                };
+            });
+        }
+    });
+    sleep(Duration::from_secs(5)).await;
+    handles
+}
+
+/// Acknowledges with invented keys, with invented machine IDs, and with another nonce.
+async fn forge_acknowledgements(mut stream: Stream, own_key: SecretKey) -> Result<(), NetError> {
+    let header = stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
+    let records = decode_batch(&stream.receiver.receive_frame(MAX_FRAME_BYTES).await?)?;
+    let (nonce, id) = (
+        &header[1..17],
+        RecordId::from_record_bytes(&records[0]).prefix(),
+    );
+    stream.sender.send_message(&0u8).await?;
+    let invented_key = SecretKey::from_bytes([1; 32]);
+    for (key, machine_id, nonce) in [
+        (&invented_key, "mock", nonce),
+        (&own_key, "fake", nonce),
+        (&own_key, "mock", &[0; 16][..]),
+    ] {
+        let digest =
+            blake3::hash(&[nonce, &4u64.to_be_bytes(), machine_id.as_bytes(), &id.0].concat());
+        let signature = key.sign_message(b"lumen-acknowledgement-v1", digest.as_bytes());
+        stream
+            .sender
+            .send_message(&(1u8, key.peer_id(), machine_id, vec![1u8], signature))
+            .await?;
+    }
+    Ok(())
+}
+
+fn create_forged_record(key: &SecretKey) -> Record {
+    let mut bytes = VerifiedRecord::sign(key, Timestamp(0), b"payload")
+        .unwrap()
+        .bytes()
+        .to_vec();
+    bytes[45] ^= 1;
+    Record::decode(bytes.into()).unwrap()
+}
+
+/// Answers a read with another valid record, and a scan with a forged one.
+async fn forge_read_response(mut stream: Stream, key: SecretKey) -> Result<(), NetError> {
+    if stream.receiver.receive_frame(MAX_FRAME_BYTES).await?[0] == 0 {
+        let other = VerifiedRecord::sign(&key, Timestamp(0), b"").unwrap();
+        return stream.sender.send_message(&(0u8, other.bytes())).await;
+    }
+    let batch = encode_batch([&create_forged_record(&key)]);
+    stream
+        .sender
+        .send_message(&(IdPrefix([0xff; 16]), Some(batch)))
+        .await
+}
+
+#[test]
+fn forged_acknowledgements_do_not_complete_a_quorum() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(3).await;
+        let (_, request_count) = start_mock_holder(&simulation, &peers[0], Behavior::Forge).await;
+        assert_writes_stay_pending(&peers[0], &simulation.create_records(1, 100)).await;
+        assert!(request_count.load(Ordering::Relaxed) > 0);
+    });
+}
+
+#[test]
+fn forging_and_stalling_holders_cost_only_time() {
+    run_simulation(2, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(16).await;
+        let mut request_counts = Vec::new();
+        for behavior in [Behavior::Forge, Behavior::Stall] {
+            request_counts.push(start_mock_holder(&simulation, &peers[0], behavior).await.1);
+        }
+        let records = simulation.create_records(40, 100);
+        for record in &records {
+            peers[0].save_records(std::slice::from_ref(record)).await;
+            assert_eq!(
+                peers[15]
+                    .peer()
+                    .read_record(record.id())
+                    .await
+                    .unwrap()
+                    .bytes(),
+                record.bytes()
+            );
+        }
+        for peer in &peers {
+            assert!(peer.peer().read_record(UNKNOWN_ID).await.is_err());
+            assert_eq!(
+                list_all_pages(peer, UNFILTERED_QUERY).await,
+                (get_sorted_ids(&records), Vec::new())
+            );
+        }
+        assert!(
+            request_counts
+                .iter()
+                .all(|count| count.load(Ordering::Relaxed) > 0)
+        );
+    });
+}
+
+#[test]
+fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
+    run_simulation(3, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let (network, _) = start_mock_holder(&simulation, &peers[0], Behavior::Forge).await;
+        let address = peers[1].peer().create_ticket().contacts.remove(0);
+        let open_request = async |content_bytes: u64| {
+            let mut stream = network.open_stream(&address, Service::Write).await.unwrap();
+            stream
+                .sender
+                .send_message(&(0u8, [0u8; 16], content_bytes, 0u8, "mock"))
+                .await
+                .unwrap();
+            stream
+        };
+        let count_responses = async |content_bytes: u64, body: Bytes| {
+            let mut stream = open_request(content_bytes).await;
+            let _ = stream.sender.send_frame(&body).await;
+            let mut response_count = 0;
+            while stream.receiver.receive_frame(MAX_FRAME_BYTES).await.is_ok() {
+                response_count += 1;
+            }
+            response_count
+        };
+        let key = simulation.create_key();
+        let valid = encode_batch([&*simulation.create_records(1, 100)[0]]);
+        let future = VerifiedRecord::sign(&key, Timestamp::MAX, b"").unwrap();
+        assert_eq!(count_responses(u64::MAX, valid.clone()).await, 0);
+        assert_eq!(count_responses(10, valid.clone()).await, 1);
+        for body in [
+            encode_batch([&create_forged_record(&key)]),
+            encode_batch([&*future]),
+            vec![0xff; 500].into(),
+        ] {
+            assert_eq!(count_responses(1000, body).await, 1);
+        }
+        assert!(
+            peers
+                .iter()
+                .all(|peer| peer.peer().get_status().record_count == 0)
+        );
+        assert_eq!(count_responses(1000, valid).await, 5);
+
+        let _stalled_streams =
+            futures::future::join_all((0..80).map(|_| open_request(1 << 20))).await;
+        sleep(Duration::from_secs(1)).await;
+        let records = simulation.create_records(10, 60_000);
+        tokio::time::timeout(Duration::from_secs(5), peers[0].save_records(&records))
+            .await
+            .unwrap();
+    });
+}

@@ -1,0 +1,227 @@
+//! Reads, the listing and the coverage walk.
+
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH, RecordId, VerifiedRecord};
+use lumen_peer::reads::{ListQuery, ReadError};
+use lumen_sim::{Direction, SimulatedPeer, run_simulation};
+use tokio::time::{Instant, sleep};
+
+pub const UNKNOWN_ID: RecordId = RecordId([0x77; 32]);
+pub const UNFILTERED_QUERY: ListQuery = ListQuery {
+    since: None,
+    until: None,
+    author: None,
+    cursor: IdPrefix([0; 16]),
+    last_address: Address::MAX,
+    max_record_count: 37,
+};
+
+/// Returns the IDs and the uncovered ranges of all pages.
+pub async fn list_all_pages(
+    peer: &SimulatedPeer,
+    mut query: ListQuery,
+) -> (Vec<RecordId>, Vec<AddressRange>) {
+    let (mut ids, mut uncovered_ranges) = (Vec::new(), Vec::new());
+    loop {
+        let page = peer.peer().list_records(query.clone()).await.unwrap();
+        assert!(page.records.len() <= query.max_record_count);
+        ids.extend(page.records.iter().map(|record| record.id()));
+        uncovered_ranges.extend(page.uncovered_ranges);
+        match page.next_cursor {
+            Some(cursor) => query.cursor = cursor,
+            None => return (ids, uncovered_ranges),
+        }
+    }
+}
+
+pub fn get_sorted_ids(records: &[VerifiedRecord]) -> Vec<RecordId> {
+    let mut ids: Vec<_> = records.iter().map(|record| record.id()).collect();
+    ids.sort();
+    ids
+}
+
+#[test]
+fn reads_listing_and_coverage_span_the_ring() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(60).await;
+        sleep(Duration::from_secs(60)).await;
+        let earlier = simulation.create_records(300, 100);
+        peers[3].save_records(&earlier).await;
+        let later = simulation.create_records(40, 65_536);
+        peers[4].save_records(&later).await;
+
+        let reader = &peers[59];
+        let all_ids = get_sorted_ids(&[earlier.clone(), later.clone()].concat());
+        assert_eq!(
+            list_all_pages(reader, UNFILTERED_QUERY).await,
+            (all_ids.clone(), Vec::new())
+        );
+        let boundary = Some(later[0].timestamp());
+        for (query, expected) in [
+            (
+                ListQuery {
+                    since: boundary,
+                    ..UNFILTERED_QUERY
+                },
+                get_sorted_ids(&later),
+            ),
+            (
+                ListQuery {
+                    until: boundary,
+                    ..UNFILTERED_QUERY
+                },
+                get_sorted_ids(&earlier),
+            ),
+            (
+                ListQuery {
+                    author: Some(later[0].author()),
+                    max_record_count: 1,
+                    ..UNFILTERED_QUERY
+                },
+                get_sorted_ids(&later),
+            ),
+            (
+                ListQuery {
+                    cursor: all_ids[10].prefix(),
+                    last_address: all_ids[99].address(),
+                    ..UNFILTERED_QUERY
+                },
+                all_ids[10..100].to_vec(),
+            ),
+        ] {
+            assert_eq!(list_all_pages(reader, query).await, (expected, Vec::new()));
+        }
+
+        for (peer, record) in peers.iter().zip(later.iter().chain(&earlier)) {
+            assert_eq!(
+                peer.peer().read_record(record.id()).await.unwrap().bytes(),
+                record.bytes()
+            );
+            assert_eq!(
+                peer.peer().read_record(UNKNOWN_ID).await,
+                Err(ReadError::NotFound)
+            );
+        }
+
+        let coverage = reader.peer().measure_coverage().await;
+        assert_eq!(
+            coverage.iter().map(|part| part.range.length()).sum::<u64>(),
+            RING_LENGTH
+        );
+        let slices: Vec<_> = peers
+            .iter()
+            .map(|peer| peer.peer().get_status().slice)
+            .collect();
+        for part in coverage {
+            let expected_count = slices
+                .iter()
+                .filter(|slice| slice.contains(part.range.start()))
+                .count();
+            assert_eq!(part.complete_machine_count, expected_count, "{part:?}");
+        }
+    });
+}
+
+#[test]
+fn single_peer_confirms_absence_and_lists_its_records() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(1).await;
+        let records = simulation.create_records(50, 65_536);
+        crate::writes::assert_writes_stay_pending(&peers[0], &records).await;
+        assert_eq!(
+            peers[0].peer().read_record(UNKNOWN_ID).await,
+            Err(ReadError::NotFound)
+        );
+        assert_eq!(
+            list_all_pages(&peers[0], UNFILTERED_QUERY).await,
+            (get_sorted_ids(&records), Vec::new())
+        );
+    });
+}
+
+#[test]
+fn returning_peer_reads_missed_records_at_once() {
+    run_simulation(3, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        peers[5].kill();
+        let records = simulation.create_records(10, 100);
+        peers[0].save_records(&records).await;
+        sleep(Duration::from_secs(700)).await;
+        let record = peers[5].start().await.read_record(records[0].id()).await;
+        assert_eq!(record.unwrap().bytes(), records[0].bytes());
+    });
+}
+
+#[test]
+fn isolated_peer_reports_unavailable_and_uncovered_ranges() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let records = simulation.create_records(10, 100);
+        peers[5].save_records(&records).await;
+        simulation
+            .network()
+            .partition_machines([peers[5].machine()], Direction::Both);
+        for _ in 0..10 {
+            let started_at = Instant::now();
+            assert_eq!(
+                peers[5].peer().read_record(UNKNOWN_ID).await,
+                Err(ReadError::Unavailable)
+            );
+            assert!(started_at.elapsed() < Duration::from_secs(9));
+            sleep(Duration::from_secs(20)).await;
+        }
+        let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
+        assert_eq!(
+            listing,
+            (get_sorted_ids(&records), vec![AddressRange::FULL])
+        );
+    });
+}
+
+#[test]
+fn record_of_the_other_side_is_never_not_found_during_or_after_a_partition() {
+    run_simulation(5, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(40).await;
+        sleep(Duration::from_secs(60)).await;
+        let (first_side, second_side) = peers.split_at(16);
+        simulation.network().partition_machines(
+            first_side.iter().map(SimulatedPeer::machine),
+            Direction::Both,
+        );
+        sleep(Duration::from_secs(600)).await;
+        let records = simulation.create_records(40, 100);
+        first_side[0].save_records(&records[..20]).await;
+        second_side[0].save_records(&records[20..]).await;
+        sleep(Duration::from_secs(600)).await;
+
+        let mut reads = Vec::new();
+        for index in 0..1500 {
+            if index == 80 {
+                simulation.network().heal_partitions();
+            }
+            let id = records[(index + index / 40) % 40].id();
+            reads.push(peers[index % 40].call_peer(async move |peer| peer.read_record(id).await));
+            sleep(Duration::from_millis(100)).await;
+        }
+        let results = futures::future::join_all(reads).await;
+        assert_eq!(
+            results
+                .iter()
+                .position(|result| *result == Some(Err(ReadError::NotFound))),
+            None
+        );
+        assert!(
+            results[1460..]
+                .iter()
+                .all(|result| matches!(result, Some(Ok(_))))
+        );
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(
+            peers[0].peer().read_record(UNKNOWN_ID).await,
+            Err(ReadError::NotFound)
+        );
+    });
+}

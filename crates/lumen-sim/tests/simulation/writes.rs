@@ -1,0 +1,394 @@
+//! Writes: the quorum, the outbox, push, the recheck and overload.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lumen_core::{RecordError, VerifiedRecord};
+use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, WRITE_TIMEOUT, run_simulation};
+use lumen_store::{Store, StoreOptions, WriteState};
+use tokio::time::{Instant, sleep};
+
+fn encode_records(records: &[VerifiedRecord]) -> Vec<Bytes> {
+    records
+        .iter()
+        .map(|record| record.bytes().clone())
+        .collect()
+}
+
+async fn write_records(
+    peer: &SimulatedPeer,
+    records: Vec<Bytes>,
+) -> Result<Vec<WriteResult>, WriteError> {
+    let writing =
+        peer.call_peer(async move |peer| peer.write_records(records, WRITE_TIMEOUT).await);
+    writing.await.expect("the peer is running")
+}
+
+pub async fn assert_writes_stay_pending(peer: &SimulatedPeer, records: &[VerifiedRecord]) {
+    for result in write_records(peer, encode_records(records)).await.unwrap() {
+        assert_eq!(result.status, WriteStatus::Pending);
+    }
+}
+
+fn is_outbox_empty(peer: &SimulatedPeer) -> bool {
+    peer.peer().get_status().pending_write_count == 0
+}
+
+fn open_durable_store(peer: &SimulatedPeer) -> Store {
+    Store::open(
+        peer.disk().clone_durable_image().mount(),
+        StoreOptions::default(),
+    )
+    .unwrap()
+}
+
+#[test]
+fn saved_batch_is_durable_on_four_machines_and_pushed_to_all_holders() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        for index in 0..60 {
+            simulation.add_peer(index % 30).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        simulation.wait_until_complete().await;
+        let peers = simulation.get_peers();
+        let records = simulation.create_records(500, 100);
+        let results = peers[7].save_records(&records).await;
+
+        let stores: Vec<Store> = peers.iter().map(open_durable_store).collect();
+        for (record, result) in records.iter().zip(results) {
+            assert_eq!(result.id, record.id());
+            let state = stores[7].get_write_state(&record.id().prefix()).unwrap();
+            assert!(matches!(state, Some(WriteState::Saved { .. })));
+            let mut machines = BTreeSet::from([peers[7].machine()]);
+            for replica in result.replicas {
+                let holder = peers
+                    .iter()
+                    .find(|peer| peer.peer_id() == replica.peer_id)
+                    .unwrap();
+                assert!(stores[holder.index()].contains_record(&record.id().prefix()));
+                assert!(holder.peer().get_status().slice.contains(record.address()));
+                machines.insert(holder.machine());
+            }
+            assert_eq!(machines.len(), 4);
+        }
+        let is_pushed = || {
+            peers
+                .iter()
+                .all(|peer| peer.count_missing_records(&records) == 0)
+        };
+        simulation
+            .wait_until(
+                "push has reached every holder",
+                Duration::from_secs(2),
+                is_pushed,
+            )
+            .await;
+    });
+}
+
+#[test]
+fn write_stays_pending_on_three_machines_and_is_saved_when_a_fourth_joins() {
+    run_simulation(2, async |simulation| {
+        for index in 0..9 {
+            simulation.add_peer(index % 3).await;
+        }
+        simulation.wait_until_complete().await;
+        let (author, records) = (
+            &simulation.get_peers()[0],
+            simulation.create_records(5, 100),
+        );
+        assert_writes_stay_pending(author, &records).await;
+        simulation.cut_power(0);
+        author.start().await;
+        sleep(Duration::from_secs(100)).await;
+        let get_status = async || {
+            author
+                .peer()
+                .get_write_result(records[0].id())
+                .await
+                .unwrap()
+                .unwrap()
+                .status
+        };
+        assert_eq!(get_status().await, WriteStatus::Pending);
+
+        simulation.add_peer(3).await;
+        simulation.wait_until_complete().await;
+        simulation
+            .wait_until("the outbox is empty", Duration::from_secs(5), || {
+                is_outbox_empty(author)
+            })
+            .await;
+        assert_eq!(get_status().await, WriteStatus::Saved);
+    });
+}
+
+#[test]
+fn peer_that_starts_offline_saves_its_writes_later() {
+    run_simulation(3, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        simulation
+            .network()
+            .partition_machines([peers[4].machine()], Direction::Both);
+        peers[4].start().await;
+        let records = simulation.create_records(2000, 100);
+        assert_writes_stay_pending(&peers[4], &records).await;
+        simulation.network().heal_partitions();
+        simulation
+            .wait_until("the outbox is empty", Duration::from_secs(120), || {
+                is_outbox_empty(&peers[4])
+            })
+            .await;
+    });
+}
+
+#[test]
+fn invalid_records_are_refused_and_resubmission_is_idempotent() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        let sign_record = |offset_seconds| {
+            let timestamp = simulation
+                .get_true_time()
+                .saturating_add(Duration::from_secs(offset_seconds));
+            VerifiedRecord::sign(&simulation.create_key(), timestamp, b"payload")
+                .unwrap()
+                .bytes()
+                .clone()
+        };
+        let mut forged = sign_record(0).to_vec();
+        forged[45] ^= 1;
+        let valid = sign_record(299);
+        let batch = vec![
+            valid.clone(),
+            sign_record(301),
+            forged.into(),
+            Bytes::new(),
+            valid.clone(),
+        ];
+        let results = write_records(&peers[0], batch).await.unwrap();
+        assert_eq!(results[0].status, WriteStatus::Saved);
+        assert!(matches!(
+            results[1].status,
+            WriteStatus::Refused(RecordError::FutureTimestamp { .. })
+        ));
+        assert_eq!(
+            results[2].status,
+            WriteStatus::Refused(RecordError::InvalidSignature)
+        );
+        assert_eq!(
+            results[3].status,
+            WriteStatus::Refused(RecordError::Truncated(0))
+        );
+        assert_eq!(results[4], results[0]);
+        assert_eq!(peers[0].peer().get_status().record_count, 1);
+        assert_eq!(
+            peers[0]
+                .peer()
+                .get_write_result(results[1].id)
+                .await
+                .unwrap(),
+            None
+        );
+
+        peers[0].start().await.set_paused(true);
+        assert_eq!(
+            write_records(&peers[0], vec![valid]).await.unwrap(),
+            results[..1]
+        );
+    });
+}
+
+#[test]
+fn replica_with_a_full_disk_does_not_acknowledge() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        peers[3].disk().set_capacity(Some(0));
+        assert_writes_stay_pending(&peers[0], &simulation.create_records(3, 60_000)).await;
+        peers[3].disk().set_capacity(None);
+        simulation
+            .wait_until("the outbox is empty", Duration::from_secs(60), || {
+                is_outbox_empty(&peers[0])
+            })
+            .await;
+    });
+}
+
+#[test]
+fn writes_are_hedged_around_killed_holders() {
+    run_simulation(6, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        peers[5..].iter().for_each(SimulatedPeer::kill);
+        for record in simulation.create_records(10, 100) {
+            let started_at = Instant::now();
+            peers[0].save_records(&[record]).await;
+            assert!(
+                started_at.elapsed() < Duration::from_secs(3),
+                "{:?}",
+                started_at.elapsed()
+            );
+        }
+    });
+}
+
+#[test]
+fn acknowledgements_of_earlier_attempts_do_not_count() {
+    run_simulation(7, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        peers[3]
+            .process()
+            .set_disk_latency(Duration::from_secs(100_000));
+        assert_writes_stay_pending(&peers[0], &simulation.create_records(1, 100)).await;
+        peers[1].kill();
+        peers[3]
+            .process()
+            .set_disk_latency(Duration::from_millis(2));
+        sleep(Duration::from_secs(120)).await;
+        assert!(!is_outbox_empty(&peers[0]));
+    });
+}
+
+#[test]
+fn restarted_peer_with_a_wrong_clock_signs_with_network_time() {
+    run_simulation(8, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        for offset_hours in [24, -24] {
+            peers[5].kill();
+            simulation
+                .get_clock(peers[5].machine())
+                .set_offset_us(offset_hours * 3_600_000_000);
+            let peer = peers[5].start().await;
+            let result = peer
+                .write_payload(Bytes::new(), None, WRITE_TIMEOUT)
+                .await
+                .unwrap();
+            assert_eq!(result.status, WriteStatus::Saved);
+            let timestamp = peer.read_record(result.id).await.unwrap().timestamp();
+            assert!(timestamp.0.abs_diff(simulation.get_true_time().0) < 10_000_000);
+        }
+    });
+}
+
+#[test]
+fn without_push_only_three_holders_receive_a_write() {
+    run_simulation(9, async |simulation| {
+        let peers = simulation
+            .add_configured_peers(8, |config| config.is_push_enabled = false)
+            .await;
+        sleep(Duration::from_secs(5)).await;
+        let id = peers[0]
+            .save_records(&simulation.create_records(1, 100))
+            .await[0]
+            .id;
+        assert_eq!(peers.iter().filter(|peer| peer.has_record(id)).count(), 4);
+    });
+}
+
+#[test]
+fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
+    run_simulation(10, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(24).await;
+        sleep(Duration::from_secs(60)).await;
+        let images: Vec<_> = peers.iter().map(|peer| peer.disk().clone_image()).collect();
+        let author = &peers[23];
+        let mut records = simulation.create_records(20, 100);
+        records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
+        records.truncate(1);
+        author.save_records(&records).await;
+        sleep(Duration::from_secs(5)).await;
+
+        let holders: Vec<_> = peers[..23]
+            .iter()
+            .filter(|peer| peer.has_record(records[0].id()))
+            .collect();
+        holders
+            .iter()
+            .for_each(|holder| holder.restore_disk(images[holder.index()].clone()));
+        join_all(holders.iter().map(|holder| holder.start())).await;
+        simulation.wait_until_complete().await;
+        let count_copies = || {
+            holders
+                .iter()
+                .filter(|holder| holder.has_record(records[0].id()))
+                .count()
+        };
+        assert_eq!(count_copies(), 0);
+        author.start().await;
+        simulation
+            .wait_until(
+                "the holders have the record again",
+                Duration::from_secs(60),
+                || count_copies() >= 5,
+            )
+            .await;
+    });
+}
+
+#[test]
+fn overload_is_refused_and_accepted_writes_are_saved() {
+    run_simulation(11, async |simulation| {
+        simulation
+            .network()
+            .set_default_link_profile(LinkProfile::HOME);
+        let peers = simulation.add_peers(4).await;
+        // 24 MB/s, about 10 times the uplink.
+        let submissions = (0..50).map(async |index| {
+            sleep(index * Duration::from_millis(100)).await;
+            let records = simulation.create_records(40, 60_000);
+            (
+                records[0].id(),
+                write_records(&peers[0], encode_records(&records)).await,
+            )
+        });
+        let mut refused_count = 0;
+        for (first_id, result) in join_all(submissions).await {
+            match result {
+                Ok(results) => assert!(
+                    results
+                        .iter()
+                        .all(|result| result.status == WriteStatus::Saved)
+                ),
+                Err(error) => {
+                    assert!(matches!(error, WriteError::Overloaded));
+                    assert!(!peers[0].has_record(first_id));
+                    refused_count += 1;
+                }
+            }
+        }
+        assert!(
+            (10..45).contains(&refused_count),
+            "refused_count is {refused_count}"
+        );
+        let started_at = Instant::now();
+        peers[0]
+            .save_records(&simulation.create_records(1, 100))
+            .await;
+        assert!(started_at.elapsed() < Duration::from_secs(1));
+    });
+}
+
+#[test]
+fn large_outbox_is_saved_over_a_slow_uplink() {
+    run_simulation(12, async |simulation| {
+        let slow_link = LinkProfile {
+            upload_bytes_per_second: Some(30_000),
+            ..LinkProfile::HOME
+        };
+        simulation.network().set_link_profile(4, slow_link);
+        let peers = simulation.add_peers(5).await;
+        let records = simulation.create_records(1000, 3000);
+        write_records(&peers[4], encode_records(&records))
+            .await
+            .unwrap();
+        simulation
+            .wait_until("the outbox is empty", Duration::from_secs(600), || {
+                is_outbox_empty(&peers[4])
+            })
+            .await;
+    });
+}
