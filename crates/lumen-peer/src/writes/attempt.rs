@@ -168,7 +168,9 @@ impl BatchSender {
             }
         };
         let hedge = async {
-            let accept_delay = get_hedge_delay(node, coordinator.peer_id());
+            // Hedging because of the own backlog would add to it.
+            let queuing_delay = node.writes.queue.lock().estimate_queuing_delay();
+            let accept_delay = get_hedge_delay(node, coordinator.peer_id()) + queuing_delay;
             if timeout(accept_delay, is_accepted.changed()).await.is_ok() {
                 let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
             } else {

@@ -15,13 +15,15 @@ use super::grouping::OutgoingRecord;
 use super::tally::Receipt;
 
 const MIN_WINDOW_BYTES: usize = 64 << 10;
-const INITIAL_WINDOW_BYTES: usize = 4 << 20;
+const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// The window grows after a save faster than this, and shrinks after one twice as slow.
 const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 /// New requests are refused while more than this many windows are queued. With
 /// [`TARGET_SAVE_LATENCY`], that bounds the time to drain the queue.
 const MAX_QUEUED_WINDOW_COUNT: usize = 8;
+/// The limit instead, until a slow save shows that the window has reached the link's capacity.
+const INITIAL_MAX_QUEUED_BYTES: usize = 32 << 20;
 
 /// A record and a number that is unique to one waiter.
 pub(super) type WaiterKey = (IdPrefix, u64);
@@ -30,6 +32,7 @@ pub(super) struct SendQueue {
     /// Sizes by ID.
     queued: BTreeMap<IdPrefix, usize>,
     queued_bytes: usize,
+    max_queued_bytes: usize,
     in_flight: BTreeMap<IdPrefix, usize>,
     in_flight_bytes: usize,
     /// No page is taken while this many bytes are in flight. It adapts to the link, so that
@@ -46,6 +49,7 @@ impl Default for SendQueue {
         Self {
             queued: BTreeMap::new(),
             queued_bytes: 0,
+            max_queued_bytes: INITIAL_MAX_QUEUED_BYTES,
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             window_bytes: INITIAL_WINDOW_BYTES,
@@ -62,7 +66,12 @@ fn get_waiter_keys(id: IdPrefix) -> RangeInclusive<WaiterKey> {
 
 impl SendQueue {
     pub fn is_overloaded(&self) -> bool {
-        self.queued_bytes > MAX_QUEUED_WINDOW_COUNT * self.window_bytes
+        self.queued_bytes > self.max_queued_bytes
+    }
+
+    /// An upper estimate of how long a new request waits on the uplink behind those in flight.
+    pub fn estimate_queuing_delay(&self) -> Duration {
+        TARGET_SAVE_LATENCY.mul_f64(2.0 * self.in_flight_bytes as f64 / self.window_bytes as f64)
     }
 
     /// Whether retries may be added. They leave half of the window to new writes.
@@ -119,6 +128,12 @@ impl SendQueue {
                 .max(MIN_WINDOW_BYTES);
         } else if is_saved && latency < TARGET_SAVE_LATENCY {
             self.window_bytes = (self.window_bytes + byte_count).min(MAX_WINDOW_BYTES);
+        }
+        let max_queued_bytes = MAX_QUEUED_WINDOW_COUNT * self.window_bytes;
+        let is_window_measured =
+            latency >= TARGET_SAVE_LATENCY && self.queued_bytes > self.window_bytes;
+        if is_window_measured || max_queued_bytes > self.max_queued_bytes {
+            self.max_queued_bytes = max_queued_bytes;
         }
     }
 
