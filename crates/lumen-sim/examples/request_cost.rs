@@ -81,7 +81,12 @@ async fn measure_phase(
     let handshakes = (simulation.network().get_handshake_count() - initial_handshakes) as f64
         / records.len() as f64;
     let kilobytes = (count_bytes() - initial_bytes) as f64 / records.len() as f64 / 1e3;
-    let mut latencies: Vec<Duration> = join_all(operations).await.into_iter().flatten().collect();
+    let mut latencies: Vec<Duration> = join_all(operations)
+        .await
+        .into_iter()
+        .flatten()
+        .flatten()
+        .collect();
     latencies.sort();
     let [p50, p99, maximum] =
         [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100].as_millis());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, join_all};
+use futures::future::{BoxFuture, abortable, join, join_all};
 use lumen_core::IdPrefix;
 use lumen_net::{NetError, Task};
 use parking_lot::Mutex;
@@ -28,8 +28,11 @@ pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
 const MAX_COORDINATOR_COUNT: usize = 5;
 /// How long a coordinator that accepted a request has for its quorum before the next is tried.
 const QUORUM_HEDGE_DELAY: Duration = Duration::from_millis(600);
-/// Added to [`QUORUM_HEDGE_DELAY`]: 4 s for 512 KiB, which a home uplink can forward in that time.
-const QUORUM_HEDGE_DELAY_PER_BYTE: Duration = Duration::from_micros(8);
+/// The same for a large body: twice the latency at which the send window shrinks.
+const LARGE_BODY_HEDGE_DELAY: Duration = Duration::from_secs(6);
+/// A request with a large body is canceled instead of hedged if it is not accepted in time, so it
+/// gets this much longer.
+const LARGE_BODY_ACCEPT_MARGIN: Duration = Duration::from_millis(400);
 
 /// A running attempt. Dropping it ends its streams.
 pub(super) struct Attempt {
@@ -139,8 +142,21 @@ impl BatchSender {
     ) {
         let (node, coordinator) = (&*self.node, &self.ranked_holders[rank]);
         let body = self.batch.encode_body(node, &indices).await;
-        let quorum_delay =
-            QUORUM_HEDGE_DELAY + QUORUM_HEDGE_DELAY_PER_BYTE * body.content_bytes as u32;
+        let is_large = body.is_large();
+        // Hedging because of the own backlog would add to it.
+        let queuing_delay = node.writes.queue.lock().estimate_queuing_delay();
+        let accept_delay = get_hedge_delay(node, coordinator.peer_id());
+        let (accept_delay, quorum_delay) = if is_large {
+            (
+                accept_delay + LARGE_BODY_ACCEPT_MARGIN,
+                LARGE_BODY_HEDGE_DELAY,
+            )
+        } else {
+            (
+                accept_delay + queuing_delay,
+                QUORUM_HEDGE_DELAY + queuing_delay,
+            )
+        };
         // The channel closes when the request ends, which ends both waits of the hedge.
         let (accepted_sender, mut is_accepted) = watch::channel(false);
         let indices = &indices;
@@ -167,14 +183,15 @@ impl BatchSender {
                 report_failure(node, coordinator.peer_id(), &error);
             }
         };
+        let (request, request_handle) = abortable(request);
         let hedge = async {
-            // Hedging because of the own backlog would add to it.
-            let queuing_delay = node.writes.queue.lock().estimate_queuing_delay();
-            let accept_delay = get_hedge_delay(node, coordinator.peer_id()) + queuing_delay;
             if timeout(accept_delay, is_accepted.changed()).await.is_ok() {
                 let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
             } else {
                 report_failure(node, coordinator.peer_id(), &NetError::Timeout);
+                if is_large {
+                    request_handle.abort();
+                }
             }
             self.send_records(indices.clone(), rank + 1, coordinator_count - 1)
                 .await;

@@ -93,6 +93,7 @@ async fn save_group(node: &Arc<Node>, group: Group, started_at: Instant) -> Vec<
     }
     let byte_count = records.iter().map(|record| record.byte_count).sum();
     records.retain(|record| !saved_ids.contains(&record.id));
+    tracing::trace!(byte_count, unsaved_count = records.len(), latency = ?started_at.elapsed(), "attempt ended");
     node.writes.update_queue(|queue| {
         queue.adjust_window(byte_count, started_at.elapsed(), records.is_empty())
     });

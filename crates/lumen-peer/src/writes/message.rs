@@ -19,6 +19,8 @@ pub(super) const MAX_HEADER_BYTES: usize = 256 + MAX_TARGET_COUNT * size_of::<Pe
 const MAX_RESPONSE_BYTES: usize = 256 + MAX_REQUEST_RECORD_COUNT / 8;
 /// Larger bodies are compressed and decompressed on a compute thread.
 pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
+/// A body up to this size costs less than a handshake.
+const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
 const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v1";
 
 /// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
@@ -145,8 +147,16 @@ pub(super) struct Batch {
 #[derive(Clone)]
 pub(super) struct Body {
     kind: RequestKind,
-    pub content_bytes: usize,
+    content_bytes: usize,
     pub frame: Bytes,
+}
+
+impl Body {
+    /// Whether duplicates of the body could saturate the author's uplink. The author sends such a
+    /// body only after `Accepted`, so that trying an unresponsive coordinator costs only a header.
+    pub fn is_large(&self) -> bool {
+        self.frame.len() > MAX_SMALL_BODY_BYTES
+    }
 }
 
 impl Batch {
@@ -209,6 +219,7 @@ pub(super) async fn send_request(
         Targets::All { .. } => MAX_TARGET_COUNT,
         Targets::Delegated(peer_ids) => peer_ids.len(),
     };
+    let waits_for_acceptance = body.is_large() && matches!(targets, Targets::All { .. });
     let Body {
         kind,
         content_bytes,
@@ -228,10 +239,11 @@ pub(super) async fn send_request(
         .network
         .open_stream(&peer.address, Service::Write)
         .await?;
-    let sending = async move {
-        sender.send_message(&header).await?;
-        sender.send_frame(&frame).await
-    };
+    sender.send_message(&header).await?;
+    if waits_for_acceptance {
+        handle_response(receiver.receive_message(MAX_RESPONSE_BYTES).await?);
+    }
+    let sending = async move { sender.send_frame(&frame).await };
     let receiving = async {
         for _ in 0..max_response_count {
             match receiver.receive_message(MAX_RESPONSE_BYTES).await {

@@ -14,16 +14,16 @@ use tokio::sync::oneshot;
 use super::grouping::OutgoingRecord;
 use super::tally::Receipt;
 
-const MIN_WINDOW_BYTES: usize = 64 << 10;
+const MIN_WINDOW_BYTES: usize = 32 << 10;
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// The window grows after a save faster than this, and shrinks after one twice as slow.
 const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 /// New requests are refused while more than this many windows are queued. With
 /// [`TARGET_SAVE_LATENCY`], that bounds the time to drain the queue.
-const MAX_QUEUED_WINDOW_COUNT: usize = 8;
+const MAX_QUEUED_WINDOW_COUNT: usize = 4;
 /// The limit instead, until a slow save shows that the window has reached the link's capacity.
-const INITIAL_MAX_QUEUED_BYTES: usize = 32 << 20;
+const INITIAL_MAX_QUEUED_BYTES: usize = MAX_QUEUED_WINDOW_COUNT * MAX_WINDOW_BYTES;
 
 /// A record and a number that is unique to one waiter.
 pub(super) type WaiterKey = (IdPrefix, u64);

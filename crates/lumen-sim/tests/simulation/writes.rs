@@ -310,7 +310,7 @@ fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
             .iter()
             .for_each(|holder| holder.restore_disk(images[holder.index()].clone()));
         join_all(holders.iter().map(|holder| holder.start())).await;
-        simulation.wait_until_complete().await;
+        sleep(Duration::from_secs(30)).await;
         let count_copies = || {
             holders
                 .iter()
@@ -375,12 +375,11 @@ fn overload_is_refused_and_accepted_writes_are_saved() {
 #[test]
 fn large_outbox_is_saved_over_a_slow_uplink() {
     run_simulation(12, async |simulation| {
-        let slow_link = LinkProfile {
-            upload_bytes_per_second: Some(30_000),
-            ..LinkProfile::HOME
-        };
-        simulation.network().set_link_profile(4, slow_link);
-        let peers = simulation.add_peers(5).await;
+        let peers = simulation
+            .add_configured_peers(5, |config| {
+                config.limits.upload_bytes_per_second = Some(30_000)
+            })
+            .await;
         let records = simulation.create_records(1000, 3000);
         write_records(&peers[4], encode_records(&records))
             .await
