@@ -196,7 +196,7 @@ impl BatchSender {
             self.send_records(indices.clone(), rank + 1, coordinator_count - 1)
                 .await;
         };
-        join(request, hedge).await;
+        join(request.map(drop), hedge).await;
     }
 
     /// Only holders from the author's own look-up count, so a coordinator cannot invent replicas.

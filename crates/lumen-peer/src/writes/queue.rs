@@ -16,7 +16,7 @@ use super::tally::Receipt;
 
 const MIN_WINDOW_BYTES: usize = 32 << 10;
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
-const MAX_WINDOW_BYTES: usize = 8 << 20;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// The window grows after a save faster than this, and shrinks after one twice as slow.
 const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 /// New requests are refused while more than this many windows are queued. With
