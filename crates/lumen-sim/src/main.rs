@@ -14,6 +14,9 @@ use lumen_sim::checker::{Report, check_history, read_history, write_history};
 use lumen_sim::scenario::Scenario;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MAX_PRINTED_VIOLATION_COUNT: usize = 3;
 
 /// Deterministic simulator and history checker. Exits with 1 on any violation.

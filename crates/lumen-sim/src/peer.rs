@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{PeerId, RecordId, VerifiedRecord};
+use lumen_net::PeerAddress;
 use lumen_peer::writes::{WriteResult, WriteStatus};
 use lumen_peer::{Identity, NetworkChoice, Peer, PeerConfig, PeerError};
 use parking_lot::Mutex;
@@ -46,6 +47,7 @@ struct PeerState {
     peer: Option<Peer>,
     peer_id: Option<PeerId>,
     has_joined: bool,
+    ticket_contacts: Vec<PeerAddress>,
 }
 
 impl SimulatedPeer {
@@ -63,6 +65,7 @@ impl SimulatedPeer {
             peer: None,
             peer_id: None,
             has_joined: false,
+            ticket_contacts: Vec::new(),
         });
         Self(Arc::new(SharedPeer {
             simulation,
@@ -123,6 +126,16 @@ impl SimulatedPeer {
             .expect("the peer has started once")
     }
 
+    /// The peer's socket address.
+    pub fn address(&self) -> SocketAddr {
+        self.0.state.lock().address
+    }
+
+    /// The contacts of the latest tickets with which the peer started.
+    pub(crate) fn get_ticket_contacts(&self) -> Vec<PeerAddress> {
+        self.0.state.lock().ticket_contacts.clone()
+    }
+
     /// The data directory.
     pub fn disk(&self) -> SimulatedDisk {
         self.0.state.lock().disk.clone()
@@ -159,6 +172,12 @@ impl SimulatedPeer {
         let mut config = state.lock().config.clone();
         if matches!(config.network, NetworkChoice::Stored) && !state.lock().has_joined {
             config.network = simulation.choose_network();
+        }
+        if let NetworkChoice::Join(tickets) = &config.network {
+            state.lock().ticket_contacts = tickets
+                .iter()
+                .flat_map(|ticket| ticket.contacts.clone())
+                .collect();
         }
         let process = simulation.create_process(&format!("peer-{index}"), *machine);
         state.lock().process = Some(process.clone());

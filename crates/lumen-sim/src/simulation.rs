@@ -288,12 +288,18 @@ impl Simulation {
 
     /// The ticket of a random online peer, else the latest ticket, else a new network.
     pub(crate) fn choose_network(&self) -> NetworkChoice {
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         let (head, tail) = state
             .peers
             .split_at(self.with_rng(|rng| rng.random_range(0..state.peers.len())));
         if let Some(inviter) = tail.iter().chain(head).find(|peer| peer.is_online()) {
-            state.latest_ticket = Some(inviter.peer().create_ticket());
+            let ticket = state.latest_ticket.insert(inviter.peer().create_ticket());
+            let contact_ids: Vec<_> = ticket
+                .contacts
+                .iter()
+                .map(|contact| contact.peer_id)
+                .collect();
+            tracing::info!(?contact_ids, "ticket");
         }
         match &state.latest_ticket {
             Some(ticket) => NetworkChoice::Join(vec![ticket.clone()]),

@@ -13,6 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
 
 use super::Scenario;
+use super::contacts::ContactGraph;
 use super::observer::Observer;
 use super::workload::Ledger;
 use crate::checker::Observation;
@@ -30,6 +31,7 @@ pub(super) struct Cluster<'a> {
     pub scenario: &'a Scenario,
     pub observer: Observer<'a>,
     pub ledger: RefCell<Ledger>,
+    pub contact_graph: RefCell<ContactGraph>,
     /// The machines whose peers stopped before the archive was written.
     pub stale_machines: RefCell<Vec<MachineIndex>>,
     /// The indexes of the peers that never start again.
@@ -45,6 +47,7 @@ impl<'a> Cluster<'a> {
             scenario,
             observer: Observer::new(simulation),
             ledger: RefCell::new(Ledger::new(simulation)),
+            contact_graph: RefCell::default(),
             stale_machines: RefCell::default(),
             retired_peers: RefCell::default(),
             impaired_peers: RefCell::default(),

@@ -11,7 +11,7 @@ use lumen_peer::PeerStatus;
 use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
-use super::{Fault, workload};
+use super::{Fault, contacts, workload};
 use crate::SimulatedPeer;
 use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
 
@@ -23,6 +23,7 @@ type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
 
 pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
     cluster.remove_faults().await;
+    contacts::reconnect_groups(cluster).await;
     // The checker counts a peer as online throughout only if it started before `LoadEnded`.
     sleep(Duration::from_millis(1)).await;
     cluster
@@ -40,6 +41,23 @@ pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
         () = churn.inject(cluster) => unreachable!("churn does not end"),
     };
     if result.is_err() {
+        for peer in cluster.simulation.get_online_peers() {
+            let PeerStatus {
+                peer_id,
+                neighbor_count,
+                chunks,
+                pending_write_count,
+                ..
+            } = peer.peer().get_status();
+            tracing::info!(
+                peer = peer.index(),
+                ?peer_id,
+                neighbor_count,
+                pending_write_count,
+                ?chunks,
+                "unsettled at the deadline"
+            );
+        }
         inspect_all_disks(cluster);
     }
     send_final_requests(cluster).await;

@@ -3,6 +3,7 @@
 mod churn_faults;
 mod clock_faults;
 mod cluster;
+mod contacts;
 mod convergence;
 mod disk_faults;
 mod fault;
@@ -35,6 +36,10 @@ const MIN_MACHINE_COUNT: usize = 10;
 const FOUNDING_PEER_COUNT: usize = 5;
 const GROWTH_DURATION: Duration = Duration::from_secs(10);
 const MAX_COMBINED_FAULT_COUNT: usize = 6;
+/// To bound the CPU time, a longer fault phase has one fault.
+const MAX_COMBINED_FAULT_DURATION: Duration = Duration::from_hours(2);
+/// To bound the CPU time, a longer fault phase has [`MIN_PEER_COUNT`] peers.
+const MAX_LARGE_NETWORK_DURATION: Duration = Duration::from_hours(1);
 
 /// The parameters of one run. All of them derive from the seed.
 #[derive(Clone, Debug)]
@@ -65,14 +70,15 @@ impl Scenario {
         let cycle_length = Fault::ALL.len() as u64;
         let mut faults = vec![Fault::ALL[(seed % cycle_length) as usize]];
         let fault_duration = faults[0].draw_duration(&mut rng);
-        if !(seed / cycle_length).is_multiple_of(3) {
+        if !(seed / cycle_length).is_multiple_of(3) && fault_duration <= MAX_COMBINED_FAULT_DURATION
+        {
             let extra_count = rng.random_range(1..MAX_COMBINED_FAULT_COUNT);
             faults.extend(Fault::ALL.sample(&mut rng, extra_count));
             faults.sort();
             faults.dedup();
         }
         let mut peer_count = MIN_PEER_COUNT;
-        if fault_duration < Duration::from_secs(3600) {
+        if fault_duration <= MAX_LARGE_NETWORK_DURATION {
             let factor = rng.random::<f64>().powf(-1.0 / PEER_COUNT_SHAPE);
             peer_count = MAX_PEER_COUNT.min((MIN_PEER_COUNT as f64 * factor) as usize);
         }
@@ -125,6 +131,7 @@ impl Scenario {
             biased;
             () = phases => {}
             () = cluster.observer.sample_periodically() => {}
+            () = contacts::sample_contacts_periodically(cluster) => {}
         }
     }
 

@@ -1,0 +1,88 @@
+//! Upholds the assumption of one surviving address between any two groups of peers.
+//!
+//! Faults can erase or move every peer that a group ever knew. No protocol can reconnect such a
+//! group, so its operator passes a new ticket. Peers that merely forgot an address get none.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use lumen_peer::NetworkChoice;
+use tokio::time::sleep;
+
+use super::cluster::Cluster;
+use crate::SimulatedPeer;
+
+const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// For each peer, every address that was ever in its ticket or its neighborhood.
+#[derive(Default)]
+pub(super) struct ContactGraph(BTreeMap<PeerId, BTreeSet<(SocketAddr, PeerId)>>);
+
+impl ContactGraph {
+    fn has_edge(&self, peer: &SimulatedPeer, contact: &SimulatedPeer) -> bool {
+        self.0
+            .get(&peer.peer_id())
+            .is_some_and(|contacts| contacts.contains(&(contact.address(), contact.peer_id())))
+    }
+
+    /// Returns the connected components of `peers`, largest first.
+    fn find_components(&self, mut peers: Vec<SimulatedPeer>) -> Vec<Vec<SimulatedPeer>> {
+        let mut components = Vec::new();
+        while let Some(first_peer) = peers.pop() {
+            let (mut component, mut visited_count) = (vec![first_peer], 0);
+            while let Some(member) = component.get(visited_count).cloned() {
+                component.extend(peers.extract_if(.., |peer| {
+                    self.has_edge(peer, &member) || self.has_edge(&member, peer)
+                }));
+                visited_count += 1;
+            }
+            components.push(component);
+        }
+        components.sort_by_key(|component| std::cmp::Reverse(component.len()));
+        components
+    }
+}
+
+pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
+    loop {
+        sample_contacts(cluster);
+        sleep(SAMPLING_INTERVAL).await;
+    }
+}
+
+fn sample_contacts(cluster: &Cluster<'_>) {
+    let graph = &mut cluster.contact_graph.borrow_mut().0;
+    for peer in cluster.simulation.get_online_peers() {
+        let (neighbors, ticket_contacts) =
+            (peer.peer().get_neighbors(), peer.get_ticket_contacts());
+        let addresses = neighbors
+            .iter()
+            .map(|neighbor| &neighbor.address)
+            .chain(&ticket_contacts);
+        let contacts = addresses
+            .filter_map(|address| Some((*address.socket_addresses.first()?, address.peer_id)));
+        graph.entry(peer.peer_id()).or_default().extend(contacts);
+    }
+}
+
+/// Restarts one peer of each group without a surviving address, with a ticket of the largest group.
+pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
+    sample_contacts(cluster);
+    let components = cluster
+        .contact_graph
+        .borrow()
+        .find_components(cluster.simulation.get_online_peers());
+    for component in components.iter().skip(1) {
+        let (peer, ticket) = (&component[0], components[0][0].peer().create_ticket());
+        tracing::info!(
+            peer = peer.index(),
+            peer_count = component.len(),
+            "a group has no surviving address"
+        );
+        peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+        peer.shut_down().await;
+        cluster.start_peer(peer).await;
+    }
+}
