@@ -242,13 +242,13 @@ impl SimulatedPeer {
 
     /// Ends the process after a clean shutdown.
     pub async fn shut_down(&self) {
-        if self
-            .call_peer(async |peer| peer.shut_down().await)
-            .await
-            .is_some()
-        {
-            self.kill();
-        }
+        let simulated_peer = self.clone();
+        // The task ends its own process, so canceling this call leaves no peer with a closed network.
+        self.call_peer(async move |peer| {
+            peer.shut_down().await;
+            simulated_peer.kill();
+        })
+        .await;
     }
 
     /// Kills the peer, or cuts its machine's power, in the disk mutation after the next

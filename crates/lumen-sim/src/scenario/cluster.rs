@@ -176,8 +176,7 @@ impl<'a> Cluster<'a> {
             tracing::info!("leaving");
             if peer.leave_network(timeout).await == LeaveProgress::default() {
                 sleep(EXIT_DELAY).await;
-                peer.shut_down().await;
-                simulated_peer.kill();
+                simulated_peer.shut_down().await;
             }
         })
     }
