@@ -208,3 +208,51 @@ fn create_list_item(
         tag: snapshot.compute_tag(entry),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::{AddressRange, Timestamp};
+
+    use super::*;
+    use crate::RegionIndex;
+
+    fn read_actions(actions: impl Iterator<Item = Action>) -> Result<(), RoundError> {
+        let (mut writer, mut codec) = (BitWriter::default(), ActionCodec::default());
+        actions.for_each(|action| codec.write_action(&mut writer, &action));
+        codec.write_end(&mut writer);
+        let mut snapshot =
+            Snapshot::new(RegionIndex::default(), AddressRange::FULL, Timestamp::MAX);
+        let mut discovery = Discovery::default();
+        discovery.expect_action(snapshot.create_root_region());
+        discovery.read_actions(&mut snapshot, &mut BitReader::new(&writer.into_bytes()))
+    }
+
+    #[test]
+    fn endless_nested_splits_are_refused() {
+        let repeat_split = |split| read_actions((0..1000).map(|_| Action::Split(split)));
+        let time_split = Split::Time {
+            end: 0,
+            exponent: None,
+            boundary_count: 1,
+        };
+        assert_eq!(
+            repeat_split(time_split),
+            Err(RoundError::LimitExceeded("depth"))
+        );
+        assert_eq!(
+            repeat_split(Split::Address { fanout: 2 }),
+            Err(RoundError::Malformed)
+        );
+    }
+
+    #[test]
+    fn endless_sibling_splits_are_refused() {
+        let create_split = || std::iter::once(Action::Split(Split::Address { fanout: 1024 }));
+        let children =
+            (0..1024).flat_map(|_| create_split().chain((0..1024).map(|_| Action::Done)));
+        assert_eq!(
+            read_actions(create_split().chain(children)),
+            Err(RoundError::LimitExceeded("region count"))
+        );
+    }
+}

@@ -1,8 +1,5 @@
 //! One side of a round: the handshake, the message sequence and the final digest.
 
-use std::collections::HashSet;
-use std::hash::{BuildHasherDefault, DefaultHasher};
-
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use crate::bits::{BitReader, BitWriter};
@@ -87,9 +84,8 @@ pub struct Round {
     snapshot: Snapshot,
     discovery: Discovery,
     message_count: usize,
-    /// The hash of the snapshot and of `received_ids`.
+    /// The hash of the snapshot and of the received records.
     hash: Box<LtHash>,
-    received_ids: HashSet<IdPrefix, BuildHasherDefault<DefaultHasher>>,
 }
 
 impl Round {
@@ -133,20 +129,20 @@ impl Round {
             self.discovery.write_actions(&mut writer);
         }
         self.phase = phase;
+        if self.is_discovery_finished() {
+            self.snapshot.release_records();
+        }
         Ok(RoundStep {
             records_to_send: std::mem::take(&mut self.discovery.records_to_send),
             message: Some(writer.into_bytes()).filter(|bytes| !bytes.is_empty()),
         })
     }
 
-    /// Adds records that arrived in this round and are now stored. Duplicates, and records that the
-    /// round does not cover, are ignored.
+    /// Adds records of the other side's `records_to_send` that are now stored. Each must be added
+    /// once, or the final digests differ. Records that the round does not cover are ignored.
     pub fn handle_received_records(&mut self, records: &[(IdPrefix, Timestamp)]) {
         for (id, timestamp) in records {
-            if self.snapshot.covers_record(id, *timestamp)
-                && !self.snapshot.contains_record(id)
-                && self.received_ids.insert(*id)
-            {
+            if self.snapshot.covers_record(id, *timestamp) {
                 self.hash.add(&LtHash::from_id(id));
             }
         }
@@ -185,7 +181,6 @@ impl Round {
             discovery: Discovery::default(),
             message_count: 0,
             hash: Box::new(LtHash::EMPTY),
-            received_ids: HashSet::default(),
         }
     }
 
@@ -238,17 +233,19 @@ impl Round {
         check_limit("excluded records", request.excluded.len(), max_count)?;
         self.snapshot.restrict_ranges(request.range, self.own_range);
         self.apply_handshake(&request);
-        let digest_with_own_arrivals = self.compute_final_digest();
-        let is_equal = digest_with_own_arrivals == request.digest;
+        let is_equal = self.compute_final_digest() == request.digest;
         let excluded = self.exclude_own_arrivals(
             if is_equal { &[] } else { proposed },
             max_count - request.excluded.len(),
         );
         let response = self.create_handshake(excluded);
         response.write_to(writer);
-        // The initiator's count can only fall when it applies the response.
         let is_agreed = response.digest == request.digest || self.snapshot.ranges.is_empty();
-        let has_verdict = is_agreed || response.count >= request.count;
+        let is_scope_unchanged = self.own_range.contains_range(request.range)
+            && response.time_bound == request.time_bound
+            && response.excluded.is_empty();
+        // A narrower scope can only remove records from the initiator's set.
+        let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
         writer.write_flag(has_verdict);
         if has_verdict {
             self.write_verdict(writer, is_agreed, request.count)

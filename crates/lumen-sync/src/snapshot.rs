@@ -78,8 +78,10 @@ impl Snapshot {
             && self.excluded.binary_search(&to_short_id(id)).is_err()
     }
 
-    pub fn contains_record(&self, id: &IdPrefix) -> bool {
-        self.index.get(id).is_some()
+    /// Stops retaining old versions of leaves, all of which a large transfer replaces.
+    pub fn release_records(&mut self) {
+        self.index = RegionIndex::default();
+        self.leaves = Vec::new();
     }
 
     pub fn compute_hash(&self) -> LtHash {

@@ -1,4 +1,6 @@
 //! Seeded property tests of the index and of rounds, through the public interface.
 
 mod harness;
+mod index;
+mod invalid_input;
 mod rounds;

@@ -1,5 +1,9 @@
 //! Rounds between honest sides.
 
+use lumen_core::AddressRange;
+use lumen_sync::{IndexEntry, MAX_MESSAGE_BYTES, RoundOptions};
+use rand::RngExt;
+
 use crate::harness::*;
 
 #[test]
@@ -16,4 +20,145 @@ fn round_finds_the_exact_difference_for_arbitrary_sets_ranges_and_timestamps() {
             "seed = {seed}"
         );
     }
+}
+
+#[test]
+fn ranges_that_overlap_at_both_ends_reconcile_both_arcs() {
+    let entries = generate_entries(&mut create_rng(0), 30_000, AddressRange::FULL, 3);
+    let mut inputs = [
+        create_input(&[&entries[300..]]),
+        create_input(&[&entries[..29_000]]),
+    ];
+    inputs[0].range = AddressRange::new(0xe000_0001, 0xc000_0000);
+    inputs[1].range = AddressRange::new(0x8000_0003, 0xa000_0000);
+    let outcome = run_round(&inputs, create_options(0), false);
+    assert_eq!(outcome.rounds[0].covered_ranges().len(), 2);
+    assert!(outcome.sent_ids == compute_difference(&inputs) && outcome.has_equal_digests());
+}
+
+#[test]
+fn records_in_flight_do_not_prevent_agreement() {
+    let entries = generate_entries(&mut create_rng(0), 5000, AddressRange::FULL, 3);
+    let mut inputs = [
+        create_input(&[&entries[..20], &entries[40..]]),
+        create_input(&[&entries[20..]]),
+    ];
+    // Each side also proposes records that the other side received long ago.
+    inputs[0].recent_arrivals.proposed = entries[..20]
+        .iter()
+        .chain(&entries[50..70])
+        .map(|entry| entry.id)
+        .collect();
+    inputs[1].recent_arrivals.proposed = entries[20..60].iter().map(|entry| entry.id).collect();
+    let outcome = run_round(&inputs, create_options(0), false);
+    assert!(outcome.rounds[0].is_agreed());
+    assert!(outcome.count_bytes() < 100 + 70 * 8);
+
+    let outcome = run_round(
+        &inputs,
+        RoundOptions {
+            salt: 0,
+            excludes_recent_arrivals: false,
+        },
+        false,
+    );
+    assert!(outcome.sent_ids == compute_difference(&inputs) && outcome.has_equal_digests());
+}
+
+#[test]
+fn exclusion_leaves_out_exactly_the_proposed_records() {
+    for seed in 0..300 {
+        let mut inputs = generate_inputs(seed, 9);
+        let mut expected = compute_difference(&inputs);
+        let rng = &mut create_rng(seed);
+        for input in &mut inputs {
+            let ids = input
+                .index
+                .iter_range(AddressRange::FULL)
+                .map(|entry| entry.id);
+            input.recent_arrivals.proposed = ids.filter(|_| rng.random()).take(100).collect();
+            expected
+                .iter_mut()
+                .for_each(|ids| ids.retain(|id| !input.recent_arrivals.proposed.contains(id)));
+        }
+        let outcome = run_round(&inputs, create_options(seed), false);
+        assert!(
+            outcome.sent_ids == expected && outcome.has_equal_digests(),
+            "seed = {seed}"
+        );
+    }
+}
+
+#[test]
+fn agreement_costs_one_round_trip_and_bounded_bytes_at_any_write_rate() {
+    let entries = generate_entries(&mut create_rng(0), 20_000, AddressRange::FULL, 3);
+    let mut input = create_input(&[&entries]);
+    for (arrival_count, max_bytes) in [(0, 100), (250, 2100), (251, 100), (10_000, 100)] {
+        input.recent_arrivals.proposed = entries[..arrival_count]
+            .iter()
+            .map(|entry| entry.id)
+            .collect();
+        let outcome = run_round(&[input.clone(), input.clone()], create_options(0), false);
+        assert!(outcome.rounds[0].is_agreed() && outcome.messages.len() == 2);
+        assert!(
+            outcome.count_bytes() <= max_bytes,
+            "arrival_count = {arrival_count}"
+        );
+    }
+}
+
+#[test]
+fn collisions_in_every_cheap_fingerprint_are_detected_and_repaired_by_the_fallback() {
+    for (seed, pair_count) in [(0, 1), (1, 30), (3, 3000)] {
+        let entries = generate_entries(&mut create_rng(seed), 10_000, AddressRange::FULL, seed);
+        // A pair has one timestamp and differs only in the last bit of its IDs.
+        let mut colliding = entries.clone();
+        colliding[..pair_count]
+            .iter_mut()
+            .for_each(|entry| entry.id.0[15] ^= 1);
+        let inputs = [create_input(&[&entries]), create_input(&[&colliding])];
+        let outcome = run_round(&inputs, create_options(seed), false);
+        assert!(!outcome.rounds[0].is_agreed() && !outcome.has_equal_digests());
+        let outcome = run_round(&inputs, create_options(seed), true);
+        assert!(outcome.sent_ids == compute_difference(&inputs) && outcome.has_equal_digests());
+    }
+}
+
+#[test]
+fn rounds_terminate_when_all_records_share_a_few_tags() {
+    for seed in 0..200 {
+        let inputs = generate_inputs(seed, 12).map(|input| {
+            let mut entries: Vec<IndexEntry> = input.index.iter_range(AddressRange::FULL).collect();
+            entries
+                .iter_mut()
+                .for_each(|entry| entry.id.0[4..7 + seed as usize % 2].fill(0));
+            create_input(&[&entries])
+        });
+        let expected = compute_difference(&inputs);
+        let outcome = run_round(&inputs, create_options(seed), false);
+        let is_complete = (0..2).all(|side| outcome.sent_ids[side].is_superset(&expected[side]));
+        assert!(is_complete || !outcome.has_equal_digests(), "seed = {seed}");
+        assert!(
+            run_round(&inputs, create_options(seed), true).sent_ids == expected,
+            "seed = {seed}"
+        );
+    }
+}
+
+#[test]
+fn actions_beyond_the_message_size_limit_follow_in_later_messages() {
+    let entries = generate_entries(&mut create_rng(0), 1_600_000, AddressRange::FULL, 0);
+    let inputs = [
+        create_input(&[&entries[..800_000]]),
+        create_input(&[&entries[800_000..]]),
+    ];
+    let outcome = run_round(&inputs, create_options(0), false);
+    assert!(outcome.count_bytes() > MAX_MESSAGE_BYTES);
+    assert!(
+        outcome
+            .messages
+            .iter()
+            .all(|message| message.len() <= MAX_MESSAGE_BYTES)
+    );
+    assert!(outcome.sent_ids.iter().all(|ids| ids.len() == 800_000) && outcome.has_equal_digests());
 }
