@@ -31,6 +31,9 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         jobs: usize,
     },
+    /// Run an experiment on membership, routing or slices in a large network.
+    #[command(subcommand)]
+    Scale(lumen_sim::scale::Experiment),
     /// Print the history of one seed as JSON Lines.
     History { seed: u64 },
     /// Check one run's history, given as one or more JSON Lines files, and print the report.
@@ -61,6 +64,10 @@ fn main() -> anyhow::Result<ExitCode> {
                 BufWriter::new(std::io::stdout()),
                 &Scenario::from_seed(seed).record_history(),
             )?;
+            true
+        }
+        Command::Scale(experiment) => {
+            experiment.run();
             true
         }
         Command::Check { files } => check_files(&files)?,

@@ -1,14 +1,14 @@
 //! The addresses that a peer remembers across restarts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{Address, PeerId, Timestamp};
 use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::partition::Suspicion;
-use super::record::{MachineHash, truncate_address};
+use super::partition::{MachinePositions, Suspicion};
+use super::record::truncate_address;
 use super::routing::get_ring_distance;
 
 pub(super) const MAX_DISTANT_CONTACTS: usize = 24;
@@ -42,7 +42,7 @@ pub(super) struct Contacts {
     pub relay_urls: Vec<String>,
     /// The machines that were neighbors at `updated_at`.
     /// Each is expected in every known range that contains its position.
-    pub expected_machines: BTreeMap<MachineHash, Address>,
+    pub expected_machines: MachinePositions,
     /// A suspected partition, with its remaining lifetime at `updated_at`.
     pub suspicion: Option<(Suspicion, Duration)>,
     /// The network time at which the neighborhood was last known.

@@ -1,10 +1,9 @@
 //! How far the known range extends to each side of the own position.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 
-use super::record::MachineHash;
 use super::view::{Member, View};
 
 /// The machines that must be known beyond each end of the own slice.
@@ -110,23 +109,4 @@ pub(super) fn compute_retained_range(view: &View, own: &Member, replication: u8)
     });
     let length = (u64::from(before) + u64::from(after) + 1).min(RING_LENGTH);
     AddressRange::new(own.position.wrapping_sub(before), length)
-}
-
-/// The other machines of the nearest 2 x `replication` peers on each side, each with the position of
-/// one of its peers.
-pub(super) fn list_nearest_machines(
-    view: &View,
-    own: &Member,
-    replication: u8,
-) -> BTreeMap<MachineHash, Address> {
-    let nearest = Side::BOTH.into_iter().flat_map(|side| {
-        let members = side.list_members(own.position, view).into_iter();
-        members
-            .filter(|member| member.is_online())
-            .take(2 * usize::from(replication))
-    });
-    nearest
-        .filter(|member| member.machine != own.machine)
-        .map(|member| (member.machine, member.position))
-        .collect()
 }

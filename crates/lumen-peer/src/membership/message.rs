@@ -12,10 +12,6 @@ pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
 pub(super) const MAX_RESPONSE_BYTES: usize = 1 << 20;
 /// The most entries in one push. That many records of maximal size fit in a request.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;
-/// The most contacts in a referral.
-pub(super) const MAX_REFERRAL_CONTACTS: usize = 8;
-/// The most contacts in a sample of the routing table.
-pub(super) const MAX_SAMPLE_CONTACTS: usize = 64;
 
 /// A signed record with the sender's knowledge of that peer's liveness.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! Recognizes a partition from lost machines, and a ring merge from machines that appear.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lumen_core::{Address, AddressRange};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -18,62 +19,84 @@ const MIN_MERGED_MACHINES: usize = 3;
 /// Machines that appear this soon after a merge belong to the same merge.
 const MERGE_DURATION: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Machines, each with the position of one of its peers.
+pub(super) type MachinePositions = BTreeMap<MachineHash, Address>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Suspicion {
-    missing_machines: BTreeSet<MachineHash>,
+    missing_machines: MachinePositions,
     /// The neighbor machines before the loss.
     original_machine_count: usize,
+}
+
+impl Suspicion {
+    fn is_resolved(&self) -> bool {
+        !is_mass_loss(self.missing_machines.len(), self.original_machine_count)
+    }
 }
 
 fn is_mass_loss(lost_count: usize, original_count: usize) -> bool {
     lost_count >= MIN_LOST_MACHINES && lost_count * 4 > original_count
 }
 
+struct Loss {
+    lost_at: Instant,
+    position: Address,
+    /// The neighbor machines just before.
+    machine_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct PartitionDetector {
-    /// When each machine failed, and the number of neighbor machines just before.
-    recent_losses: BTreeMap<MachineHash, (Instant, usize)>,
+    recent_losses: BTreeMap<MachineHash, Loss>,
     /// With its expiry time.
     suspicion: Option<(Suspicion, Instant)>,
 }
 
 impl PartitionDetector {
     /// Records that `machines` failed, out of `machine_count` neighbor machines. Returns whether
-    /// the recent losses indicate a partition.
+    /// they and the other recent losses indicate a partition.
     pub fn record_losses(
         &mut self,
-        machines: impl IntoIterator<Item = MachineHash>,
+        machines: MachinePositions,
         machine_count: usize,
         now: Instant,
     ) -> bool {
-        self.recent_losses
-            .retain(|_, (lost_at, _)| now - *lost_at <= LOSS_WINDOW);
-        let earlier_count = self.recent_losses.len();
-        self.recent_losses.extend(
-            machines
-                .into_iter()
-                .map(|machine| (machine, (now, machine_count))),
-        );
-        let original_machine_count = self
-            .recent_losses
-            .values()
-            .min()
-            .map_or(machine_count, |(_, count)| *count);
-        let is_partition = self.recent_losses.len() > earlier_count
-            && is_mass_loss(self.recent_losses.len(), original_machine_count);
-        if is_partition {
-            let earlier = self.suspicion.take();
-            let earlier_machines = earlier
-                .into_iter()
-                .flat_map(|(suspicion, _)| suspicion.missing_machines);
-            let machines = self.recent_losses.keys().copied().chain(earlier_machines);
-            let suspicion = Suspicion {
-                missing_machines: machines.take(MAX_MEMBERS).collect(),
-                original_machine_count,
-            };
-            self.suspicion = Some((suspicion, now + SUSPICION_LIFETIME));
+        if machines.is_empty() {
+            return false;
         }
-        is_partition
+        self.recent_losses
+            .retain(|_, loss| now - loss.lost_at <= LOSS_WINDOW);
+        for (machine, position) in machines {
+            self.recent_losses.insert(
+                machine,
+                Loss {
+                    lost_at: now,
+                    position,
+                    machine_count,
+                },
+            );
+        }
+        // The known range grows after a loss, so later counts include the replacements.
+        let first_loss = self.recent_losses.values().min_by_key(|loss| loss.lost_at);
+        let original_machine_count = first_loss.map_or(machine_count, |loss| loss.machine_count);
+        if !is_mass_loss(self.recent_losses.len(), original_machine_count) {
+            return false;
+        }
+        let mut suspicion = self
+            .suspicion
+            .take()
+            .map(|(earlier, _)| earlier)
+            .unwrap_or_default();
+        let free_count = MAX_MEMBERS.saturating_sub(suspicion.missing_machines.len());
+        let lost = self
+            .recent_losses
+            .iter()
+            .map(|(machine, loss)| (*machine, loss.position));
+        suspicion.missing_machines.extend(lost.take(free_count));
+        suspicion.original_machine_count = original_machine_count;
+        self.suspicion = Some((suspicion, now + SUSPICION_LIFETIME));
+        true
     }
 
     /// Records that a peer on `machine` is online.
@@ -81,10 +104,25 @@ impl PartitionDetector {
         self.recent_losses.remove(&machine);
         self.suspicion.take_if(|(suspicion, _)| {
             suspicion.missing_machines.remove(&machine);
-            !is_mass_loss(
-                suspicion.missing_machines.len(),
-                suspicion.original_machine_count,
-            )
+            suspicion.is_resolved()
+        });
+    }
+
+    /// Stops waiting for machines outside `known_range`, whose return would not be seen. Such a
+    /// machine can only be forgotten because others have returned or joined closer by.
+    pub fn restrict_range(&mut self, known_range: AddressRange) {
+        self.recent_losses
+            .retain(|_, loss| known_range.contains(loss.position));
+        self.suspicion.take_if(|(suspicion, _)| {
+            let earlier_count = suspicion.missing_machines.len();
+            suspicion
+                .missing_machines
+                .retain(|_, position| known_range.contains(*position));
+            let removed_count = earlier_count - suspicion.missing_machines.len();
+            suspicion.original_machine_count = suspicion
+                .original_machine_count
+                .saturating_sub(removed_count);
+            suspicion.is_resolved()
         });
     }
 

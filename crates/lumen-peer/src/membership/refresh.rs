@@ -10,9 +10,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep};
 
 use super::Membership;
-use super::message::{MAX_SAMPLE_CONTACTS, Reply, Request};
+use super::message::{Reply, Request};
 use super::record::create_connected_address;
-use super::routing::{ARC_COUNT, get_arc_index, get_ring_distance, select_nearest};
+use super::routing::{
+    ARC_COUNT, MAX_SAMPLE_CONTACTS, get_arc_index, get_ring_distance, select_nearest,
+};
 use super::search::QUERY_TIMEOUT;
 
 /// The first refresh waits this long, so that it does not compete with a catch-up.

@@ -16,6 +16,10 @@ const MAX_CONTACT_AGE_SECONDS: i64 = 3600;
 const CONNECTED_DISTANCE_DIVISOR: u32 = 64;
 /// The ring is divided into this many arcs, and a peer keeps a connection into each.
 pub const ARC_COUNT: u32 = 8;
+/// The most contacts in a referral.
+pub const MAX_REFERRAL_CONTACTS: usize = 8;
+/// The most contacts in a sample of the routing table.
+pub const MAX_SAMPLE_CONTACTS: usize = 64;
 
 /// The distance between two addresses along the shorter direction.
 pub fn get_ring_distance(first: Address, second: Address) -> u32 {

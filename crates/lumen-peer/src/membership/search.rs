@@ -10,9 +10,9 @@ use lumen_net::PeerAddress;
 use tokio::time::sleep;
 
 use super::Membership;
-use super::message::{Entry, MAX_REFERRAL_CONTACTS, Query, Reply, Request, Response, Scope};
+use super::message::{Entry, Query, Reply, Request, Response, Scope};
 use super::record::{create_connected_address, is_address_bounded};
-use super::routing::{get_ring_distance, rank_candidate, select_nearest};
+use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
 use super::view::MAX_MEMBERS;
 
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);

@@ -6,12 +6,11 @@ use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress};
 
 use super::gossip::compute_digest;
-use super::message::{
-    Contact, MAX_PUSH_ENTRIES, MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Query, Reply, Request,
-    Scope,
-};
+use super::message::{Contact, MAX_PUSH_ENTRIES, Query, Reply, Request, Scope};
 use super::record::Fingerprint;
-use super::routing::{Route, select_nearest, select_spread};
+use super::routing::{
+    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, select_nearest, select_spread,
+};
 use super::state::{Source, State};
 
 /// The range of a holders reply extends this fraction of the known range to each side of the

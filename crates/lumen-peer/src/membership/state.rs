@@ -1,6 +1,6 @@
 //! The membership state of one peer and its transitions. No I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
@@ -11,8 +11,8 @@ use super::contacts::{Contacts, MAX_DISTANT_CONTACTS};
 use super::links::Links;
 use super::message::{Contact, Entry};
 use super::network_time::NetworkTime;
-use super::partition::{LOSS_WINDOW, MergeDetector, PartitionDetector};
-use super::record::{MachineHash, SignedRecord, is_address_bounded};
+use super::partition::{LOSS_WINDOW, MachinePositions, MergeDetector, PartitionDetector};
+use super::record::{SignedRecord, is_address_bounded};
 use super::routing::{self, Route, RoutingTable};
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
 use super::{Neighborhood, PeerRecord, extent};
@@ -143,20 +143,20 @@ impl State {
             .time
             .get_time(self.now)
             .saturating_duration_since(self.contacts.updated_at);
-        let expected = &self.contacts.expected_machines;
-        let (present, known_range) = (self.list_neighbor_machines(), self.view.known_range());
         self.partition
             .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
-        for machine in &present {
-            self.partition.record_return(*machine);
+        let mut missing = std::mem::take(&mut self.contacts.expected_machines);
+        missing.retain(|_, position| self.view.known_range().contains(*position));
+        let expected_count = missing.len();
+        for machine in self.list_machines(self.view.iter_online()).into_keys() {
+            self.partition.record_return(machine);
+            missing.remove(&machine);
         }
-        let missing = expected.iter().filter_map(|(machine, position)| {
-            (known_range.contains(*position) && !present.contains(machine)).then_some(*machine)
-        });
+        // The contacts file can be one more window older than the end of the previous process.
         let is_mass_loss = downtime <= 2 * LOSS_WINDOW
             && self
                 .partition
-                .record_losses(missing, expected.len(), self.now);
+                .record_losses(missing, expected_count, self.now);
         let absent = self
             .contacts
             .neighbors
@@ -171,10 +171,12 @@ impl State {
         self.view.known_range().contains(peer_id.position()) && !self.view.is_online(peer_id)
     }
 
-    fn list_neighbor_machines(&self) -> BTreeSet<MachineHash> {
-        let machines = self.view.iter_online().map(|member| member.machine);
-        machines
-            .filter(|machine| *machine != self.own.machine)
+    /// The other machines of those `members` that are positioned in the known range.
+    fn list_machines<'a>(&self, members: impl Iterator<Item = &'a Member>) -> MachinePositions {
+        members
+            .filter(|member| member.machine != self.own.machine)
+            .filter(|member| self.view.known_range().contains(member.position))
+            .map(|member| (member.machine, member.position))
             .collect()
     }
 
@@ -192,8 +194,7 @@ impl State {
         let distant = distant.into_iter().map(|route| route.address.clone());
         self.contacts
             .set_online_peers(self.own.position, neighbors.collect(), distant.collect());
-        self.contacts.expected_machines =
-            extent::list_nearest_machines(&self.view, &self.own, self.replication);
+        self.contacts.expected_machines = self.list_machines(self.view.iter_online());
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
         self.contacts.updated_at = self.time.get_time(self.now);
     }
@@ -317,11 +318,9 @@ impl State {
             return;
         }
         self.has_changed = true;
-        let remaining = self.list_neighbor_machines();
-        let failed_machines = failed_members.iter().map(|member| member.machine);
-        let lost: BTreeSet<_> = failed_machines
-            .filter(|machine| *machine != self.own.machine && !remaining.contains(machine))
-            .collect();
+        let remaining = self.list_machines(self.view.iter_online());
+        let mut lost = self.list_machines(failed_members.iter());
+        lost.retain(|machine, _| !remaining.contains_key(machine));
         let machine_count = remaining.len() + lost.len();
         let is_mass_loss = self.partition.record_losses(lost, machine_count, now);
         let addresses = failed_members
@@ -343,6 +342,12 @@ impl State {
             return;
         }
         self.table.set_known_length(range.length());
+        if self.is_discovered {
+            self.partition.restrict_range(range);
+        }
+        if range == self.view.known_range() {
+            return;
+        }
         for member in self.view.restrict_range(range) {
             if member.is_online() {
                 self.add_contact(Contact {
