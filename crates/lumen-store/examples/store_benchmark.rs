@@ -56,13 +56,16 @@ fn main() -> Result<()> {
             let start = Instant::now();
             let store = open_store(&directory)?;
             let elapsed = start.elapsed();
+            let schedstat = fs::read_to_string("/proc/self/schedstat")?;
+            let cpu_time =
+                Duration::from_nanos(schedstat.split(' ').next().unwrap_or_default().parse()?);
             let status = fs::read_to_string("/proc/self/status")?;
             let peak_memory = status
                 .lines()
                 .find_map(|line| line.strip_prefix("VmHWM:"))
                 .context("no VmHWM")?;
             println!(
-                "  {elapsed:.1?}, {} records, peak {}",
+                "  {elapsed:.1?} (CPU {cpu_time:.1?}), {} records, peak {}",
                 store.get_index().len(),
                 peak_memory.trim()
             );
