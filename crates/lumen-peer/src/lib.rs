@@ -2,7 +2,6 @@
 //!
 //! The transport, file system, clock, executor and RNG seed are injected, so the simulator runs
 //! this code unchanged. [`Peer`] is the entry point.
-#![allow(dead_code, unused_variables, missing_docs)]
 
 mod byte_budget;
 mod config;

@@ -21,7 +21,8 @@ const SNAPSHOT_RESERVE_BYTES: u64 = 2 * SNAPSHOT_ENTRY_BYTES;
 const RECEIPT_RESERVE_BYTES: u64 = 256;
 /// One for the copies of a compaction, and one for tombstones and the growth of other files.
 const RESERVED_LOG_FILE_COUNT: u64 = 2;
-const REPLICA_OVERHEAD_BYTES: u64 = RECORD_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES;
+/// The disk bytes of a replica beyond the record itself: its frame and two index snapshots.
+pub const REPLICA_OVERHEAD_BYTES: u64 = RECORD_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES;
 
 /// The part of the quota that appending the record `bytes` takes.
 pub(crate) fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {

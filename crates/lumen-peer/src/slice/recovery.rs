@@ -1,6 +1,6 @@
 //! Advances the chunks for which no neighbor is complete, as after a restart of the whole network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,18 +89,16 @@ async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, ranges: &
         .iter()
         .map(|peer| reconcile_with_holder(node, peer, ranges))
         .collect();
-    let mut reports: BTreeMap<PeerId, StoreReport> = stream::iter(attempts)
-        .buffer_unordered(MAX_CONCURRENT_HOLDERS)
-        .filter_map(std::future::ready)
-        .collect()
-        .await;
+    let mut reports = collect_reports(attempts).await;
 
-    let mut state = node.slice.lock_state();
     let own_report = StoreReport {
         reconciled_ranges: ranges.to_vec(),
-        history: state.persisted.history.clone(),
+        history: node.slice.lock_state().persisted.history.clone(),
     };
     reports.insert(node.identity.peer_key.peer_id(), own_report);
+    add_former_holders(node, &mut reports).await;
+
+    let mut state = node.slice.lock_state();
     let mut promotions = Vec::new();
     for (chunk, entered_at) in state.chunks.list_incomplete_chunks() {
         let partial_duration = if chunk.state == ChunkState::Partial {
@@ -137,6 +135,45 @@ async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, ranges: &
     }
     drop(state);
     node.slice.promote_chunks(promotions, version);
+}
+
+async fn collect_reports(
+    attempts: Vec<impl Future<Output = Option<(PeerId, StoreReport)>>>,
+) -> BTreeMap<PeerId, StoreReport> {
+    stream::iter(attempts)
+        .buffer_unordered(MAX_CONCURRENT_HOLDERS)
+        .filter_map(std::future::ready)
+        .collect()
+        .await
+}
+
+/// Adds the recorded holders that are online neighbors but no longer cover the ranges, so that one
+/// that has released them does not count as missing.
+async fn add_former_holders(node: &Node, reports: &mut BTreeMap<PeerId, StoreReport>) {
+    let holder_sets = reports
+        .values()
+        .flat_map(|report| report.history.iter_range(AddressRange::FULL));
+    let recorded_ids: BTreeSet<PeerId> = holder_sets
+        .flat_map(|(_, set)| &set.holders)
+        .map(|holder| holder.peer_id)
+        .collect();
+    let neighborhood = node.membership.get_neighborhood();
+    let mut attempts = Vec::new();
+    for peer in &neighborhood.neighbors {
+        if recorded_ids.contains(&peer.peer_id()) && !reports.contains_key(&peer.peer_id()) {
+            attempts.push(async move {
+                let history = request_history(node, peer).await.ok()?;
+                Some((
+                    peer.peer_id(),
+                    StoreReport {
+                        reconciled_ranges: Vec::new(),
+                        history,
+                    },
+                ))
+            });
+        }
+    }
+    reports.extend(collect_reports(attempts).await);
 }
 
 async fn reconcile_with_holder(
@@ -179,7 +216,8 @@ impl StoreReport {
     }
 }
 
-/// A member of the holder set that answers without history has lost its store and is not counted.
+/// A member of the holder set that has lost its store or released the address is not counted. A
+/// release suggests newer holders, so it rules out [`Quorum::All`] and the search goes on.
 fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) -> Quorum {
     let holder_sets = reports
         .values()
@@ -187,22 +225,24 @@ fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) ->
     let Some(newest_set) = holder_sets.max_by_key(|set| set.recorded_at) else {
         return Quorum::None;
     };
-    let (mut intact_count, mut missing_count) = (0, 0);
+    let (mut intact_count, mut missing_count, mut released_count) = (0, 0, 0);
     for holder in newest_set.iter_holders_at(address) {
-        match reports.get(&holder.peer_id) {
-            Some(report) if report.history.get(address).is_none() => {}
-            Some(report)
-                if report
-                    .reconciled_ranges
-                    .iter()
-                    .any(|range| range.contains(address)) =>
-            {
-                intact_count += 1
-            }
-            _ => missing_count += 1,
+        let Some(report) = reports.get(&holder.peer_id) else {
+            missing_count += 1;
+            continue;
+        };
+        let is_reconciled = report
+            .reconciled_ranges
+            .iter()
+            .any(|range| range.contains(address));
+        match (report.history.get(address).is_some(), is_reconciled) {
+            (true, true) => intact_count += 1,
+            (true, false) => missing_count += 1,
+            (false, true) => {}
+            (false, false) => released_count += 1,
         }
     }
-    match (intact_count > missing_count, missing_count) {
+    match (intact_count > missing_count, missing_count + released_count) {
         (false, _) => Quorum::None,
         (true, 0) => Quorum::All,
         (true, _) => Quorum::Majority,

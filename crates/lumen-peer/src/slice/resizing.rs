@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
+use lumen_store::REPLICA_OVERHEAD_BYTES;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::HANDOFF_MACHINE_COUNT;
@@ -29,8 +30,6 @@ const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the progress of the sizing timers that a crash loses.
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(600);
-/// Disk bytes per record beyond the record itself: its log frame and two index snapshots.
-const RECORD_OVERHEAD_BYTES: u64 = 80;
 const DENSITY_SOURCE_COUNT: usize = 3;
 const DENSITY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -119,7 +118,7 @@ pub(super) fn resize_now(node: &Node) {
 pub(super) fn estimate_density(node: &Node, state: &SliceState) -> f64 {
     let statistics = node.store.get_statistics();
     let bytes_per_record =
-        statistics.record_bytes / statistics.record_count.max(1) + RECORD_OVERHEAD_BYTES;
+        statistics.record_bytes / statistics.record_count.max(1) + REPLICA_OVERHEAD_BYTES;
     let record_count = node.store.get_index().count_range(state.range) as u64;
     let density = (record_count * bytes_per_record) as f64 / state.range.length().max(1) as f64;
     match get_lowest_state(state) {
@@ -140,7 +139,7 @@ fn update_reach(node: &Node) {
     state.persisted.bytes_per_address = estimate_density(node, &state);
     let statistics = node.store.get_statistics();
     let own_bytes =
-        statistics.own_record_bytes + statistics.own_record_count * RECORD_OVERHEAD_BYTES;
+        statistics.own_record_bytes + statistics.own_record_count * REPLICA_OVERHEAD_BYTES;
     let reach = if state.is_leaving {
         0
     } else {

@@ -1,0 +1,27 @@
+# Interfaces for simulation
+
+## Problem
+
+The same peer code must run on real threads and sockets, and in a simulator that kills, suspends and replays it.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| The whole peer as an I/O-free state machine | Trivially deterministic | Hedged requests, pipelines and timeouts become hand-written state machines |
+| Async code on a patched runtime | No interface needed | iroh watches real interfaces, so it cannot run there |
+| Async code on tokio's paused clock, with injected transport, disk, wall clock, RNG and executor | Ordinary async code | Determinism depends on conventions |
+
+We chose the third, and kept the first style for reconciliation alone, where the logic is pure and is useful as a
+library. These were judged on paper; only the third was built.
+
+- Every task goes through `Executor`, because the simulator must know which peer owns a task in order to kill or
+  suspend it.
+- `tokio::select!` and `watch` draw from the runtime's RNG. Seeding it needs `--cfg tokio_unstable`, which is set for
+  the workspace; the product builds without it.
+- The store is synchronous and has no thread or clock. Its crash tests need no runtime.
+- The index holds only fsynced records. Fingerprints, acknowledgements and handoff confirmations then all speak of
+  durable data without further checks.
+- Batch verification derives its coefficients from a hash of the batch's IDs, so it needs no RNG.
+- The small-order check compares the key's y coordinate with the 7 possible encodings, which avoids decompressing the
+  point a second time.
