@@ -18,7 +18,7 @@ pub struct PeerAddress {
     pub peer_id: PeerId,
     /// UDP addresses for a direct connection.
     pub socket_addresses: Vec<SocketAddr>,
-    /// Relays through which the peer is reachable.
+    /// The relay through which the peer is reachable, then others that it is configured with.
     pub relay_urls: Vec<String>,
 }
 

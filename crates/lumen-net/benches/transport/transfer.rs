@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use lumen_net::{NetError, Network, PeerAddress, Service};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::{Link, start_proxy};
 use crate::peer::{download_bytes, start_peer};
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Random loss in each direction
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
+    /// First use the connection to the first source for small requests for this long
+    #[arg(long, default_value_t = 0)]
+    warmup_seconds: u64,
     /// Connect directly over loopback
     #[arg(long)]
     unshaped: bool,
@@ -80,6 +83,16 @@ async fn measure_transfer(arguments: &Arguments) -> anyhow::Result<()> {
         addresses.push(address);
     }
 
+    let (warmup, mut warmup_latency) = (
+        Duration::from_secs(arguments.warmup_seconds),
+        Duration::ZERO,
+    );
+    timeout(
+        warmup,
+        probe_latency(&receiver, &addresses[0], &mut warmup_latency),
+    )
+    .await
+    .unwrap_or(Ok(()))?;
     let byte_count = (arguments.megabytes * 1e6) as usize / arguments.sources;
     let (started_at, mut max_latency) = (Instant::now(), Duration::ZERO);
     let downloads = addresses

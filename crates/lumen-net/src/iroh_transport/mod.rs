@@ -25,9 +25,8 @@ use self::supervisor::Supervisor;
 use crate::{Connection, NetError, PeerAddress, Traffic, Transport};
 
 const ACCEPT_QUEUE_LENGTH: usize = 64;
-/// Bounds on the destinations that one address advertises or one dial contacts.
+/// The bound on the socket addresses that a peer advertises or that one dial contacts.
 const MAX_SOCKET_ADDRESSES: usize = 8;
-const MAX_RELAYS_PER_DIAL: usize = 2;
 /// How long a closing endpoint keeps notifying remote peers.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -59,7 +58,7 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
     let (mode, mode_receiver) = watch::channel(Mode::Running);
     let (incoming_sender, incoming) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
     let transport = IrohTransport {
-        last_address: describe_address(&endpoint).into(),
+        last_address: describe_address(&endpoint, &relays).into(),
         binding,
         mode,
         relays: relays.clone(),
@@ -129,7 +128,7 @@ impl Transport for IrohTransport {
     fn get_local_address(&self) -> PeerAddress {
         let mut address = self.last_address.lock();
         if let Some(endpoint) = &self.binding.borrow().endpoint {
-            *address = describe_address(endpoint);
+            *address = describe_address(endpoint, &self.relays);
         }
         address.clone()
     }
@@ -140,9 +139,7 @@ impl Transport for IrohTransport {
         })?;
         let endpoint = self.wait_for_endpoint().await?;
         // iroh takes a relay's access token from the relay map.
-        let relay_urls = self
-            .relays
-            .learn_relays(address.relay_urls.iter().take(MAX_RELAYS_PER_DIAL));
+        let relay_urls = self.relays.learn_relays(address.relay_urls.first());
         self.relays.update_endpoint(&endpoint).await;
         let socket_addresses = address
             .socket_addresses
@@ -200,7 +197,7 @@ impl Transport for IrohTransport {
     }
 }
 
-fn describe_address(endpoint: &Endpoint) -> PeerAddress {
+fn describe_address(endpoint: &Endpoint, relays: &RelayTable) -> PeerAddress {
     let address = endpoint.addr();
     let mut socket_addresses: Vec<SocketAddr> = address.ip_addrs().copied().collect();
     // On a host with many virtual interfaces, truncation must not drop the public address.
@@ -211,6 +208,6 @@ fn describe_address(endpoint: &Endpoint) -> PeerAddress {
     PeerAddress {
         peer_id: lumen_core::PeerId(*address.id.as_bytes()),
         socket_addresses,
-        relay_urls: address.relay_urls().map(ToString::to_string).collect(),
+        relay_urls: relays.get_advertised_urls(address.relay_urls().next()),
     }
 }

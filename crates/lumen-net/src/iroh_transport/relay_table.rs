@@ -112,6 +112,21 @@ impl RelayTable {
             .collect()
     }
 
+    /// `home_url`, then the configured relays, which other peers learn in this way.
+    pub fn get_advertised_urls(&self, home_url: Option<&RelayUrl>) -> Vec<String> {
+        let state = self.state.lock();
+        let other_urls = state
+            .entries
+            .iter()
+            .filter(|&(url, entry)| entry.last_named_at.is_none() && Some(url) != home_url)
+            .map(|(url, _)| url);
+        home_url
+            .into_iter()
+            .chain(other_urls)
+            .map(RelayUrl::to_string)
+            .collect()
+    }
+
     pub fn is_pinned(&self, host: &str, public_key_pin: Digest) -> bool {
         let state = self.state.lock();
         let mut addresses = state.entries.values().map(|entry| &entry.address);

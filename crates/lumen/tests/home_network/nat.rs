@@ -1,0 +1,124 @@
+//! Every peer is behind its own NAT router. `--nocapture` shows times and byte counts.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lumen::cluster::PeerProcess;
+
+use crate::peers::{save_records, start_network, wait_for_records};
+use crate::topology::{Home, RelayProcess, RouterKind, Topology};
+
+/// Only the founder is given `relays`.
+async fn start_homes(
+    topology: &Topology,
+    (home_count, kind): (u8, RouterKind),
+    relays: &[&RelayProcess],
+) -> Result<(Vec<Home>, Vec<PeerProcess>)> {
+    let mut homes = (0..home_count)
+        .map(|index| topology.add_home(10 + index, kind))
+        .collect::<Result<Vec<_>>>()?;
+    homes[0].spec.extra_arguments = relays
+        .iter()
+        .map(|relay| format!("--relay={}", relay.url))
+        .collect();
+    let peers = start_network(homes.iter().map(|home| home.spec.clone())).await?;
+    Ok((homes, peers))
+}
+
+async fn check_catch_up(kind: RouterKind) -> Result<()> {
+    let Some(topology) = Topology::create()? else {
+        return Ok(());
+    };
+    let record_count = std::env::var("NAT_TEST_RECORDS").map_or(Ok(10_000), |text| text.parse())?;
+    let relay = topology.start_relay(7843)?;
+    let (homes, mut peers) = start_homes(&topology, (5, kind), &[&relay]).await?;
+    peers[4].kill();
+    let expected = save_records(&peers[1], 0..record_count).await?;
+
+    let read_counters = || anyhow::Ok([homes[4].read_peer_bytes()?, topology.read_relay_bytes()?]);
+    let (start_counters, started_at) = (read_counters()?, Instant::now());
+    peers[4].spec.ticket = None;
+    peers[4].restart().await?;
+    wait_for_records(&peers[4], &expected).await?;
+    let (end_counters, elapsed) = (read_counters()?, started_at.elapsed());
+    let [peer_bytes, relay_bytes] = [0, 1].map(|index| end_counters[index] - start_counters[index]);
+    println!(
+        "{kind:?}: {record_count} records in {elapsed:.2?}, {peer_bytes} B at the peer, {relay_bytes} B at the relay"
+    );
+    // A relayed byte passes the relay's interface twice.
+    assert_eq!(relay_bytes < peer_bytes, kind == RouterKind::PortPreserving);
+    Ok(())
+}
+
+#[tokio::test]
+async fn peer_catches_up_over_punched_holes() -> Result<()> {
+    check_catch_up(RouterKind::PortPreserving).await
+}
+
+#[tokio::test]
+async fn peer_catches_up_through_the_relay_behind_symmetric_nat() -> Result<()> {
+    check_catch_up(RouterKind::Symmetric).await
+}
+
+#[tokio::test]
+async fn peer_catches_up_through_the_relay_without_udp() -> Result<()> {
+    check_catch_up(RouterKind::UdpBlocking).await
+}
+
+/// With 4 machines, a save proves that the author reaches every other peer.
+async fn check_recovery(author: &PeerProcess, record_index: u64, event: &str) -> Result<()> {
+    let started_at = Instant::now();
+    save_records(author, record_index..record_index + 1).await?;
+    println!("{event}: saved after {:.2?}", started_at.elapsed());
+    Ok(())
+}
+
+#[tokio::test]
+async fn network_survives_the_loss_of_the_relay_that_every_peer_uses() -> Result<()> {
+    let Some(topology) = Topology::create()? else {
+        return Ok(());
+    };
+    let (first_relay, mut second_relay) =
+        (topology.start_relay(7843)?, topology.start_relay(7844)?);
+    second_relay.kill();
+    let (_homes, peers) = start_homes(
+        &topology,
+        (4, RouterKind::Symmetric),
+        &[&first_relay, &second_relay],
+    )
+    .await?;
+    save_records(&peers[1], 0..1).await?;
+
+    let restarted_relay = topology.start_relay(7844)?;
+    assert_eq!(restarted_relay.url, second_relay.url);
+    drop(first_relay);
+    check_recovery(&peers[1], 1, "relay lost").await
+}
+
+#[tokio::test]
+async fn peer_recovers_from_a_new_public_address() -> Result<()> {
+    let Some(topology) = Topology::create()? else {
+        return Ok(());
+    };
+    let relay = topology.start_relay(7843)?;
+    let (homes, peers) = start_homes(&topology, (4, RouterKind::PortPreserving), &[&relay]).await?;
+    save_records(&peers[1], 0..1).await?;
+    homes[1].change_public_address(200)?;
+    check_recovery(&peers[1], 1, "new public address").await
+}
+
+#[tokio::test]
+async fn peer_recovers_from_a_pause_and_a_suspend() -> Result<()> {
+    let Some(topology) = Topology::create()? else {
+        return Ok(());
+    };
+    let relay = topology.start_relay(7843)?;
+    let (_homes, peers) = start_homes(&topology, (4, RouterKind::Symmetric), &[&relay]).await?;
+    peers[1].client().set_paused(true).await?;
+    peers[2].suspend()?;
+    // Longer than the idle timeout of a connection.
+    tokio::time::sleep(Duration::from_secs(21)).await;
+    peers[1].client().set_paused(false).await?;
+    peers[2].resume()?;
+    check_recovery(&peers[2], 0, "resumed").await
+}

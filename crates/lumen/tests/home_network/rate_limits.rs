@@ -1,0 +1,59 @@
+//! A joining peer downloads a store while a limit applies to it or to one of its sources.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use lumen::cluster::{PeerProcess, PeerSpec};
+use tempfile::TempDir;
+
+use crate::peers::{BINARY, TIMEOUT, save_records, start_network, wait_for_records};
+
+const BYTES_PER_SECOND: f64 = 300_000.0;
+const RECORD_COUNT: u64 = 30_000;
+
+/// Asserts only the upper bound, because a busy machine can be slower than the limit.
+async fn check_limit(option: &str) -> Result<()> {
+    let directory = TempDir::new()?;
+    let create_spec = |name: &str| PeerSpec::new(BINARY, directory.path().join(name), name);
+    let mut sources = start_network(["a", "b", "c", "d"].map(create_spec)).await?;
+    let expected = save_records(&sources[0], 0..RECORD_COUNT).await?;
+
+    let is_upload = option == "--upload-limit";
+    let limit_argument = format!("{option}={BYTES_PER_SECOND}");
+    let mut spec = create_spec("joiner");
+    if is_upload {
+        for source in &mut sources[1..] {
+            source.terminate().await?;
+        }
+        sources[0].spec.extra_arguments.push(limit_argument);
+        sources[0].restart().await?;
+    } else {
+        spec.extra_arguments.push(limit_argument);
+    }
+    spec.ticket = Some(sources[0].client().create_ticket().await?);
+    let started_at = Instant::now();
+    let joiner = PeerProcess::start(spec).await?;
+    joiner
+        .wait_for_status(TIMEOUT, |status| status.record_count == RECORD_COUNT)
+        .await?;
+    let byte_count = if is_upload {
+        sources[0].client().get_status().await?.bytes_sent
+    } else {
+        joiner.client().get_status().await?.bytes_received
+    };
+    let elapsed = started_at.elapsed();
+    let ratio = byte_count as f64 / elapsed.as_secs_f64() / BYTES_PER_SECOND;
+    println!("{option}: {byte_count} B in {elapsed:.2?}, {ratio:.3} of the limit");
+    assert!(ratio < 1.1);
+    wait_for_records(&joiner, &expected).await
+}
+
+#[tokio::test]
+async fn upload_limit_holds() -> Result<()> {
+    check_limit("--upload-limit").await
+}
+
+#[tokio::test]
+async fn download_limit_holds_across_sources() -> Result<()> {
+    check_limit("--download-limit").await
+}
