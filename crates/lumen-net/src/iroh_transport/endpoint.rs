@@ -8,10 +8,10 @@ use iroh::endpoint::{
     BindError, NetReportConfig, PortmapperConfig, QuicTransportConfig, VarInt, presets,
 };
 use iroh::{Endpoint, RelayMap, RelayMode};
-use noq_proto::congestion::Bbr3Config;
 use tokio::time::{Instant, sleep};
 
 use super::IrohOptions;
+use super::congestion::AdaptiveControllerFactory;
 use super::relay_table::RelayTable;
 use super::tls::{create_crypto_provider, create_relay_trust};
 use crate::{NetError, Traffic};
@@ -28,7 +28,6 @@ const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const MIN_STREAM_WINDOW_BYTES: u32 = 8 << 10;
 /// Under a download limit, a stream's window holds this fraction of a second.
 const STREAM_WINDOWS_PER_SECOND: u64 = 8;
-const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 * 1200;
 const MAX_STREAMS_PER_CONNECTION: u32 = 128;
 const IDLE_TIMEOUT_MS: u32 = 15_000;
 /// A killed process holds its port until the kernel has released its memory.
@@ -80,14 +79,12 @@ fn create_transport_config(options: &IrohOptions) -> QuicTransportConfig {
     let stream_window =
         (options.download_bytes_per_second.unwrap_or(u64::MAX) / STREAM_WINDOWS_PER_SECOND)
             .clamp(MIN_STREAM_WINDOW_BYTES.into(), STREAM_WINDOW_BYTES.into()) as u32;
-    let mut congestion_control = Bbr3Config::default();
-    congestion_control.initial_window(INITIAL_CONGESTION_WINDOW_BYTES);
     QuicTransportConfig::builder()
         // MTU discovery costs 11.6 kB per connection.
         .mtu_discovery_config(None)
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
         .initial_rtt(INITIAL_ROUND_TRIP_TIME)
-        .congestion_controller_factory(Arc::new(congestion_control))
+        .congestion_controller_factory(Arc::new(AdaptiveControllerFactory))
         .max_concurrent_bidi_streams(MAX_STREAMS_PER_CONNECTION.into())
         .max_concurrent_uni_streams(VarInt::from_u32(0))
         .datagram_receive_buffer_size(None)

@@ -1,5 +1,6 @@
 //! The [`Transport`] over iroh's QUIC endpoint, and the relay server.
 
+mod congestion;
 mod connection;
 mod endpoint;
 mod relay_address;
@@ -27,6 +28,9 @@ use crate::{Connection, NetError, PeerAddress, Traffic, Transport};
 const ACCEPT_QUEUE_LENGTH: usize = 64;
 /// The bound on the socket addresses that a peer advertises or that one dial contacts.
 const MAX_SOCKET_ADDRESSES: usize = 8;
+/// A dial starts with the peer's home relay, and adds others after [`RELAY_FALLBACK_DELAY`].
+const MAX_RELAYS_PER_DIAL: usize = 8;
+const RELAY_FALLBACK_DELAY: Duration = Duration::from_millis(1500);
 /// How long a closing endpoint keeps notifying remote peers.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -139,17 +143,30 @@ impl Transport for IrohTransport {
         })?;
         let endpoint = self.wait_for_endpoint().await?;
         // iroh takes a relay's access token from the relay map.
-        let relay_urls = self.relays.learn_relays(address.relay_urls.first());
+        self.relays
+            .learn_relays(address.relay_urls.iter().take(MAX_RELAYS_PER_DIAL));
         self.relays.update_endpoint(&endpoint).await;
-        let socket_addresses = address
-            .socket_addresses
-            .iter()
-            .take(MAX_SOCKET_ADDRESSES)
-            .copied();
-        let destinations = socket_addresses
-            .map(TransportAddr::Ip)
-            .chain(relay_urls.into_iter().map(TransportAddr::Relay));
-        let dial = endpoint.connect(EndpointAddr::from_parts(endpoint_id, destinations), ALPN);
+        let relay_urls = self.relays.rank_relays(&address.relay_urls);
+        let dial_through = |relay_count: usize| {
+            let socket_addresses = address.socket_addresses.iter().take(MAX_SOCKET_ADDRESSES);
+            let relay_urls = relay_urls.iter().take(relay_count).cloned();
+            let destinations = socket_addresses
+                .copied()
+                .map(TransportAddr::Ip)
+                .chain(relay_urls.map(TransportAddr::Relay));
+            endpoint.connect(EndpointAddr::from_parts(endpoint_id, destinations), ALPN)
+        };
+        // A peer that changed relays may have had no way to announce that.
+        let fallback_dial = async {
+            tokio::time::sleep(RELAY_FALLBACK_DELAY).await;
+            dial_through(MAX_RELAYS_PER_DIAL).await
+        };
+        let dial = async {
+            tokio::select! {
+                result = dial_through(1) => result,
+                result = fallback_dial, if relay_urls.len() > 1 => result,
+            }
+        };
         match endpoint.closed().run_until(dial).await {
             Some(Ok(connection)) => Ok(Arc::new(IrohConnection(connection))),
             Some(Err(error)) => Err(NetError::Unreachable(format!("{error:#}"))),

@@ -1,6 +1,7 @@
 //! The relays that a peer knows, and the subset that it offers to iroh, which picks the one with
 //! the lowest latency as the peer's home relay.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,23 +55,23 @@ impl State {
         true
     }
 
-    /// Returns `None` if the table is full.
-    fn learn_relay(&mut self, address: RelayAddress) -> Option<RelayUrl> {
-        let url = address.url.clone();
-        if !self.refresh_relay(&url) {
-            if self.entries.len() >= MAX_RELAYS {
-                let learned = self
-                    .entries
-                    .iter()
-                    .filter_map(|(url, entry)| Some((entry.last_named_at?, url.clone())));
-                let (_, oldest) = learned
-                    .min()
-                    .filter(|(named_at, _)| named_at.elapsed() >= REPLACEMENT_AGE)?;
-                self.entries.remove(&oldest);
-            }
-            self.insert_relay(address, Some(Instant::now()));
+    fn learn_relay(&mut self, address: RelayAddress) {
+        if self.refresh_relay(&address.url) {
+            return;
         }
-        Some(url)
+        if self.entries.len() >= MAX_RELAYS {
+            let learned = self
+                .entries
+                .iter()
+                .filter_map(|(url, entry)| Some((entry.last_named_at?, url.clone())));
+            match learned.min() {
+                Some((named_at, oldest)) if named_at.elapsed() >= REPLACEMENT_AGE => {
+                    self.entries.remove(&oldest)
+                }
+                _ => return,
+            };
+        }
+        self.insert_relay(address, Some(Instant::now()));
     }
 
     fn get_usable_relays(&self) -> Vec<RelayAddress> {
@@ -101,15 +102,36 @@ impl RelayTable {
         })
     }
 
-    /// Adds the valid ones among `urls`, and returns those that are now in the table.
-    pub fn learn_relays<'a>(&self, urls: impl IntoIterator<Item = &'a String>) -> Vec<RelayUrl> {
-        let addresses = urls
+    /// Adds the valid ones among `urls`, as far as the table has room.
+    pub fn learn_relays<'a>(&self, urls: impl IntoIterator<Item = &'a String>) {
+        for address in urls
             .into_iter()
             .take(MAX_RELAYS)
-            .filter_map(|url| url.parse().ok());
-        addresses
-            .filter_map(|address| self.state.lock().learn_relay(address))
-            .collect()
+            .filter_map(|url| url.parse().ok())
+        {
+            self.state.lock().learn_relay(address);
+        }
+    }
+
+    /// The usable relays: first those in `preferred_urls`, then the configured ones, then the most
+    /// recently named.
+    pub fn rank_relays(&self, preferred_urls: &[String]) -> Vec<RelayUrl> {
+        let state = self.state.lock();
+        let mut urls: Vec<_> = state
+            .get_usable_relays()
+            .into_iter()
+            .map(|address| address.url)
+            .collect();
+        urls.sort_by_cached_key(|url| {
+            let index = preferred_urls
+                .iter()
+                .position(|preferred| preferred == url.as_str());
+            (
+                index.unwrap_or(usize::MAX),
+                state.entries[url].last_named_at.map(Reverse),
+            )
+        });
+        urls
     }
 
     /// `home_url`, then the configured relays, which other peers learn in this way.

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
 use lumen::workload::Workload;
 use lumen_core::{RecordId, Timestamp};
-use lumen_peer::writes::WriteStatus;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_lumen");
 pub const TIMEOUT: Duration = Duration::from_secs(120);

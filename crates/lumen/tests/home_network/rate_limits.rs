@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::peers::{BINARY, TIMEOUT, save_records, start_network, wait_for_records};
 
-const BYTES_PER_SECOND: f64 = 300_000.0;
+const BYTES_PER_SECOND: f64 = 500_000.0;
 const RECORD_COUNT: u64 = 30_000;
 
 /// Asserts only the upper bound, because a busy machine can be slower than the limit.
@@ -31,19 +31,24 @@ async fn check_limit(option: &str) -> Result<()> {
         spec.extra_arguments.push(limit_argument);
     }
     spec.ticket = Some(sources[0].client().create_ticket().await?);
-    let started_at = Instant::now();
     let joiner = PeerProcess::start(spec).await?;
-    joiner
+    let read_byte_count = async || {
+        anyhow::Ok(match is_upload {
+            true => sources[0].client().get_status().await?.bytes_sent,
+            false => joiner.client().get_status().await?.bytes_received,
+        })
+    };
+    let (started_at, start_byte_count) = (Instant::now(), read_byte_count().await?);
+    let status = joiner
         .wait_for_status(TIMEOUT, |status| status.record_count == RECORD_COUNT)
         .await?;
-    let byte_count = if is_upload {
-        sources[0].client().get_status().await?.bytes_sent
-    } else {
-        joiner.client().get_status().await?.bytes_received
-    };
+    let byte_count = read_byte_count().await? - start_byte_count;
     let elapsed = started_at.elapsed();
     let ratio = byte_count as f64 / elapsed.as_secs_f64() / BYTES_PER_SECOND;
-    println!("{option}: {byte_count} B in {elapsed:.2?}, {ratio:.3} of the limit");
+    println!(
+        "{option}: {byte_count} B in {elapsed:.2?}, {ratio:.3} of the limit; {:?}",
+        status.sync
+    );
     assert!(ratio < 1.1);
     wait_for_records(&joiner, &expected).await
 }

@@ -1,0 +1,189 @@
+//! Congestion control: BBRv3 across the Internet, and CUBIC within a machine or a wired LAN.
+//!
+//! At 80 ms and 1% loss CUBIC is about ten times slower than BBRv3. On loopback BBRv3 reaches half
+//! the throughput of CUBIC. `journal/transport.md` has the measurements.
+//!
+//! noq's BBRv3 takes the rate of a few small messages for the path's capacity, and then needs many
+//! seconds to recover. Most connections carry only small messages before a transfer, so a window
+//! that shrinks on an unsaturated path restarts the controller.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use noq_proto::RttEstimator;
+use noq_proto::congestion::{
+    Bbr3Config, Controller, ControllerFactory, ControllerMetrics, CubicConfig,
+};
+
+/// 64 packets save 2.5 round trips of slow start against the usual 10.
+const INITIAL_WINDOW_BYTES: u64 = 64 * 1200;
+/// A path whose minimum round-trip time is below this switches to CUBIC.
+const LOCAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(2);
+/// A path counts as saturated for this long after it last delayed the sender or lost a burst.
+const SATURATION_PERIOD: Duration = Duration::from_secs(2);
+const MIN_LOST_BURST_BYTES: u64 = 3 * 1200;
+
+fn create_bbr(now: Instant, mtu: u16) -> Box<dyn Controller> {
+    let mut config = Bbr3Config::default();
+    config.initial_window(INITIAL_WINDOW_BYTES);
+    Arc::new(config).build(now, mtu)
+}
+
+pub(super) struct AdaptiveControllerFactory;
+
+impl ControllerFactory for AdaptiveControllerFactory {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(AdaptiveController {
+            inner: create_bbr(now, mtu),
+            mtu,
+            is_local: false,
+            saturated_until: now,
+        })
+    }
+}
+
+#[derive(Debug)]
+struct AdaptiveController {
+    inner: Box<dyn Controller>,
+    mtu: u16,
+    is_local: bool,
+    saturated_until: Instant,
+}
+
+/// Implements notification methods by passing them to the inner controller.
+macro_rules! forward_events {
+    ($($method:ident($($argument:ident: $argument_type:ty),*);)*) => {
+        $(fn $method(&mut self, $($argument: $argument_type),*) {
+            self.inner.$method($($argument),*);
+        })*
+    };
+}
+
+impl Controller for AdaptiveController {
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        bytes: u64,
+        packet_number: u64,
+        is_app_limited: bool,
+        estimator: &RttEstimator,
+    ) {
+        if !self.is_local && estimator.min() < LOCAL_ROUND_TRIP_TIME {
+            let mut config = CubicConfig::default();
+            config.initial_window(INITIAL_WINDOW_BYTES);
+            self.inner = Arc::new(config).build(now, self.mtu);
+            self.is_local = true;
+        }
+        self.inner.on_ack(
+            now,
+            sent_at,
+            bytes,
+            packet_number,
+            is_app_limited,
+            estimator,
+        );
+    }
+
+    fn on_end_acks(
+        &mut self,
+        now: Instant,
+        in_flight: u64,
+        is_app_limited: bool,
+        packet_number: Option<u64>,
+    ) {
+        self.inner
+            .on_end_acks(now, in_flight, is_app_limited, packet_number);
+        if self.is_local {
+            return;
+        }
+        if !is_app_limited {
+            self.saturated_until = now + SATURATION_PERIOD;
+        } else if now >= self.saturated_until && self.window() < INITIAL_WINDOW_BYTES {
+            self.inner = create_bbr(now, self.mtu);
+        } else {
+            // One call either clears BBR's expired application-limited marker or sets a new one.
+            // Without the second, the next packets would count as a measurement of the path.
+            self.inner
+                .on_end_acks(now, in_flight, is_app_limited, packet_number);
+        }
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        is_persistent: bool,
+        is_ecn: bool,
+        lost_bytes: u64,
+        packet_number: u64,
+    ) {
+        if is_persistent || is_ecn || lost_bytes >= MIN_LOST_BURST_BYTES {
+            self.saturated_until = now + SATURATION_PERIOD;
+        }
+        self.inner.on_congestion_event(
+            now,
+            sent_at,
+            is_persistent,
+            is_ecn,
+            lost_bytes,
+            packet_number,
+        );
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu;
+        self.inner.on_mtu_update(mtu);
+    }
+
+    forward_events! {
+        on_sent(now: Instant, bytes: u64, packet_number: u64);
+        on_packet_sent(now: Instant, bytes: u16, packet_number: u64);
+        on_cwnd_limited();
+        on_packet_lost(bytes: u16, packet_number: u64, now: Instant);
+        on_spurious_congestion_event();
+        on_ack_frequency_update(threshold: u64, max_delay: Duration);
+    }
+
+    fn window(&self) -> u64 {
+        self.inner.window()
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        self.inner.metrics()
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.inner.initial_window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Self {
+            inner: self.inner.clone_box(),
+            ..*self
+        })
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_window_is_kept_only_while_the_path_is_saturated() {
+        let now = Instant::now();
+        let mut controller = Arc::new(AdaptiveControllerFactory).build(now, 1200);
+        controller.on_congestion_event(now, now, true, false, MIN_LOST_BURST_BYTES, 0);
+        controller.on_end_acks(now + SATURATION_PERIOD / 2, 0, true, Some(1));
+        assert!(controller.window() < INITIAL_WINDOW_BYTES);
+        controller.on_end_acks(now + SATURATION_PERIOD * 2, 0, false, Some(2));
+        assert!(controller.window() < INITIAL_WINDOW_BYTES);
+        controller.on_end_acks(now + SATURATION_PERIOD * 4, 0, true, Some(3));
+        assert_eq!(controller.window(), INITIAL_WINDOW_BYTES);
+    }
+}
