@@ -139,6 +139,11 @@ impl Store {
         Location::from_entry(entry).content_bytes() as usize
     }
 
+    /// Whether the record is in the outbox.
+    pub fn is_write_pending(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().outbox.get(id).is_some()
+    }
+
     /// Up to `limit` outbox entries after `after`, in ID order.
     pub fn list_pending_writes(&self, after: Option<IdPrefix>, limit: usize) -> Vec<IndexEntry> {
         let catalog = self.catalog.read();
