@@ -126,6 +126,10 @@ fn main() {
             &create_records(),
         )
         .await;
+        let batch = simulation.create_records(4000, 4085);
+        let started_at = Instant::now();
+        peers[peers.len() - 1].save_records(&batch).await;
+        println!("16 MiB batch saved in {:.1?}", started_at.elapsed());
         peers.iter().step_by(20).for_each(SimulatedPeer::kill);
         measure_phase(
             &simulation,

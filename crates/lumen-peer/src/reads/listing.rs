@@ -135,9 +135,10 @@ async fn run_step(node: &Node, request: ScanRequest) -> (Scan, bool) {
             .find_holders(request.first_id.address(), freshness)
             .await
             .ok();
-        if let Some(holders) = &holders
-            && let Some(scan) = scan_complete_holders(node, holders, request).await
-        {
+        let Some(holders) = &holders else {
+            break;
+        };
+        if let Some(scan) = scan_complete_holders(node, holders, request).await {
             return (scan, true);
         }
     }
