@@ -1,12 +1,12 @@
 //! Lists the network's records in ID order, one scan of a holder's store at a time.
 //!
-//! Each step takes the union of two complete holders and the own store, so a record that push has
+//! Each step takes the union of up to 4 complete holders and the own store, so a record that push has
 //! not yet delivered everywhere is normally listed. Sources that agree return only a digest match.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, decode_batch};
 use tokio::time::{Instant, timeout};
@@ -32,6 +32,8 @@ const MAX_PAGE_STEP_COUNT: usize = 256;
 const SCAN_TRANSFER_TIME: Duration = Duration::from_millis(1500);
 /// Bounds the wait for a source that only adds to a step's result.
 const OPTIONAL_SCAN_TIMEOUT: Duration = Duration::from_secs(4);
+/// The most holders with which a scan is compared.
+const MAX_COMPARED_HOLDER_COUNT: usize = 3;
 
 /// The verified records from a request's `first_id` to `last_id`, distinct and in ID order.
 struct Scan {
@@ -210,10 +212,10 @@ async fn scan_uncovered_range(
     .await
 }
 
-/// Merges `scan` with the own store and with the first of `sources` that answers.
-async fn add_other_sources(
+/// Merges `scan` with the own store and with several of `sources`.
+async fn add_other_sources<'a>(
     node: &Node,
-    sources: &[Arc<PeerRecord>],
+    sources: &'a [Arc<PeerRecord>],
     request: ScanRequest,
     scan: Scan,
 ) -> Scan {
@@ -226,14 +228,25 @@ async fn add_other_sources(
             ..request
         }
     };
-    let remote = ask_hedged(node, sources, Duration::ZERO, |holder| {
+    let compare_scan = |holder: &'a PeerRecord| {
         let last_id = get_last_complete_id(&holder.slice, request.first_id.address());
         scan_holder(
             node,
             holder,
             create_request(last_id.unwrap_or(scan.last_id).min(scan.last_id)),
         )
-    });
+    };
+    // One holder of each group answers. Groups have at least 2, so a stalled one is hedged.
+    let group_length = (sources.len() / MAX_COMPARED_HOLDER_COUNT).max(2);
+    let groups = sources
+        .chunks(group_length)
+        .take((sources.len() / group_length).clamp(1, MAX_COMPARED_HOLDER_COUNT));
+    let remote = join_all(groups.map(|group| {
+        timeout(
+            OPTIONAL_SCAN_TIMEOUT,
+            ask_hedged(node, group, Duration::ZERO, compare_scan),
+        )
+    }));
     let local = scan_own_store(
         node,
         ScanRequest {
@@ -241,9 +254,11 @@ async fn add_other_sources(
             ..create_request(scan.last_id)
         },
     );
-    let (remote, local) = join(timeout(OPTIONAL_SCAN_TIMEOUT, remote), local).await;
-    let remote = remote.ok().flatten().map(|(_, scan)| scan);
-    remote.into_iter().chain(local).fold(scan, Scan::merge)
+    let (remote, local) = join(remote, local).await;
+    let remote = remote
+        .into_iter()
+        .filter_map(|answer| Some(answer.ok()??.1));
+    remote.chain(local).fold(scan, Scan::merge)
 }
 
 async fn scan_own_store(node: &Node, request: ScanRequest) -> Option<Scan> {
