@@ -4,7 +4,7 @@ use lumen_core::{Address, ChunkState, RecordId};
 
 use super::admission::get_admission_bounds;
 use super::timeline::{Interval, PeerTimeline, Timeline};
-use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
+use super::{Observation, Property, REQUIRED_MACHINE_COUNT, ReadOutcome, Report, WriteOutcome};
 
 const MIN_SAVED_PERCENT: u64 = 99;
 
@@ -103,6 +103,38 @@ pub(super) fn check_pending_writes(timeline: &Timeline, report: &mut Report) {
                 write.id, write.author.machine
             );
             report.add_violation(Property::Availability, write.interval.end, message);
+        }
+    }
+}
+
+/// Once all peers have converged, a read returns every record that an online holder has.
+pub(super) fn check_final_reads(timeline: &Timeline, report: &mut Report) {
+    let (Some(load_ended_at), Some(convergence_time)) =
+        (timeline.load_ended_at, report.convergence_time)
+    else {
+        return;
+    };
+    let interval = Interval::from_start(load_ended_at);
+    for event in &timeline.events {
+        if let Observation::Read {
+            peer_id,
+            started_at,
+            id,
+            outcome: ReadOutcome::Unavailable,
+        } = &event.observation
+            && *started_at >= load_ended_at.saturating_add(convergence_time)
+            && timeline.get_peer(peer_id).is_online_throughout(interval)
+            && timeline.peers.values().any(|peer| {
+                peer.is_online_throughout(interval)
+                    && peer.has_record_at_end(id)
+                    && peer
+                        .get_states(id.address(), interval)
+                        .all(|state| state.is_some())
+            })
+        {
+            let message =
+                format!("record {id:?} is unavailable through peer {peer_id:?} after convergence");
+            report.add_violation(Property::Availability, event.time, message);
         }
     }
 }

@@ -42,7 +42,7 @@ pub enum Property {
     Admission,
     /// P5: a round between peers that agree costs under 16,000 bytes.
     RoundCost,
-    /// At least 99% of the savable writes are saved, and no peer fails by itself.
+    /// At least 99% of the savable writes are saved, reads recover, and no peer fails by itself.
     Availability,
     /// Every address ends with holders on at least 4 machines.
     Coverage,
@@ -120,6 +120,7 @@ pub fn check_history(events: &[Event]) -> Report {
         check_round_costs,
         availability::check_timely_saves,
         availability::check_pending_writes,
+        availability::check_final_reads,
         availability::check_peer_failures,
     ];
     for predicate in predicates {

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::{
-    MAX_FUTURE_OFFSET, MAX_PAYLOAD_BYTES, PeerId, RecordId, SecretKey, Timestamp, VerifiedRecord,
+    ChunkState, MAX_FUTURE_OFFSET, MAX_PAYLOAD_BYTES, PeerId, RecordId, SecretKey, Timestamp,
+    VerifiedRecord,
 };
 use lumen_peer::reads::ReadError;
 use lumen_peer::writes::{WriteResult, WriteStatus};
@@ -60,7 +61,14 @@ pub(super) async fn run_load(cluster: &Cluster<'_>, duration: Duration) {
             return;
         };
         if request_index < READ_REQUEST_COUNT {
-            return read_random_record(cluster, &random_peer).await;
+            // Catch-up is short, so uniformly chosen peers would rarely be in it.
+            let is_syncing =
+                |peer: &&SimulatedPeer| peer.peer().get_status().state == ChunkState::Syncing;
+            let syncing_peer = cluster
+                .draw_bool(0.5)
+                .then(|| cluster.choose_item(&Vec::from_iter(peers.iter().filter(is_syncing))));
+            return read_random_record(cluster, syncing_peer.flatten().unwrap_or(&random_peer))
+                .await;
         }
         let peer = if cluster.draw_bool(0.5) {
             &random_peer
