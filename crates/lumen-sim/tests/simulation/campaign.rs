@@ -7,7 +7,11 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) {
     seeds.par_bridge().for_each(|seed| {
         let scenario = Scenario::from_seed(seed);
-        assert_eq!(check_history(&scenario.record_history()).violations, [], "{scenario:?}");
+        assert_eq!(
+            check_history(&scenario.record_history()).violations,
+            [],
+            "{scenario:?}"
+        );
     });
 }
 
@@ -18,15 +22,30 @@ fn every_fault_passes_alone_and_combined() {
 
 #[test]
 fn every_seed_that_once_failed_passes() {
-    let lines = include_str!("../../regression_seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    assert_seeds_pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+    let lines = include_str!("../../regression_seeds.txt")
+        .lines()
+        .filter(|line| !line.starts_with('#'));
+    assert_seeds_pass(
+        lines
+            .flat_map(str::split_whitespace)
+            .map(|seed| seed.parse().unwrap()),
+    );
 }
 
 #[test]
 fn one_seed_replays_exactly() {
-    let scenario = Scenario { faults: Fault::ALL.to_vec(), ..Scenario::from_seed(1) };
-    let other_scenario = Scenario { seed: 2, ..scenario.clone() };
-    let (history, (other_history, replay)) = rayon::join(|| scenario.record_history(), || (other_scenario.record_history(), scenario.record_history()));
+    let scenario = Scenario {
+        faults: Fault::ALL.to_vec(),
+        ..Scenario::from_seed(1)
+    };
+    let other_scenario = Scenario {
+        seed: 2,
+        ..scenario.clone()
+    };
+    let (history, (other_history, replay)) = rayon::join(
+        || scenario.record_history(),
+        || (other_scenario.record_history(), scenario.record_history()),
+    );
     assert!(history.len() > 1000);
     assert!(history == replay, "the replay differs");
     assert!(history != other_history, "the seed has no effect");

@@ -1,5 +1,6 @@
 //! Tests that run in the deterministic simulator.
 
+mod campaign;
 mod catch_up;
 mod checker;
 mod gossip;
