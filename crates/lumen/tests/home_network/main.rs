@@ -9,4 +9,6 @@ mod nat;
 mod peers;
 mod rate_limits;
 #[cfg(target_os = "linux")]
+mod setup_cost;
+#[cfg(target_os = "linux")]
 mod topology;

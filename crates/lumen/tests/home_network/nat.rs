@@ -8,6 +8,8 @@ use lumen::cluster::PeerProcess;
 use crate::peers::{save_records, start_network, wait_for_records};
 use crate::topology::{Home, RelayProcess, RouterKind, Topology};
 
+const HOLE_PUNCHING_PERIOD: Duration = Duration::from_secs(6);
+
 /// Only the founder is given `relays`.
 async fn start_homes(
     topology: &Topology,
@@ -46,12 +48,18 @@ async fn check_catch_up(kind: RouterKind) -> Result<()> {
         "{kind:?}: {record_count} records in {elapsed:.2?}, {peer_bytes} B at the peer, {relay_bytes} B at the relay"
     );
     // A relayed byte passes the relay's interface twice.
-    assert_eq!(relay_bytes < peer_bytes, kind == RouterKind::PortPreserving);
-    Ok(())
+    if kind != RouterKind::PortPreserving {
+        assert!(relay_bytes > peer_bytes);
+        return Ok(());
+    }
+    // A short catch-up can end before hole punching does, so only a save without the relay proves it.
+    tokio::time::sleep(HOLE_PUNCHING_PERIOD).await;
+    drop(relay);
+    check_recovery(&peers[4], record_count, "relay stopped").await
 }
 
 #[tokio::test]
-async fn peer_catches_up_over_punched_holes() -> Result<()> {
+async fn peer_catches_up_and_punches_holes_behind_port_preserving_nat() -> Result<()> {
     check_catch_up(RouterKind::PortPreserving).await
 }
 

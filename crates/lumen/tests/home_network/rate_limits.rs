@@ -3,13 +3,15 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use lumen::cluster::{PeerProcess, PeerSpec};
+use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
 use tempfile::TempDir;
 
 use crate::peers::{BINARY, TIMEOUT, save_records, start_network, wait_for_records};
 
 const BYTES_PER_SECOND: f64 = 500_000.0;
 const RECORD_COUNT: u64 = 30_000;
+/// The part of the 5 MB transfer after the flow-control windows have filled.
+const MEASURED_BYTE_RANGE: [u64; 2] = [1_500_000, 4_800_000];
 
 /// Asserts only the upper bound, because a busy machine can be slower than the limit.
 async fn check_limit(option: &str) -> Result<()> {
@@ -38,17 +40,19 @@ async fn check_limit(option: &str) -> Result<()> {
             false => joiner.client().get_status().await?.bytes_received,
         })
     };
-    let (started_at, start_byte_count) = (Instant::now(), read_byte_count().await?);
-    let status = joiner
-        .wait_for_status(TIMEOUT, |status| status.record_count == RECORD_COUNT)
-        .await?;
-    let byte_count = read_byte_count().await? - start_byte_count;
-    let elapsed = started_at.elapsed();
+    let mut samples = Vec::new();
+    for threshold in MEASURED_BYTE_RANGE {
+        samples.push(
+            poll_until("the transfer", TIMEOUT, || async {
+                let byte_count = read_byte_count().await?;
+                Ok((byte_count >= threshold).then(|| (byte_count, Instant::now())))
+            })
+            .await?,
+        );
+    }
+    let (byte_count, elapsed) = (samples[1].0 - samples[0].0, samples[1].1 - samples[0].1);
     let ratio = byte_count as f64 / elapsed.as_secs_f64() / BYTES_PER_SECOND;
-    println!(
-        "{option}: {byte_count} B in {elapsed:.2?}, {ratio:.3} of the limit; {:?}",
-        status.sync
-    );
+    println!("{option}: {byte_count} B in {elapsed:.2?}, {ratio:.3} of the limit");
     assert!(ratio < 1.1);
     wait_for_records(&joiner, &expected).await
 }

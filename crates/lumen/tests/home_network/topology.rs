@@ -116,7 +116,7 @@ impl Topology {
 
 pub struct Home {
     router: Namespace,
-    host: Namespace,
+    pub host: Namespace,
     /// How to start this home's peer.
     pub spec: PeerSpec,
 }
