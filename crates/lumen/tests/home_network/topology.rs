@@ -78,6 +78,13 @@ impl Topology {
             ip link set lan up; ip address add 192.168.{number}.2/24 dev lan
             ip route add default via 192.168.{number}.1"
         ))?;
+        // A link drops packets for up to a second after it is set up.
+        for namespace in [&host, &router, &self.public_segment] {
+            namespace.run_script(
+                "while ip link show | grep -qE 'state (LOWERLAYER)?DOWN' ||
+                    bridge link | grep -qv forwarding; do sleep 0.05; done",
+            )?;
+        }
         let name = format!("home-{number}");
         let spec = PeerSpec {
             command_prefix: host.get_command_prefix().map(Into::into).into(),
