@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, Service};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Membership;
 use super::client::is_remote_failure;
@@ -16,18 +16,22 @@ use super::view::Liveness;
 
 /// The longest time between two runs of the maintenance loop.
 const TICK_INTERVAL: Duration = Duration::from_secs(2);
-/// The shortest time between two runs, and between two pushes to a link. Changes within it are
-/// sent together.
-const COALESCING_DELAY: Duration = Duration::from_millis(50);
+/// The delay between a change and the run that sends it, together with later changes. It grows with
+/// each such run and decays between them, so only a burst of changes is slowed.
+const MIN_COALESCING_DELAY: Duration = Duration::from_millis(25);
+const MAX_COALESCING_DELAY: Duration = Duration::from_millis(500);
+const COALESCING_GROWTH_FACTOR: f64 = 1.5;
+const COALESCING_HALF_LIFE: Duration = Duration::from_secs(2);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Applies timeouts, follows the own address, and starts the heartbeats and pushes that are due.
 pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let executor = &membership.environment.executor;
+    let mut coalescing_delay = MIN_COALESCING_DELAY;
     loop {
         let address = truncate_address(membership.network.transport().get_local_address());
-        let (heartbeat_ids, push_ids) = membership.update_state(|state| {
+        let (heartbeat_ids, pushes) = membership.update_state(|state| {
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
@@ -43,14 +47,21 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         for peer_id in heartbeat_ids {
             executor.spawn_detached(probe_link(membership.clone(), peer_id));
         }
-        for peer_id in push_ids {
-            executor.spawn_detached(push_queued_entries(membership.clone(), peer_id));
+        for (link_id, subject_ids) in pushes {
+            executor.spawn_detached(push_to_link(membership.clone(), link_id, subject_ids));
         }
-        if timeout(TICK_INTERVAL, membership.maintenance_signal.notified())
-            .await
-            .is_ok()
-        {
-            sleep(COALESCING_DELAY).await;
+        let idle_since = Instant::now();
+        let signal = timeout(TICK_INTERVAL, membership.maintenance_signal.notified()).await;
+        let decay = idle_since
+            .elapsed()
+            .div_duration_f64(COALESCING_HALF_LIFE)
+            .exp2();
+        coalescing_delay = coalescing_delay
+            .div_f64(decay)
+            .clamp(MIN_COALESCING_DELAY, MAX_COALESCING_DELAY);
+        if signal.is_ok() {
+            sleep(coalescing_delay).await;
+            coalescing_delay = coalescing_delay.mul_f64(COALESCING_GROWTH_FACTOR);
         }
     }
 }
@@ -160,28 +171,23 @@ async fn compare_views(
     })
 }
 
-/// Sends the queue of one link. A lost push is repaired after the next heartbeat.
-async fn push_queued_entries(membership: Arc<Membership>, link_id: PeerId) {
-    while let Some((address, entries)) = membership.update_state(|state| take_push(state, link_id))
-    {
-        if let Err(error) = push_entries(&membership, &address, entries).await {
-            tracing::trace!(?link_id, %error, "a membership push failed");
-        }
-        sleep(COALESCING_DELAY).await;
-    }
-}
-
-fn take_push(state: &mut State, link_id: PeerId) -> Option<(PeerAddress, Vec<Entry>)> {
-    let subject_ids = state.links.take_queued_peers(link_id);
-    let members = subject_ids.iter().filter_map(|&peer_id| {
-        if peer_id == state.own.peer_id() {
-            Some(&state.own)
-        } else {
-            state.view.get_member(peer_id)
-        }
+/// Sends the entries of `subject_ids` to a link. A lost push is repaired after the next heartbeat.
+async fn push_to_link(membership: Arc<Membership>, link_id: PeerId, subject_ids: Vec<PeerId>) {
+    let (address, entries) = membership.update_state(|state| {
+        let members = subject_ids.iter().filter_map(|&peer_id| {
+            if peer_id == state.own.peer_id() {
+                Some(&state.own)
+            } else {
+                state.view.get_member(peer_id)
+            }
+        });
+        let entries = members.map(|member| member.to_entry(state.now));
+        (get_link_address(state, link_id), entries.collect())
     });
-    let entries = members.map(|member| member.to_entry(state.now));
-    (!subject_ids.is_empty()).then(|| (get_link_address(state, link_id), entries.collect()))
+    if let Err(error) = push_entries(&membership, &address, entries).await {
+        tracing::trace!(?link_id, %error, "a membership push failed");
+    }
+    membership.update_state(|state| state.links.finish_push(link_id));
 }
 
 /// Sends one push, and waits until the remote side has applied it and closed the stream.

@@ -80,7 +80,7 @@ impl Links {
             let mut members = side.list_members(own_position, view);
             self.select_monitored_peers(&members, now);
             members.retain(|member| member.is_online());
-            self.select_shortcuts(own_position, side, &members);
+            self.select_shortcuts(own_position, side, view.known_range(), &members);
         }
         self.links.retain(|_, link| {
             link.heartbeat_interval.is_some()
@@ -118,17 +118,31 @@ impl Links {
         }
     }
 
-    /// Links to the peers at [`LINK_RANKS`], and further out wherever no link's known range has a
-    /// peer of the own known range: otherwise nobody would report its changes.
-    fn select_shortcuts(&mut self, own_position: Address, side: Side, online_members: &[&Member]) {
-        let mut covered_range = None;
-        for (index, member) in online_members.iter().enumerate() {
-            let is_uncovered = index >= LINK_RANKS[LINK_RANKS.len() - 1]
-                && side.get_distance(own_position, member.position) <= u32::MAX / 2
-                && covered_range
-                    .is_some_and(|range: AddressRange| !range.contains(member.position));
-            if is_uncovered || LINK_RANKS.contains(&(index + 1)) {
-                covered_range = self.select_link(member, SHORTCUT_INTERVAL).known_range;
+    /// Links to the peers at [`LINK_RANKS`], and further out until the links' known ranges cover
+    /// the own one: nobody would report a change in an uncovered part.
+    fn select_shortcuts(
+        &mut self,
+        own_position: Address,
+        side: Side,
+        known_range: AddressRange,
+        online_members: &[&Member],
+    ) {
+        let extent = match known_range {
+            AddressRange::FULL => u32::MAX / 2,
+            range => side.get_extent(own_position, range),
+        };
+        let mut covered_extent = u32::MAX;
+        for (rank, member) in (1..).zip(online_members) {
+            let distance = side.get_distance(own_position, member.position);
+            let is_last = rank == online_members.len() || distance >= extent;
+            let is_needed = rank > LINK_RANKS[LINK_RANKS.len() - 1]
+                && covered_extent < if is_last { extent } else { distance };
+            if is_needed || LINK_RANKS.contains(&rank) {
+                // Further links wait until this one has reported its range.
+                let remote_range = self.select_link(member, SHORTCUT_INTERVAL).known_range;
+                let remote_extent =
+                    remote_range.map_or(u32::MAX, |range| side.get_extent(member.position, range));
+                covered_extent = distance.saturating_add(remote_extent);
             }
         }
     }
@@ -224,27 +238,24 @@ impl Links {
         }
     }
 
-    /// Returns the links that need a push task, which calls [`Self::take_queued_peers`] until the
-    /// result is empty.
-    pub fn start_pushes(&mut self) -> Vec<PeerId> {
+    /// Removes and returns the subjects of the next push to each link that has none running. Each
+    /// push needs a call of [`Self::finish_push`].
+    pub fn start_pushes(&mut self) -> Vec<(PeerId, Vec<PeerId>)> {
         let links = self.links.iter_mut();
         links
             .filter(|(_, link)| !link.is_push_running && !link.queued_peers.is_empty())
             .map(|(peer_id, link)| {
                 link.is_push_running = true;
-                *peer_id
+                let subject_ids = std::iter::from_fn(|| link.queued_peers.pop_first());
+                (*peer_id, subject_ids.take(MAX_PUSH_ENTRIES).collect())
             })
             .collect()
     }
 
-    /// Removes and returns the subjects of the next push to `link_id`.
-    pub fn take_queued_peers(&mut self, link_id: PeerId) -> Vec<PeerId> {
-        let Some(link) = self.links.get_mut(&link_id) else {
-            return Vec::new();
-        };
-        link.is_push_running = !link.queued_peers.is_empty();
-        std::iter::from_fn(|| link.queued_peers.pop_first())
-            .take(MAX_PUSH_ENTRIES)
-            .collect()
+    pub fn finish_push(&mut self, link_id: PeerId) {
+        if let Some(link) = self.links.get_mut(&link_id) {
+            link.is_push_running = false;
+            self.has_pending_work |= !link.queued_peers.is_empty();
+        }
     }
 }

@@ -44,9 +44,22 @@ pub(super) async fn run_merge_loop(
 ) {
     ticket_contacts.truncate(FIRST_TICKET_PROBE_COUNT);
     let mut addresses = ticket_contacts;
+    let mut was_in_small_group = false;
     let first_round: u16 = membership.environment.with_rng(|rng| rng.random());
     for round in usize::from(first_round).. {
-        membership.wait_until_known().await;
+        let neighborhood = membership.wait_until_known().await;
+        // A few peers that are cut off from a large ring first form several small rings. Probing
+        // every contact once joins those.
+        let is_in_small_group =
+            neighborhood.is_partition_suspected && neighborhood.known_range == AddressRange::FULL;
+        drop(neighborhood);
+        if is_in_small_group && !was_in_small_group {
+            membership.update_state(|state| {
+                let seeds = state.contacts.list_seeds().into_iter();
+                addresses.extend(seeds.filter(|address| state.is_unlisted(address.peer_id)));
+            });
+        }
+        was_in_small_group = is_in_small_group;
         let probes = join_all(
             addresses
                 .into_iter()
