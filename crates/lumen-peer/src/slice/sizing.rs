@@ -14,6 +14,11 @@ const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(2);
 /// The required length is remembered as one maximum per hour: 24 whole hours and the current one.
 const HISTORY_BUCKET_DURATION: Duration = Duration::from_hours(1);
 const HISTORY_BUCKET_COUNT: usize = 25;
+/// A slice longer than this multiple of its required length shrinks at once. Churn and the day and
+/// night cycle often vary the required length by a factor of 3; see journal/slice-hysteresis.md.
+const MAX_LENGTH_FACTOR: u64 = 5;
+/// The same in a peer's first hour, so that the slices of a new network follow its growth.
+const INITIAL_MAX_LENGTH_FACTOR: u64 = 3;
 /// The fraction of the quota that the reach may fill. Rounding a slice outward adds an eighth on
 /// average, which leaves 20% headroom.
 const REACH_QUOTA_FRACTION: f64 = 0.7;
@@ -139,7 +144,12 @@ impl Sizer {
         self.age += elapsed;
         if required_length <= length {
             self.shortfall_duration = None;
-            let retained_length = if length > 3 * required_length {
+            let max_factor = if self.age < HISTORY_BUCKET_DURATION {
+                INITIAL_MAX_LENGTH_FACTOR
+            } else {
+                MAX_LENGTH_FACTOR
+            };
+            let retained_length = if length > max_factor * required_length {
                 required_length * 3 / 2
             } else {
                 daily_maximum.map_or(length, |maximum| maximum * 3 / 2)
@@ -256,11 +266,13 @@ mod tests {
     }
 
     #[test]
-    fn slice_shrinks_after_a_day_or_at_once_beyond_three_times() {
+    fn slice_shrinks_after_a_day_or_at_once_beyond_its_maximum_factor() {
         let mut sizer = Sizer::default();
         assert_eq!(update(&mut sizer, 0, 3000, 1000), 3000);
         assert_eq!(update(&mut sizer, 24 * 3600 - 1, 3000, 1000), 3000);
         assert_eq!(update(&mut sizer, 1, 3000, 1000), 1500);
+        assert_eq!(update(&mut sizer.clone(), 0, 1500, 300), 1500);
+        assert_eq!(update(&mut sizer, 0, 1500, 298), 447);
         assert_eq!(update(&mut Sizer::default(), 0, 3001, 1000), 1500);
     }
 }
