@@ -189,19 +189,19 @@ impl Membership {
         &self,
         target: Address,
     ) -> Result<(AddressRange, Vec<Arc<PeerRecord>>), NetError> {
-        let response = super::recursive::forward_query(self, target).await?;
-        let super::message::Reply::Found { range, entries } = response.reply else {
-            return Err(super::message::create_unexpected_reply_error());
-        };
-        entries
-            .iter()
-            .try_for_each(|entry| entry.signed.verify_record())?;
-        Ok((
-            range,
-            entries
-                .into_iter()
-                .map(|entry| entry.signed.record)
-                .collect(),
-        ))
+        let mut search = Search::new(
+            self,
+            Query {
+                target,
+                scope: Scope::Holders,
+            },
+            MAX_QUERY_COUNT,
+        );
+        search.add_local_candidates();
+        let create_error =
+            || NetError::Unreachable(format!("no reachable peer knows address {target:08x}"));
+        let answer = search.find_answer().await.ok_or_else(create_error)?;
+        let records = answer.entries.into_iter().map(|entry| entry.signed.record);
+        Ok((answer.range, records.collect()))
     }
 }

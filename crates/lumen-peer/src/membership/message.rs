@@ -66,8 +66,6 @@ pub(super) enum Request {
     Query(Query),
     /// Asks for contacts spread over a range. Answered by [`Reply::Sample`].
     Sample(AddressRange),
-    /// A query that the receiver forwards unless it knows the target.
-    Forward(Query),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,7 +17,6 @@ mod network_time;
 mod partition;
 mod persistence;
 mod record;
-mod recursive;
 mod refresh;
 pub mod routing;
 mod search;
@@ -211,12 +210,6 @@ impl Membership {
         );
         let request = request.await.map_err(|_| NetError::Timeout)??;
         self.request_signal.notify_waiters();
-        if let message::Request::Forward(query) = &request
-            && !self.get_neighborhood().known_range.contains(query.target)
-        {
-            let response = recursive::forward_query(self, query.target).await?;
-            return stream.sender.send_message(&response).await;
-        }
         let response = self.update_state(|state| {
             let reply = server::handle_request(state, stream.remote_id, request)?;
             merge::record_message(state, stream.remote_id);

@@ -31,7 +31,6 @@ pub(super) async fn run_refresh_loop(membership: Arc<Membership>) {
     let mut last_full_refresh: Option<(u64, u64)> = None;
     let mut next_sector_at = Instant::now();
     let mut sector_index = 0;
-    let mut fingers = [const { None }; super::recursive::FINGER_COUNT];
     membership.wait_until_known().await;
     sleep(INITIAL_DELAY).await;
     loop {
@@ -50,7 +49,6 @@ pub(super) async fn run_refresh_loop(membership: Arc<Membership>) {
                     && (length * 2 / 3..length * 3 / 2).contains(&known_range.length())
             });
             if !is_table_current {
-                fingers.fill(None);
                 last_full_refresh = Some((epoch, known_range.length()));
                 for &sector in &sectors {
                     refresh_sector(&membership, sector).await;
@@ -60,12 +58,7 @@ pub(super) async fn run_refresh_loop(membership: Arc<Membership>) {
                 sector_index = (sector_index + 1) % sectors.len();
                 refresh_sector(&membership, sectors[sector_index]).await;
             }
-            join_all(
-                fingers.iter_mut().enumerate().map(|(index, finger)| {
-                    super::recursive::ping_finger(&membership, index, finger)
-                }),
-            )
-            .await;
+            join_all((0..ARC_COUNT).map(|arc_index| ping_arc(&membership, arc_index))).await;
         }
         sleep(PING_INTERVAL).await;
     }

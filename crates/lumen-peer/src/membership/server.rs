@@ -46,7 +46,7 @@ pub(super) fn handle_request(
             state.apply_entries(entries, Source::Peer(remote_id))?;
             return Ok(None);
         }
-        Request::Query(query) | Request::Forward(query) => answer_query(state, query),
+        Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
             Reply::Sample(convert_routes(state, routes))
