@@ -6,8 +6,8 @@ use lumen_core::PeerId;
 use lumen_net::{NetError, PeerAddress, Service, Stream};
 use tokio::time::timeout;
 
+use super::Membership;
 use super::message::{Contact, MAX_RESPONSE_BYTES, Request, Response};
-use super::{Membership, merge};
 
 impl Membership {
     pub(super) fn is_connected(&self, peer_id: PeerId) -> bool {
@@ -64,7 +64,7 @@ impl Membership {
                     age_seconds: 0,
                 });
             }
-            merge::record_message(state, address.peer_id);
+            state.last_message_at = state.now;
         });
         let mut average = self.round_trip_time.lock();
         *average = (*average * 7 + sent_at.elapsed()) / 8;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
-use lumen_core::{Address, AddressRange};
+use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, Service};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -54,16 +54,26 @@ pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
 async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
     let mut changes = membership.watch_neighborhood();
     let mut failure_count = 0;
+    // A peer is not asked twice in a row, or it could stall the discovery with tiny ranges.
+    let mut responder_ids = Vec::new();
     loop {
         let Some((target, known_range)) = membership.update_state(find_next_target) else {
             failure_count = 0;
+            responder_ids.clear();
             if !membership.update_state(|state| state.is_discovered) {
                 Box::pin(finish_discovery(membership, generation)).await;
             }
             let _ = changes.changed().await;
             continue;
         };
-        let found = Box::pin(search_range(membership, target, known_range, failure_count)).await;
+        let found = Box::pin(search_range(
+            membership,
+            target,
+            known_range,
+            failure_count,
+            &mut responder_ids,
+        ))
+        .await;
         if let Some((range, entries)) = found {
             membership.update_state(|state| {
                 // The entries omit `known_range`, so they suffice only if all of it is still known.
@@ -81,6 +91,7 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
         }
         let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(failure_count));
         failure_count += 1;
+        responder_ids.clear();
         if failure_count % SEARCHES_PER_REBIND == 0
             && !membership.network.is_paused()
             && membership.network.get_connected_peers().is_empty()
@@ -133,11 +144,13 @@ async fn search_range(
     target: Address,
     known_range: AddressRange,
     failure_count: u32,
+    responder_ids: &mut Vec<PeerId>,
 ) -> Option<(AddressRange, Vec<Entry>)> {
     let scope = Scope::View {
         excluded_range: known_range,
     };
     let mut search = Search::new(membership, Query { target, scope }, MAX_QUERY_COUNT);
+    search.exclude_peers(responder_ids);
     search.add_local_candidates();
     let mut seeds = Vec::new();
     if known_range.is_empty() || failure_count > 0 {
@@ -147,6 +160,8 @@ async fn search_range(
         .find_answer_with_seeds(dial_seeds(membership, seeds))
         .await
     {
+        responder_ids.insert(0, answer.responder_id);
+        responder_ids.truncate(MAX_QUERY_COUNT);
         return Some((answer.range, answer.entries));
     }
     let gap = find_unclaimed_range(target, known_range, &search.referrers)?;

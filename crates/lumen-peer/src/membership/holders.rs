@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use super::message::{Query, Scope};
 use super::search::Search;
+use super::server::restrict_to_radius;
 use super::{Membership, PeerRecord};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -164,6 +165,8 @@ impl Membership {
             return Ok(holders);
         }
         let (range, records) = Box::pin(self.search_records(address)).await?;
+        // Bounds the part of the ring that one wrong reply can affect through the cache.
+        let range = restrict_to_radius(range, address, neighborhood.known_range.length() / 2);
         let holders = Holders::from_records(range, records.iter());
         self.cache.lock().insert_result(holders.clone());
         Ok(holders)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{AddressRange, PeerId, RING_LENGTH};
+use lumen_core::{AddressRange, RING_LENGTH};
 use lumen_net::PeerAddress;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -22,19 +22,9 @@ const ROUNDS_PER_CONTACT_PROBE: usize = 4;
 /// The own position is looked up through a distant peer once in this many rounds.
 const ROUNDS_PER_DISTANT_PROBE: usize = 60;
 const MAX_QUERY_COUNT: usize = 6;
-const MAX_UNLISTED_PEERS: usize = 4;
-/// A joining peer enters the view within this time of its first message.
-const JOIN_DELAY: Duration = Duration::from_secs(3);
-const FIRST_TICKET_PROBE_COUNT: usize = 4;
+const MAX_UNLISTED_PROBES: usize = 4;
 
-/// Notes a message from `peer_id`. If the peer should be in the view and does not enter it soon, it
-/// belongs to another ring.
-pub(super) fn record_message(state: &mut State, peer_id: PeerId) {
-    state.last_message_at = state.now;
-    if state.unlisted_peers.len() < MAX_UNLISTED_PEERS && state.is_unlisted(peer_id) {
-        state.unlisted_peers.entry(peer_id).or_insert(state.now);
-    }
-}
+const FIRST_TICKET_PROBE_COUNT: usize = 4;
 
 /// `ticket_contacts` are probed first: a ticket given to a peer with stored contacts can lead to
 /// another ring than they do.
@@ -73,13 +63,17 @@ pub(super) async fn run_merge_loop(
 fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
     let is_partition_suspected = membership.get_neighborhood().is_partition_suspected;
     let environment = &membership.environment;
+    let connected_ids = membership.network.get_connected_peers();
     membership.update_state(|state| {
-        let now = state.now;
-        let unlisted = state
-            .unlisted_peers
-            .extract_if(.., |_, heard_at| now - *heard_at >= JOIN_DELAY);
-        let mut addresses: Vec<_> = unlisted
-            .map(|(peer_id, _)| create_connected_address(peer_id))
+        // A connected peer that belongs in the view but is absent from it may be in another ring.
+        let unlisted_ids = connected_ids
+            .into_iter()
+            .filter(|peer_id| state.is_unlisted(*peer_id));
+        let unlisted_ids =
+            environment.with_rng(|rng| unlisted_ids.sample(rng, MAX_UNLISTED_PROBES));
+        let mut addresses: Vec<_> = unlisted_ids
+            .into_iter()
+            .map(create_connected_address)
             .collect();
         let contacts = &state.contacts;
         let (cycle, phase) = (

@@ -22,6 +22,8 @@ pub mod routing;
 mod search;
 mod server;
 mod state;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::sync::Arc;
@@ -212,7 +214,7 @@ impl Membership {
         self.request_signal.notify_waiters();
         let response = self.update_state(|state| {
             let reply = server::handle_request(state, stream.remote_id, request)?;
-            merge::record_message(state, stream.remote_id);
+            state.last_message_at = state.now;
             Ok::<_, NetError>(reply.map(|reply| Response {
                 machine: state.own.machine,
                 clock: self.environment.clock.get_time(),

@@ -58,8 +58,8 @@ impl NetworkTime {
         (instant - self.origin).as_micros() as i64
     }
 
-    /// Records a reading of the own wall clock, and returns how far it jumped forward.
-    pub fn observe_own_clock(&mut self, wall_time: Timestamp, now: Instant) -> Duration {
+    /// Records a reading of the own wall clock, and returns the length of a forward jump.
+    pub fn observe_own_clock(&mut self, wall_time: Timestamp, now: Instant) -> Option<Duration> {
         let offset_us = wall_time.0.saturating_sub(self.get_elapsed_us(now));
         let jump_us = offset_us.saturating_sub(self.own_offset_us).max(0);
         self.own_offset_us = offset_us;
@@ -74,7 +74,7 @@ impl NetworkTime {
                 detected_at: now,
             });
         }
-        jump
+        (jump >= MIN_JUMP).then_some(jump)
     }
 
     /// Records the clock of another machine, from the response to a request sent at `sent_at`.

@@ -77,6 +77,11 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// Never asks `peer_ids`.
+    pub fn exclude_peers(&mut self, peer_ids: &[PeerId]) {
+        self.seen_ids.extend(peer_ids);
+    }
+
     pub fn add_candidate(&mut self, address: PeerAddress) {
         let peer_id = address.peer_id;
         if is_address_bounded(&address) && self.seen_ids.insert(peer_id) {

@@ -79,9 +79,10 @@ fn answer_query(state: &State, query: Query) -> Reply {
             contacts: convert_routes(state, routes),
         };
     }
+    let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
     let (range, excluded_range) = match query.scope {
         Scope::Holders => (
-            compute_holders_range(known_range, query.target),
+            restrict_to_radius(known_range, query.target, radius),
             AddressRange::EMPTY,
         ),
         Scope::View { excluded_range } => (known_range, excluded_range),
@@ -94,12 +95,16 @@ fn answer_query(state: &State, query: Query) -> Reply {
     Reply::Found { range, entries }
 }
 
-fn compute_holders_range(known_range: AddressRange, target: Address) -> AddressRange {
-    let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
-    AddressRange::new(target.wrapping_sub(radius as u32), 2 * radius + 1)
-        .intersect(known_range)
-        .find(|part| part.contains(target))
-        .unwrap_or(known_range)
+/// The part of `range` within `radius` of `center`, which `range` contains.
+pub(super) fn restrict_to_radius(
+    range: AddressRange,
+    center: Address,
+    radius: u64,
+) -> AddressRange {
+    AddressRange::new(center.wrapping_sub(radius as u32), 2 * radius + 1)
+        .intersect(range)
+        .find(|part| part.contains(center))
+        .unwrap_or(range)
 }
 
 fn convert_routes(state: &State, routes: Vec<Route<&PeerAddress>>) -> Vec<Contact> {

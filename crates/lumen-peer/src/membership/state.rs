@@ -1,6 +1,5 @@
 //! The membership state of one peer and its transitions. No I/O.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
@@ -47,8 +46,6 @@ pub(super) struct State {
     pub time: NetworkTime,
     partition: PartitionDetector,
     merge: MergeDetector,
-    /// Peers that were heard from while absent from the view, with the time of the first message.
-    pub unlisted_peers: BTreeMap<PeerId, Instant>,
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
     epoch: u64,
@@ -88,7 +85,6 @@ impl State {
             time: NetworkTime::new(wall_time, now),
             partition: PartitionDetector::default(),
             merge: MergeDetector::default(),
-            unlisted_peers: BTreeMap::new(),
             last_message_at: now,
             epoch: 0,
             view_generation: 0,
@@ -101,7 +97,12 @@ impl State {
     /// Reads both clocks. A gap in the monotonic one means that the process was stopped, and a
     /// forward jump of the wall clock can mean that the machine was suspended.
     pub fn advance_time(&mut self, wall_time: Timestamp, now: Instant) {
-        let gap = (now - self.now).saturating_add(self.time.observe_own_clock(wall_time, now));
+        let mut gap = now - self.now;
+        if let Some(jump) = self.time.observe_own_clock(wall_time, now) {
+            gap = gap.saturating_add(jump);
+            // A response tells a clock step from a suspend.
+            self.links.request_heartbeats();
+        }
         if gap >= ABSENCE_THRESHOLD {
             tracing::info!(?gap, "resuming after a suspend or a clock step");
             self.restart_discovery();

@@ -1,0 +1,166 @@
+//! The state's handling of delayed, forged and excessive entries. The protocol as a whole is tested
+//! in the simulator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, SecretKey, Slice, Timestamp};
+use lumen_net::NetError;
+
+use super::PeerRecord;
+use super::contacts::Contacts;
+use super::message::{Entry, MAX_PUSH_ENTRIES, Request};
+use super::record::{MachineHash, SignedRecord, create_connected_address};
+use super::server::handle_request;
+use super::state::State;
+use super::view::MAX_MEMBERS;
+
+fn create_key(index: usize) -> SecretKey {
+    SecretKey::from_bytes(*blake3::hash(&index.to_le_bytes()).as_bytes())
+}
+
+fn create_record(index: usize, version: u64) -> PeerRecord {
+    PeerRecord {
+        address: create_connected_address(create_key(index).peer_id()),
+        machine_id: format!("machine-{index}").into(),
+        version,
+        reach: 0,
+        slice: Slice::default(),
+    }
+}
+
+fn sign_entry(key_index: usize, record: PeerRecord) -> Entry {
+    Entry {
+        signed: SignedRecord::sign_record(&create_key(key_index), record, false),
+        is_suspected: false,
+        seconds_until_established: 30,
+    }
+}
+
+fn create_entry(index: usize, version: u64, is_suspected: bool) -> Entry {
+    Entry {
+        is_suspected,
+        ..sign_entry(index, create_record(index, version))
+    }
+}
+
+/// The state of peer 0 at version 10, alone on the ring.
+fn create_state() -> State {
+    let mut state = State::new(
+        create_key(0),
+        create_record(0, 10),
+        5,
+        Contacts::default(),
+        Timestamp(0),
+    );
+    state.form_ring_without_contacts();
+    state
+}
+
+fn push_entries(state: &mut State, entries: Vec<Entry>) -> Result<(), NetError> {
+    handle_request(state, create_key(1).peer_id(), Request::Push(entries)).map(drop)
+}
+
+#[test]
+fn forged_and_oversized_records_are_refused() {
+    let mut state = create_state();
+    let mut forged_departure = create_entry(2, 1, false);
+    forged_departure.signed.has_departed = true;
+    let mut many_addresses = create_record(2, 1);
+    many_addresses.address.socket_addresses = vec![([127, 0, 0, 1], 1).into(); 17];
+    let long_machine_id = PeerRecord {
+        machine_id: Arc::from("m".repeat(65)),
+        ..create_record(2, 1)
+    };
+    for entries in [
+        vec![sign_entry(1, create_record(2, 1))],
+        vec![sign_entry(1, create_record(0, u64::MAX))],
+        vec![forged_departure],
+        vec![sign_entry(2, many_addresses)],
+        vec![sign_entry(2, long_machine_id)],
+        vec![create_entry(2, 1, false); MAX_PUSH_ENTRIES + 1],
+    ] {
+        assert!(matches!(
+            push_entries(&mut state, entries),
+            Err(NetError::Protocol(_))
+        ));
+        assert_eq!(
+            (state.view.iter().count(), state.own.signed.record.version),
+            (0, 10)
+        );
+    }
+}
+
+#[test]
+fn own_record_supersedes_a_suspicion_and_a_higher_version_once() {
+    let mut state = create_state();
+    for (version, is_suspected, expected_version) in [
+        (10, false, 10),
+        (10, true, 11),
+        (10, true, 11),
+        (50, false, 51),
+    ] {
+        push_entries(&mut state, vec![create_entry(0, version, is_suspected)]).unwrap();
+        assert_eq!(state.own.signed.record.version, expected_version);
+    }
+}
+
+#[test]
+fn only_a_newer_unsuspected_record_revives_a_failed_peer() {
+    let mut state = create_state();
+    push_entries(
+        &mut state,
+        vec![
+            create_entry(1, 1, false),
+            create_entry(2, 5, false),
+            create_entry(2, 5, true),
+        ],
+    )
+    .unwrap();
+    let peer_id = create_key(2).peer_id();
+    assert!(state.view.is_online(peer_id));
+    state.advance_time(Timestamp(0), state.now + Duration::from_secs(11));
+    state.expire_timers();
+    for (version, is_suspected, is_online) in [
+        (4, false, false),
+        (5, false, false),
+        (6, true, false),
+        (7, false, true),
+    ] {
+        push_entries(&mut state, vec![create_entry(2, version, is_suspected)]).unwrap();
+        assert_eq!(state.view.is_online(peer_id), is_online);
+    }
+}
+
+#[test]
+fn members_and_subscribers_are_bounded() {
+    let mut state = create_state();
+    for index in 1..MAX_MEMBERS + 100 {
+        push_entries(&mut state, vec![create_entry(index, 1, false)]).unwrap();
+        let heartbeat = Request::Heartbeat {
+            known_range: AddressRange::FULL,
+        };
+        handle_request(&mut state, create_key(index).peer_id(), heartbeat).unwrap();
+    }
+    assert_eq!(state.view.iter().count(), MAX_MEMBERS);
+    assert!(state.links.list_peers().len() < 100);
+}
+
+#[test]
+fn extreme_clocks_of_a_minority_do_not_move_network_time() {
+    let mut state = create_state();
+    for (machine_id, clock) in [
+        ("a", Timestamp(0)),
+        ("b", Timestamp::MAX),
+        ("c", Timestamp::MIN),
+        ("d", Timestamp::MAX),
+    ] {
+        state.time.add_sample(
+            MachineHash::from_machine_id(machine_id),
+            clock,
+            state.now,
+            state.now,
+        );
+        assert_eq!(state.time.get_time(state.now), Timestamp(0));
+    }
+}
