@@ -13,7 +13,9 @@ pub const RING_LENGTH: u64 = 1 << 32;
 /// The whole ring and the empty range both start at 0, so equal sets compare equal.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "UncheckedRange")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct AddressRange {
+    #[cfg_attr(feature = "openapi", schema(value_type = u32))]
     start: Address,
     length: u64,
 }

@@ -19,6 +19,7 @@ macro_rules! define_identifier {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
         pub struct $name(pub [u8; $length]);
 
         impl fmt::Display for $name {

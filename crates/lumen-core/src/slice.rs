@@ -7,6 +7,7 @@ use crate::{Address, AddressRange, RING_LENGTH};
 /// How far a chunk is reconciled, ordered from least to most advanced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum ChunkState {
     /// Not reconciled since start, resume, isolation, growth or detected damage. Serves records.
     Syncing,
@@ -20,6 +21,7 @@ pub enum ChunkState {
 
 /// A part of a slice with one state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Chunk {
     /// The chunk's addresses.
     pub range: AddressRange,

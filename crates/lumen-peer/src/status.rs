@@ -16,6 +16,7 @@ const MAX_UNREPORTED_CLOCK_OFFSET_SECONDS: i64 = 60;
 
 /// The state of a peer. It serializes to the body of `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct PeerStatus {
     /// The peer's key.
     pub peer_id: PeerId,
@@ -57,6 +58,7 @@ pub struct PeerStatus {
 
 /// A condition that needs the operator's attention.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Problem {
     /// A stable name for scripts.
     pub code: String,

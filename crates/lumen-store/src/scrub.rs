@@ -11,6 +11,7 @@ use crate::{Store, StoreError};
 
 /// The result of one or more scrub steps.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ScrubReport {
     /// The indexed records that were checked, damaged ones included.
     pub checked_record_count: u64,

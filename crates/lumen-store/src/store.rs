@@ -29,6 +29,7 @@ pub enum Origin {
 
 /// A peer that acknowledged a write.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Replica {
     /// The acknowledging peer.
     pub peer_id: PeerId,
@@ -52,6 +53,7 @@ pub enum WriteState {
 
 /// The sizes and the health of a store.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct StoreStatistics {
     /// The number of indexed records.
     pub record_count: u64,

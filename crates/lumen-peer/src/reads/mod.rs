@@ -69,6 +69,7 @@ pub struct RecordPage {
 
 /// A range whose addresses all have the same numbers of online holders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct CoverageRange {
     /// The addresses.
     pub range: AddressRange,

@@ -67,6 +67,7 @@ impl SyncError {
 
 /// The cost of one round. It serializes to the response of `POST /v1/sync`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SyncReport {
     /// The remote peer.
     pub peer_id: PeerId,

@@ -13,6 +13,7 @@ const FIRST_AGE_LIMIT_SECONDS: u64 = 512;
 
 /// Totals of all rounds since the process started, in both roles.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ReplicationStatus {
     /// Finished rounds, failed ones included.
     pub round_count: u64,

@@ -25,7 +25,7 @@ pub(super) async fn check_health() -> Json<serde_json::Value> {
 }
 
 /// Describe this peer.
-#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = Object)))]
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = PeerStatus)))]
 pub(super) async fn get_status(state: SharedState) -> Json<PeerStatus> {
     Json(state.peer.get_status())
 }
@@ -69,7 +69,7 @@ pub(super) async fn measure_coverage(state: SharedState) -> Json<Coverage> {
 #[utoipa::path(
     post, path = "/v1/sync", request_body = Option<SyncRequest>,
     responses(
-        (status = 200, description = "The cost of the round", body = Object),
+        (status = 200, description = "The cost of the round", body = SyncReport),
         (status = "default", description = "Error", body = ErrorResponse),
     ),
 )]
@@ -91,7 +91,7 @@ pub(super) async fn sync_with_peer(
 #[utoipa::path(
     post, path = "/v1/scrub",
     responses(
-        (status = 200, description = "What was checked and found", body = Object),
+        (status = 200, description = "What was checked and found", body = ScrubReport),
         (status = "default", description = "Error", body = ErrorResponse),
     ),
 )]
@@ -100,14 +100,14 @@ pub(super) async fn scrub_store(state: SharedState) -> Result<Json<ScrubReport>,
 }
 
 /// Stop all network traffic until a resume or a restart.
-#[utoipa::path(post, path = "/v1/pause", responses((status = 200, description = "The new status", body = Object)))]
+#[utoipa::path(post, path = "/v1/pause", responses((status = 200, description = "The new status", body = PeerStatus)))]
 pub(super) async fn pause_traffic(state: SharedState) -> Json<PeerStatus> {
     state.peer.set_paused(true);
     get_status(state).await
 }
 
 /// Resume network traffic and catch up.
-#[utoipa::path(post, path = "/v1/resume", responses((status = 200, description = "The new status", body = Object)))]
+#[utoipa::path(post, path = "/v1/resume", responses((status = 200, description = "The new status", body = PeerStatus)))]
 pub(super) async fn resume_traffic(state: SharedState) -> Json<PeerStatus> {
     state.peer.set_paused(false);
     get_status(state).await

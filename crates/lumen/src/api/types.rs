@@ -55,12 +55,10 @@ pub enum WriteStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WriteResult {
     /// The hash of the submitted record.
-    #[schema(value_type = String)]
     pub id: RecordId,
     /// How far the write has come.
     pub status: WriteStatus,
     /// The acknowledging peers other than this one.
-    #[schema(value_type = Vec<Object>)]
     pub replicas: Vec<Replica>,
     /// Why the record was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -90,10 +88,8 @@ impl From<writes::WriteResult> for WriteResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DecodedRecord {
     /// The hash of the record.
-    #[schema(value_type = String)]
     pub id: RecordId,
     /// The author's public key.
-    #[schema(value_type = String)]
     pub author: PublicKey,
     /// Microseconds since the Unix epoch.
     pub timestamp_us: i64,
@@ -147,10 +143,8 @@ pub struct RecordPage<R> {
     /// The records. A page can be empty and still have a successor.
     pub records: Vec<R>,
     /// The ranges of this page for which no complete holder answered.
-    #[schema(value_type = Vec<Object>)]
     pub uncovered_ranges: Vec<AddressRange>,
     /// The `cursor` of the next page; null after the last page.
-    #[schema(value_type = Option<String>)]
     pub next_cursor: Option<IdPrefix>,
 }
 
@@ -165,18 +159,14 @@ pub struct Invite {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Neighbor {
     /// The neighbor's key.
-    #[schema(value_type = String)]
     pub peer_id: PeerId,
     /// The machine on which it runs.
     pub machine_id: Arc<str>,
     /// The addresses that it covers, in any state.
-    #[schema(value_type = Object)]
     pub slice: AddressRange,
     /// Its least advanced chunk state.
-    #[schema(value_type = String)]
     pub state: ChunkState,
     /// The parts of its slice by state.
-    #[schema(value_type = Vec<Object>)]
     pub chunks: Vec<Chunk>,
 }
 
@@ -191,7 +181,6 @@ pub struct PeerList {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Coverage {
     /// Ranges that together make up the ring, each with its holder counts.
-    #[schema(value_type = Vec<Object>)]
     pub ranges: Vec<CoverageRange>,
 }
 
@@ -200,7 +189,6 @@ pub struct Coverage {
 #[serde(deny_unknown_fields)]
 pub struct SyncRequest {
     /// The other side of the round; by default a random neighbor.
-    #[schema(value_type = Option<String>)]
     pub peer_id: Option<PeerId>,
 }
 

@@ -1,5 +1,7 @@
 //! The responses of the HTTP API to valid requests.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use bytes::Bytes;
 use hyper::Method;
@@ -105,6 +107,29 @@ async fn local_ids_status_and_metrics_agree() -> Result<()> {
     assert_eq!(client.get_status().await?.record_count, 10_000);
     assert!(
         str::from_utf8(&client.get_bytes("/metrics").await?)?.contains("\nlumen_records 10000")
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn openapi_description_is_self_contained_and_matches_the_status() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let client = cluster.get_client(0);
+    let body = client.get_bytes("/openapi.json").await?;
+    let description: serde_json::Value = serde_json::from_slice(&body)?;
+    let schemas = &description["components"]["schemas"];
+    for reference in str::from_utf8(&body)?
+        .split("#/components/schemas/")
+        .skip(1)
+    {
+        let (name, _) = reference.split_once('"').unwrap();
+        assert!(schemas[name].is_object(), "the schema {name} is missing");
+    }
+    let status = json!(client.get_status().await?);
+    let properties = schemas["PeerStatus"]["properties"].as_object().unwrap();
+    assert_eq!(
+        BTreeSet::from_iter(properties.keys()),
+        status.as_object().unwrap().keys().collect()
     );
     Ok(())
 }
