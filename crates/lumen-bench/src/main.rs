@@ -1,10 +1,16 @@
 //! Benchmarks, the load generator and the fault runner, which drive real `lumen` processes.
 
 mod catch_up;
+mod check;
+mod fault_runner;
+mod history;
 mod link_shaper;
+mod machine;
+mod plan;
 mod process_usage;
 mod roofline;
 mod statistics;
+mod summary;
 
 use std::path::PathBuf;
 
@@ -13,6 +19,14 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(about)]
 enum Command {
+    /// Run peers under load and faults on this host, and check their history
+    Faults(fault_runner::Arguments),
+    /// Run one machine's peers, load and churn, and record their history
+    Machine(machine::Arguments),
+    /// Write the summary of a machine that did not finish its run
+    Summarize(summary::Arguments),
+    /// Check the summaries of all machines against every promise, and report measurements
+    Check(check::Arguments),
     /// Time a returning peer's catch-up and check every record
     CatchUp(catch_up::Arguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
@@ -21,6 +35,10 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Faults(arguments) => fault_runner::run_command(arguments),
+        Command::Machine(arguments) => machine::run_command(arguments),
+        Command::Summarize(arguments) => summary::run_command(arguments),
+        Command::Check(arguments) => check::run_command(arguments),
         Command::CatchUp(arguments) => catch_up::run_command(arguments),
         Command::Roofline(arguments) => roofline::run_command(arguments),
     }

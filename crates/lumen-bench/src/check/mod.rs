@@ -1,0 +1,115 @@
+//! `lumen-bench check`: judges the summaries of all machines with the history checker.
+
+mod replicas;
+mod report;
+mod requests;
+mod run;
+mod shards;
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::BufWriter;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{bail, ensure};
+use lumen_core::Timestamp;
+use lumen_sim::checker::write_history;
+
+use crate::plan::convert_unix_seconds;
+use crate::summary::read_summary;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The summary file of every machine
+    #[arg(required = true)]
+    pub summaries: Vec<PathBuf>,
+    #[command(flatten)]
+    pub faults: ExternalFaults,
+    /// Also write the report as JSON, with every violation and the latency histograms
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Also write the checker's input there, as one JSON Lines file per address range
+    #[arg(long)]
+    pub events_directory: Option<PathBuf>,
+}
+
+/// The faults that the machines cannot record themselves.
+#[derive(Default, clap::Args)]
+pub struct ExternalFaults {
+    /// A partition between MACHINES (as in 0-3,7) and the others, with Unix times; may be repeated
+    #[arg(long = "partition", value_name = "START:END:MACHINES")]
+    pub partitions: Vec<Partition>,
+    /// The machines whose disks were destroyed at the end of their histories
+    #[arg(long = "destroyed", value_name = "MACHINES", default_value = "")]
+    pub destroyed_machines: MachineSet,
+}
+
+impl ExternalFaults {
+    fn is_partitioned_during(&self, interval: Range<Timestamp>) -> bool {
+        self.partitions.iter().any(|partition| {
+            partition.interval.start <= interval.end && interval.start <= partition.interval.end
+        })
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct MachineSet(pub BTreeSet<u32>);
+
+impl FromStr for MachineSet {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let mut indexes = BTreeSet::new();
+        for item in text.split_terminator(',') {
+            let (first, last) = item.split_once('-').unwrap_or((item, item));
+            indexes.extend((first.parse::<u16>()?..=last.parse()?).map(u32::from));
+        }
+        Ok(Self(indexes))
+    }
+}
+
+#[derive(Clone)]
+pub struct Partition {
+    pub interval: Range<Timestamp>,
+    pub machines: MachineSet,
+}
+
+impl FromStr for Partition {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let [start, end, machines] = text.split(':').collect::<Vec<_>>()[..] else {
+            bail!("expected START:END:MACHINES");
+        };
+        Ok(Self {
+            interval: convert_unix_seconds(start.parse()?)..convert_unix_seconds(end.parse()?),
+            machines: machines.parse()?,
+        })
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let summaries = arguments.summaries.iter().map(|path| read_summary(path));
+    let run = run::Run::merge(summaries.collect::<Result<_, _>>()?, &arguments.faults)?;
+    let shard_reports = shards::check_shards(&run, |shard_index, events| {
+        if let Some(directory) = &arguments.events_directory {
+            std::fs::create_dir_all(directory)?;
+            let file = File::create(directory.join(format!("events-{shard_index}.jsonl")))?;
+            write_history(BufWriter::new(file), events)?;
+        }
+        Ok(())
+    })?;
+    let report = report::Report::new(&run, &arguments.faults, &shard_reports);
+    report.print_text();
+    if let Some(path) = arguments.json {
+        std::fs::write(path, serde_json::to_vec(&report)?)?;
+    }
+    ensure!(
+        report.violations.is_empty(),
+        "the run has {} violations",
+        report.violations.len()
+    );
+    Ok(())
+}

@@ -1,0 +1,247 @@
+//! The verdict and the measurements of a run, as JSON or text.
+
+use std::collections::BTreeMap;
+
+use lumen_core::Timestamp;
+use lumen_sim::checker::{self, Observation, Violation};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::ExternalFaults;
+use super::replicas::{self, CatchUps, Convergence, Coverage};
+use super::requests::{Activity, Durations, get_start_time};
+use super::run::Run;
+use crate::history::{Entry, Usage};
+
+const PERIOD_SECONDS: i64 = 10;
+const MAX_PRINTED_ITEM_COUNT: usize = 10;
+
+#[derive(Serialize)]
+pub(super) struct Report {
+    pub violations: Vec<Violation>,
+    load_start: Timestamp,
+    machine_count: u32,
+    peer_count: usize,
+    saved_record_count: u64,
+    savable_write_count: u64,
+    late_write_count: u64,
+    excused_read_count: u64,
+    agreeing_round_count: usize,
+    max_agreeing_round_bytes: u64,
+    formation: Durations,
+    catch_ups: CatchUps,
+    convergence: Convergence,
+    outside_partitions: Activity,
+    during_partitions: Activity,
+    idle_usage: Usage,
+    periods: Vec<Period>,
+}
+
+#[derive(Serialize)]
+struct Period {
+    /// Relative to the start of the load.
+    start_seconds: i64,
+    /// At the start of the period. Before the load, only the peer count is known.
+    coverage: Coverage,
+    activity: Activity,
+}
+
+impl Report {
+    pub fn new(run: &Run, faults: &ExternalFaults, shard_reports: &[checker::Report]) -> Self {
+        let load_start = run.plan.get_load_start();
+        let (mut outside_partitions, mut during_partitions) = <(Activity, Activity)>::default();
+        let (mut idle_usage, mut agreeing_round_count) = (Usage::default(), 0);
+        let mut activities = BTreeMap::<i64, Activity>::new();
+        for &(time, ref entry) in &run.entries {
+            let start = get_start_time(run, time, entry);
+            let period_index = (start.0 - load_start.0).div_euclid(PERIOD_SECONDS * 1_000_000);
+            activities
+                .entry(period_index * PERIOD_SECONDS)
+                .or_default()
+                .add_entry(run, time, entry);
+            if faults.is_partitioned_during(start..time) {
+                during_partitions.add_entry(run, time, entry);
+            } else {
+                outside_partitions.add_entry(run, time, entry);
+            }
+            match entry {
+                Entry::Usage(usage) if time > run.plan.get_idle_start() => {
+                    idle_usage.add_usage(*usage)
+                }
+                Entry::Observed(Observation::Round {
+                    record_count: 0, ..
+                }) => agreeing_round_count += 1,
+                _ => {}
+            }
+        }
+        let periods = activities
+            .into_par_iter()
+            .map(|(start_seconds, activity)| Period {
+                start_seconds,
+                coverage: replicas::measure_coverage(
+                    run,
+                    Timestamp(load_start.0 + start_seconds * 1_000_000),
+                ),
+                activity,
+            });
+        let iter_values =
+            |get_value: fn(&checker::Report) -> u64| shard_reports.iter().map(get_value);
+        Self {
+            violations: shard_reports
+                .iter()
+                .flat_map(|report| report.violations.clone())
+                .collect(),
+            load_start,
+            machine_count: run.plan.machine_count,
+            peer_count: run.peers.len(),
+            saved_record_count: iter_values(|report| report.saved_record_count).sum(),
+            savable_write_count: iter_values(|report| report.savable_write_count).sum(),
+            late_write_count: iter_values(|report| report.late_write_count).sum(),
+            excused_read_count: iter_values(|report| report.excused_read_count).sum(),
+            agreeing_round_count,
+            max_agreeing_round_bytes: iter_values(|report| report.max_agreeing_round_bytes)
+                .fold(0, u64::max),
+            formation: replicas::measure_formation(run),
+            catch_ups: replicas::measure_catch_ups(run, faults),
+            convergence: replicas::measure_convergence(run),
+            outside_partitions,
+            during_partitions,
+            idle_usage,
+            periods: periods.collect(),
+        }
+    }
+
+    pub fn print_text(&self) {
+        println!(
+            "time_s  peers  coverage   saved unsaved  p50_s  p99_s  found unavailable  p50_s  p99_s  usage per peer"
+        );
+        self.periods.iter().for_each(print_period);
+        println!(
+            "\n{} machines, {} peer identities, {} saved records; {} of {} savable writes late; {} reads excused",
+            self.machine_count,
+            self.peer_count,
+            self.saved_record_count,
+            self.late_write_count,
+            self.savable_write_count,
+            self.excused_read_count
+        );
+        println!(
+            "Initial peers complete, from the first start: {}",
+            self.formation
+        );
+        print_activity("Outside partitions", &self.outside_partitions);
+        print_activity("During partitions", &self.during_partitions);
+        println!(
+            "Verified catch-ups of up to {} records: {}; incomplete: {}",
+            self.catch_ups.max_fetched_record_count,
+            self.catch_ups.verified,
+            format_items(&self.catch_ups.incomplete_peers)
+        );
+        println!(
+            "Converged peers: {}; unconverged: {}",
+            self.convergence.converged,
+            format_items(&self.convergence.unconverged_peers)
+        );
+        println!(
+            "Rounds in agreement: {}, at most {} B",
+            self.agreeing_round_count, self.max_agreeing_round_bytes
+        );
+        println!("Idle peer: {}", format_usage(self.idle_usage));
+        let mut violation_counts = BTreeMap::<_, usize>::new();
+        for Violation {
+            property,
+            time,
+            message,
+        } in &self.violations
+        {
+            let count = violation_counts.entry(property).or_default();
+            *count += 1;
+            if *count <= MAX_PRINTED_ITEM_COUNT {
+                println!(
+                    "{property:?} at {:.1} s: {message}",
+                    (time.0 - self.load_start.0) as f64 / 1e6
+                );
+            }
+        }
+        println!("Violations: {} {violation_counts:?}", self.violations.len());
+    }
+}
+
+fn print_period(
+    Period {
+        start_seconds,
+        coverage,
+        activity,
+    }: &Period,
+) {
+    let Activity {
+        saved_writes,
+        found_reads,
+        ..
+    } = activity;
+    println!(
+        "{start_seconds:6} {:6} {:3} {:5.1} {:7} {:7} {:6.2} {:6.2} {:6} {:11} {:6.2} {:6.2}  {}",
+        coverage.online_peer_count,
+        coverage.min_machine_count,
+        coverage.mean_machine_count,
+        saved_writes.count_values(),
+        activity.count_unsaved_writes(),
+        saved_writes.compute_quantile(0.5),
+        saved_writes.compute_quantile(0.99),
+        found_reads.count_values(),
+        activity.unavailable_read_count,
+        found_reads.compute_quantile(0.5),
+        found_reads.compute_quantile(0.99),
+        format_usage(activity.usage),
+    );
+}
+
+fn print_activity(title: &str, activity: &Activity) {
+    let saved_count = activity.saved_writes.count_values();
+    let valid_count = saved_count + activity.count_unsaved_writes();
+    if valid_count == 0 {
+        return;
+    }
+    println!(
+        "{title}:\n  {:.3}% of valid writes saved in time: {}",
+        100.0 * saved_count as f64 / valid_count as f64,
+        activity.saved_writes
+    );
+    println!(
+        "  {} pending, {} without a response ({} of both saved later), {} overloaded, {} refused",
+        activity.pending_write_count,
+        activity.failed_write_count,
+        activity.later_saved_write_count,
+        activity.overloaded_write_count,
+        activity.refused_write_count
+    );
+    println!(
+        "  reads found: {}; not_found: {}; unavailable: {}",
+        activity.found_reads, activity.not_found_reads, activity.unavailable_read_count
+    );
+    println!(
+        "  {} reads of saved records ({} over 10 minutes old): {} not_found, {} unavailable",
+        activity.saved_record_read_count,
+        activity.old_record_read_count,
+        activity.saved_record_not_found_count,
+        activity.saved_record_unavailable_count
+    );
+}
+
+fn format_usage(usage: Usage) -> String {
+    format!(
+        "{:.2}% of a core, {:.1} kB/s sent, {:.1} MiB (max {:.1})",
+        100.0 * usage.cpu_seconds / usage.peer_seconds,
+        usage.bytes_sent / 1e3 / usage.peer_seconds,
+        usage.anonymous_mib_seconds / usage.peer_seconds,
+        usage.max_anonymous_mib
+    )
+}
+
+fn format_items(items: &[String]) -> String {
+    format!(
+        "{} [{}]",
+        items.len(),
+        items[..items.len().min(MAX_PRINTED_ITEM_COUNT)].join(", ")
+    )
+}

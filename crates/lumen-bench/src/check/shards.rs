@@ -1,0 +1,249 @@
+//! Expands a run into the checker's events, one address range (shard) at a time.
+//!
+//! The checker's time grows with peers times records. Its predicates about a record involve only the
+//! peers that cover, write, acknowledge, read or store it, so a shard leaves the other peers out.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId, RING_LENGTH, RecordId, Timestamp};
+use lumen_sim::checker::{
+    Event, Inventory, Observation, Property, ReadOutcome, Report, WriteOutcome, check_history,
+};
+use rayon::prelude::*;
+
+use super::run::{PeerHistory, Run};
+use crate::history::{Entry, PeerIdPrefix, ReadResponse, WriteResponse, truncate_peer_id};
+use crate::plan::RecordGenerator;
+
+const PEERS_PER_SHARD: usize = 256;
+/// How much later than a slice change its sample may be on a saturated machine.
+const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(10);
+
+/// Returns the checker's report on each shard. `visit_events` gets each shard's index and events.
+pub(super) fn check_shards(
+    run: &Run,
+    visit_events: impl Fn(usize, &[Event]) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<Vec<Report>> {
+    let generator = RecordGenerator::new(&run.plan);
+    let shard_count = run
+        .peers
+        .len()
+        .div_ceil(PEERS_PER_SHARD)
+        .next_power_of_two();
+    let shard_length = RING_LENGTH / shard_count as u64;
+    let mut shard_entries = vec![Vec::new(); shard_count];
+    for (time, entry) in &run.entries {
+        let address = match *entry {
+            Entry::Write { record_index, .. } | Entry::Read { record_index, .. } => {
+                get_record_id(run, &generator, record_index).address()
+            }
+            _ => 0,
+        };
+        shard_entries[(u64::from(address) / shard_length) as usize].push((*time, entry));
+    }
+    let check_shard = |(shard_index, entries): (usize, Vec<_>)| {
+        let range = AddressRange::new((shard_index as u64 * shard_length) as u32, shard_length);
+        let mut shard = Shard {
+            run,
+            generator: &generator,
+            range,
+            ranks: run.get_rank_range(range),
+            events: run.global_events.clone(),
+            named_peers: BTreeSet::new(),
+        };
+        entries
+            .into_iter()
+            .for_each(|(time, entry)| shard.add_entry(time, entry));
+        // The first shard has every peer, so it alone judges the coverage of the whole ring.
+        for peer in run.peers.values() {
+            if shard_index == 0 || shard.involves_peer(peer) {
+                shard.add_peer(peer);
+            }
+        }
+        shard.events.sort_by_key(|event| event.time);
+        visit_events(shard_index, &shard.events)?;
+        let mut report = check_history(&shard.events);
+        report
+            .violations
+            .retain(|violation| shard_index == 0 || violation.property != Property::Coverage);
+        Ok(report)
+    };
+    shard_entries
+        .into_par_iter()
+        .enumerate()
+        .map(check_shard)
+        .collect()
+}
+
+fn get_record_id(run: &Run, generator: &RecordGenerator, record_index: u64) -> RecordId {
+    match run.table.ranks.get(record_index as usize) {
+        Some(rank) => run.table.sorted_ids[*rank as usize],
+        None => generator.generate_id(record_index),
+    }
+}
+
+struct Shard<'a> {
+    run: &'a Run,
+    generator: &'a RecordGenerator,
+    range: AddressRange,
+    ranks: Range<u32>,
+    events: Vec<Event>,
+    /// The peers that the shard's requests and responses name.
+    named_peers: BTreeSet<PeerId>,
+}
+
+impl Shard<'_> {
+    fn add_event(&mut self, time: Timestamp, observation: Observation) {
+        self.events.push(Event { time, observation });
+    }
+
+    fn add_entry(&mut self, time: Timestamp, entry: &Entry) {
+        let observation = match *entry {
+            Entry::Observed(ref observation) => observation.clone(),
+            Entry::Write {
+                peer_id,
+                record_index,
+                is_query,
+                ref response,
+            } => {
+                self.named_peers.insert(peer_id);
+                let outcome = match response {
+                    WriteResponse::Saved(prefixes) => {
+                        let replica_ids: Vec<_> = prefixes
+                            .iter()
+                            .map(|prefix| self.expand_prefix(prefix))
+                            .collect();
+                        self.named_peers.extend(&replica_ids);
+                        self.add_save_inspection(time, record_index, peer_id, &replica_ids);
+                        WriteOutcome::Saved(replica_ids)
+                    }
+                    WriteResponse::Pending => WriteOutcome::Pending,
+                    WriteResponse::Refused(code) => WriteOutcome::Refused(code.clone()),
+                    WriteResponse::Overloaded | WriteResponse::Failed => WriteOutcome::Failed,
+                };
+                if is_query {
+                    let id = get_record_id(self.run, self.generator, record_index);
+                    Observation::WriteQueried {
+                        peer_id,
+                        id,
+                        outcome,
+                    }
+                } else {
+                    Observation::Write {
+                        peer_id,
+                        started_at: self.run.plan.get_submission_time(record_index),
+                        record: self.generator.generate_record(record_index).into(),
+                        outcome,
+                    }
+                }
+            }
+            Entry::Read {
+                peer_id,
+                record_index,
+                latency_us,
+                ref response,
+            } => {
+                self.named_peers.insert(peer_id);
+                Observation::Read {
+                    peer_id,
+                    started_at: Timestamp(time.0 - i64::from(latency_us)),
+                    id: get_record_id(self.run, self.generator, record_index),
+                    outcome: match response {
+                        ReadResponse::Exact => {
+                            ReadOutcome::Found(self.generator.generate_record(record_index).into())
+                        }
+                        ReadResponse::OtherBytes(bytes) => ReadOutcome::Found(bytes.clone()),
+                        ReadResponse::NotFound => ReadOutcome::NotFound,
+                        ReadResponse::Unavailable => ReadOutcome::Unavailable,
+                    },
+                }
+            }
+            _ => return,
+        };
+        self.add_event(time, observation);
+    }
+
+    /// A prefix that no history has becomes an unknown peer, which counts as no machine.
+    fn expand_prefix(&self, prefix: &PeerIdPrefix) -> PeerId {
+        self.run
+            .peers
+            .get(prefix)
+            .map_or(PeerId([0; 32]), |peer| peer.peer_id)
+    }
+
+    /// A real disk shows what was fsynced only after a power loss. So an acknowledgement counts as
+    /// durable unless the next inspection lacks the record without a disk fault or a release of its
+    /// address in between.
+    fn add_save_inspection(
+        &mut self,
+        time: Timestamp,
+        record_index: u64,
+        author_id: PeerId,
+        replica_ids: &[PeerId],
+    ) {
+        let run = self.run;
+        let rank = run.table.ranks[record_index as usize];
+        let id = run.table.sorted_ids[rank as usize];
+        let is_refuted = |peer: &PeerHistory| {
+            peer.find_inspection_after(time).is_some_and(|inspection| {
+                let mut slices =
+                    peer.iter_slices(time..inspection.time.saturating_add(MAX_SAMPLING_DELAY));
+                !inspection.contains_rank(rank)
+                    && !peer.has_lost_data_during(
+                        run.plan.get_submission_time(record_index)..inspection.time,
+                    )
+                    && (peer.peer_id == author_id
+                        || slices.all(|slice| slice.range().contains(id.address())))
+            })
+        };
+        let durable_peer_ids = (replica_ids.iter().copied().chain([author_id]))
+            .filter(|peer_id| {
+                !run.peers
+                    .get(&truncate_peer_id(*peer_id))
+                    .is_some_and(is_refuted)
+            })
+            .collect();
+        self.add_event(
+            time.saturating_add(MAX_SAMPLING_DELAY),
+            Observation::SaveInspected {
+                id,
+                durable_peer_ids,
+            },
+        );
+    }
+
+    fn involves_peer(&self, peer: &PeerHistory) -> bool {
+        self.named_peers.contains(&peer.peer_id)
+            || peer
+                .iter_slices(Timestamp::MIN..Timestamp::MAX)
+                .any(|slice| slice.range().overlaps(self.range))
+            || peer
+                .inspections
+                .iter()
+                .any(|inspection| inspection.iter_ranks(self.ranks.clone()).next().is_some())
+    }
+
+    fn add_peer(&mut self, peer: &PeerHistory) {
+        self.events.extend_from_slice(&peer.events);
+        for inspection in &peer.inspections {
+            let planned_ids = inspection
+                .iter_ranks(self.ranks.clone())
+                .map(|rank| self.run.table.sorted_ids[rank as usize]);
+            let inventory = Inventory {
+                valid_ids: planned_ids
+                    .chain(inspection.unplanned_ids.iter().copied())
+                    .collect(),
+                forged_ids: inspection.forged_ids.clone(),
+            };
+            self.add_event(
+                inspection.time,
+                Observation::DiskInspected {
+                    peer_id: peer.peer_id,
+                    inventory,
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! `lumen-bench faults`: a fault test on one host, with one `machine` process per emulated machine.
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use lumen::cluster::poll_until;
+use lumen::runtime::listen_for_termination;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use rustix::process::{Pid, Signal, kill_process_group};
+
+use crate::check::{self, ExternalFaults, MachineSet, Partition};
+use crate::link_shaper::enter_network_namespace;
+use crate::machine::TICKET_FILE;
+use crate::plan::{convert_unix_seconds, format_machine_name, get_true_time, sleep_until};
+use crate::summary::{SUMMARY_FILE, write_summary};
+
+/// How long founding the network, or finishing after the convergence phase, may take.
+const MACHINE_TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The seed of the records, clock offsets and faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of emulated machines, of which two are destroyed
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(7..=250))]
+    machine_count: u32,
+    /// The number of peers on each machine
+    #[arg(long, default_value_t = 3)]
+    peer_count: u16,
+    /// The replication parameter. A low one gives a small network partial slices
+    #[arg(long, default_value_t = 5)]
+    replication: u8,
+    /// The time for the network to form before the load
+    #[arg(long, default_value_t = 10)]
+    formation_seconds: u32,
+    /// The duration of the load and the faults
+    #[arg(long, default_value_t = 660)]
+    load_seconds: u32,
+    /// The time from the end of the load to the final disk inspection
+    #[arg(long, default_value_t = 180)]
+    convergence_seconds: u32,
+    /// The writes per second of the whole network
+    #[arg(long, default_value_t = 50)]
+    write_rate: u32,
+    /// Also partition the network, in a network namespace of its own. Needs root and nftables
+    #[arg(long)]
+    partitions: bool,
+    /// A new directory for disks, logs and histories [default: a temporary one, kept on failure]
+    #[arg(long)]
+    output_directory: Option<PathBuf>,
+    /// The lumen binary
+    #[arg(long, default_value_os_t = crate::get_default_binary())]
+    binary: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.partitions {
+        enter_network_namespace()?;
+        run_nft_command(
+            "add table ip faults; add chain ip faults input { type filter hook input priority 0; }",
+        )?;
+    }
+    let directory = match &arguments.output_directory {
+        Some(directory) => {
+            std::fs::create_dir(directory).context("cannot create --output-directory")?;
+            directory.clone()
+        }
+        None => tempfile::tempdir()?.keep(),
+    };
+    eprintln!("Disks, logs and histories are in {}", directory.display());
+    let mut runner = Runner {
+        arguments: &arguments,
+        directory,
+        start_time: get_true_time().0 / 1_000_000 + i64::from(arguments.formation_seconds),
+        ticket: None,
+        processes: (0..arguments.machine_count).map(|_| None).collect(),
+        faults: ExternalFaults::default(),
+    };
+    lumen::runtime::build_runtime()?.block_on(async {
+        let termination = listen_for_termination()?;
+        tokio::select! {
+            result = runner.run_machines() => result,
+            () = termination => bail!("interrupted"),
+        }
+    })?;
+    let summaries =
+        (0..arguments.machine_count).map(|index| runner.get_directory(index).join(SUMMARY_FILE));
+    check::run_command(check::Arguments {
+        summaries: summaries.collect(),
+        faults: runner.faults,
+        json: Some(runner.directory.join("report.json")),
+        events_directory: Some(runner.directory.clone()),
+    })?;
+    if arguments.output_directory.is_none() {
+        std::fs::remove_dir_all(runner.directory)?;
+    }
+    Ok(())
+}
+
+/// A `machine` process. Dropping it kills the process and its peers at once.
+struct MachineProcess(Child);
+
+impl Drop for MachineProcess {
+    fn drop(&mut self) {
+        // Until the child is reaped, its process group ID cannot be reused.
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+            let _ = self.0.wait();
+        }
+    }
+}
+
+struct Runner<'a> {
+    arguments: &'a Arguments,
+    directory: PathBuf,
+    start_time: i64,
+    ticket: Option<String>,
+    processes: Vec<Option<MachineProcess>>,
+    faults: ExternalFaults,
+}
+
+impl Runner<'_> {
+    async fn run_machines(&mut self) -> anyhow::Result<()> {
+        self.start_machine(0)?;
+        let ticket_path = self.get_directory(0).join(TICKET_FILE);
+        let ticket = poll_until("the founder's ticket", MACHINE_TIMEOUT, || {
+            let ticket = std::fs::read_to_string(&ticket_path)
+                .ok()
+                .filter(|text| !text.is_empty());
+            std::future::ready(self.count_running_machines().map(|_| ticket))
+        });
+        self.ticket = Some(ticket.await?);
+        (1..self.arguments.machine_count).try_for_each(|index| self.start_machine(index))?;
+        self.inject_faults().await?;
+        let timeout =
+            MACHINE_TIMEOUT + 2 * Duration::from_secs(self.arguments.convergence_seconds.into());
+        poll_until("the machines to finish", timeout, || {
+            std::future::ready(
+                self.count_running_machines()
+                    .map(|count| (count == 0).then_some(())),
+            )
+        })
+        .await
+    }
+
+    /// Injects the faults of whole machines. Each machine adds the faults of single peers.
+    async fn inject_faults(&mut self) -> anyhow::Result<()> {
+        let mut indexes: Vec<_> = (0..self.arguments.machine_count).collect();
+        indexes.shuffle(&mut ChaCha8Rng::seed_from_u64(self.arguments.seed));
+        let (destroyed_indexes, surviving_indexes) = indexes.split_at(2);
+        let (first_half, second_half) = surviving_indexes.split_at(surviving_indexes.len() / 2);
+        self.partition_network(&first_half[..2], false, 0.1, 0.25)
+            .await?;
+        self.wait_for_load_fraction(0.3).await;
+        self.kill_machines(second_half);
+        self.wait_for_load_fraction(0.4).await;
+        second_half
+            .iter()
+            .try_for_each(|index| self.start_machine(*index))?;
+        self.partition_network(second_half, true, 0.45, 0.55)
+            .await?;
+        self.wait_for_load_fraction(0.7).await;
+        self.kill_machines(destroyed_indexes);
+        for &index in destroyed_indexes {
+            self.faults.destroyed_machines.0.insert(index);
+            write_summary(&self.get_directory(index))?;
+        }
+        self.partition_network(first_half, false, 0.8, 1.0).await?;
+        self.wait_for_load_fraction(1.0).await;
+        Ok(())
+    }
+
+    /// With `--partitions`, drops the packets from `indexes` to the other machines between two
+    /// fractions of the load, and also the reverse direction unless `is_one_way`.
+    async fn partition_network(
+        &mut self,
+        indexes: &[u32],
+        is_one_way: bool,
+        start_fraction: f64,
+        end_fraction: f64,
+    ) -> anyhow::Result<()> {
+        if !self.arguments.partitions {
+            return Ok(());
+        }
+        self.wait_for_load_fraction(start_fraction).await;
+        eprintln!("Partitioning machines {indexes:?} from the others (is_one_way = {is_one_way})");
+        let start = get_true_time();
+        let addresses: Vec<_> = indexes.iter().copied().map(format_ip_address).collect();
+        let set = format!("{{ {} }}", addresses.join(", "));
+        let rule = "add rule ip faults input ip protocol udp";
+        run_nft_command(&format!("{rule} ip saddr {set} ip daddr != {set} drop"))?;
+        if !is_one_way {
+            run_nft_command(&format!("{rule} ip saddr != {set} ip daddr {set} drop"))?;
+        }
+        self.wait_for_load_fraction(end_fraction).await;
+        run_nft_command("flush chain ip faults input")?;
+        self.faults.partitions.push(Partition {
+            interval: start..get_true_time(),
+            machines: MachineSet(indexes.iter().copied().collect()),
+        });
+        Ok(())
+    }
+
+    async fn wait_for_load_fraction(&self, fraction: f64) {
+        let offset_seconds = f64::from(self.arguments.load_seconds) * fraction;
+        sleep_until(convert_unix_seconds(
+            self.start_time as f64 + offset_seconds,
+        ))
+        .await;
+    }
+
+    fn get_directory(&self, machine_index: u32) -> PathBuf {
+        self.directory.join(format_machine_name(machine_index))
+    }
+
+    fn start_machine(&mut self, machine_index: u32) -> anyhow::Result<()> {
+        let (arguments, directory) = (self.arguments, self.get_directory(machine_index));
+        let log_file = File::options()
+            .create(true)
+            .append(true)
+            .open(directory.with_extension("log"))?;
+        // On average, each peer has one fault and half a departure during the load.
+        let fault_percent = 100.0 * 3600.0 / f64::from(arguments.load_seconds);
+        let mut command = Command::new(std::env::current_exe()?);
+        command
+            .arg("machine")
+            .args([
+                format!("--machine-index={machine_index}"),
+                format!("--machine-count={}", arguments.machine_count),
+                format!("--listen={}:0", format_ip_address(machine_index)),
+                format!("--peer-count={}", arguments.peer_count),
+                format!("--replication={}", arguments.replication),
+                format!("--seed={}", arguments.seed),
+                format!("--start-time={}", self.start_time),
+                format!("--load={}@{}", arguments.load_seconds, arguments.write_rate),
+                format!("--convergence-seconds={}", arguments.convergence_seconds),
+                format!(
+                    "--read-rate={}",
+                    arguments.write_rate.div_ceil(arguments.machine_count)
+                ),
+                format!("--fault-percent={fault_percent}"),
+                format!("--churn-percent={}", fault_percent / 2.0),
+                format!("--max-downtime-seconds={}", arguments.load_seconds / 5),
+            ])
+            .arg("--binary")
+            .arg(&arguments.binary)
+            .arg("--data-directory")
+            .arg(&directory)
+            .arg("--history-directory")
+            .arg(&directory)
+            .env_remove("LUMEN_JOIN")
+            .envs(self.ticket.iter().map(|ticket| ("LUMEN_JOIN", ticket)))
+            .stdout(Stdio::null())
+            .stderr(log_file)
+            .process_group(0);
+        self.processes[machine_index as usize] = Some(MachineProcess(command.spawn()?));
+        Ok(())
+    }
+
+    fn kill_machines(&mut self, indexes: &[u32]) {
+        eprintln!("Killing machines {indexes:?}");
+        for &index in indexes {
+            self.processes[index as usize] = None;
+        }
+    }
+
+    /// Fails if a machine has exited with an error.
+    fn count_running_machines(&mut self) -> anyhow::Result<usize> {
+        let mut running_count = 0;
+        for (index, process) in self.processes.iter_mut().enumerate() {
+            let Some(MachineProcess(child)) = process else {
+                continue;
+            };
+            match child.try_wait()? {
+                Some(status) => ensure!(
+                    status.success(),
+                    "machine {index} ended with {status}; see its log"
+                ),
+                None => running_count += 1,
+            }
+        }
+        Ok(running_count)
+    }
+}
+
+fn format_ip_address(machine_index: u32) -> String {
+    format!("127.0.2.{}", machine_index + 1)
+}
+
+fn run_nft_command(script: &str) -> anyhow::Result<()> {
+    let status = Command::new("nft")
+        .arg(script)
+        .status()
+        .context("cannot run nft; install nftables")?;
+    ensure!(status.success(), "`nft {script}` failed");
+    Ok(())
+}

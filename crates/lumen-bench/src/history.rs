@@ -1,0 +1,160 @@
+//! The history file of one machine: what its clients, faults and disk inspections observed.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+
+use anyhow::Context;
+use lumen_core::{PeerId, Timestamp, append_to_record_stream};
+use lumen_sim::checker::{Inventory, Observation};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Plan;
+
+/// The name includes the format version.
+const HISTORY_FILE: &str = "history-v1";
+
+/// The first bytes of a peer ID. Replica IDs are the largest part of a summary.
+pub type PeerIdPrefix = [u8; 6];
+
+pub fn truncate_peer_id(peer_id: PeerId) -> PeerIdPrefix {
+    std::array::from_fn(|index| peer_id.0[index])
+}
+
+/// An entry of a history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// The command started or restarted.
+    Started { machine_index: u32, plan: Plan },
+    /// The machine still runs. The last entry before a crash gives the crash's time.
+    Heartbeat,
+    /// Every disk has had its final inspection.
+    Finished,
+    /// An observation that the checker takes as it is.
+    Observed(Observation),
+    /// The response to the submission of a planned record or, if `is_query`, to a later query.
+    Write {
+        peer_id: PeerId,
+        record_index: u64,
+        is_query: bool,
+        response: WriteResponse,
+    },
+    /// The response to a read. An index beyond the plan's is a record that nobody writes.
+    Read {
+        peer_id: PeerId,
+        record_index: u64,
+        latency_us: u32,
+        response: ReadResponse,
+    },
+    /// The disk's content, read between `started_at` and the entry's time.
+    Inspected {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        inventory: Inventory,
+    },
+    /// The peer that started or resumed at `started_at` first reported its slice as complete.
+    CaughtUp {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        fetched_record_count: u64,
+    },
+    /// The use of resources since the previous such entry.
+    Usage(Usage),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WriteResponse {
+    Saved(Vec<PeerIdPrefix>),
+    Pending,
+    Refused(String),
+    Overloaded,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReadResponse {
+    /// Exactly the bytes of the planned record.
+    Exact,
+    OtherBytes(Vec<u8>),
+    NotFound,
+    Unavailable,
+}
+
+/// Sums over the running peers of a machine.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub peer_seconds: f32,
+    pub cpu_seconds: f32,
+    pub bytes_sent: f32,
+    pub anonymous_mib_seconds: f32,
+    pub max_anonymous_mib: f32,
+}
+
+impl Usage {
+    pub fn add_usage(&mut self, other: Self) {
+        self.peer_seconds += other.peer_seconds;
+        self.cpu_seconds += other.cpu_seconds;
+        self.bytes_sent += other.bytes_sent;
+        self.anonymous_mib_seconds += other.anonymous_mib_seconds;
+        self.max_anonymous_mib = self.max_anonymous_mib.max(other.max_anonymous_mib);
+    }
+}
+
+/// An open history file: length-prefixed pairs of a time and an entry.
+pub struct History(File);
+
+impl History {
+    /// Opens or creates the history in `directory`, passes each of its entries to `visit_entry`, and
+    /// removes a torn last entry.
+    pub fn open(
+        directory: &Path,
+        mut visit_entry: impl FnMut(Timestamp, Entry) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
+        let path = directory.join(HISTORY_FILE);
+        let file = File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(&path)
+            .with_context(|| format!("cannot open {}", path.display()))?;
+        let (mut reader, mut valid_length) = (BufReader::new(&file), 0);
+        while let Some(frame) = read_frame(&mut reader)? {
+            let (time, entry) = postcard::from_bytes(&frame).with_context(|| {
+                format!(
+                    "invalid entry at offset {valid_length} of {}",
+                    path.display()
+                )
+            })?;
+            visit_entry(time, entry)?;
+            valid_length += (size_of::<u32>() + frame.len()) as u64;
+        }
+        file.set_len(valid_length)?;
+        Ok(Self(file))
+    }
+
+    /// Appends without a buffer, so that the entry survives SIGKILL.
+    pub fn append_entry(&self, time: Timestamp, entry: &Entry) -> anyhow::Result<()> {
+        let mut frame = Vec::new();
+        append_to_record_stream(&mut frame, &postcard::to_vec(&(time, entry))?);
+        (&self.0)
+            .write_all(&frame)
+            .context("cannot append to the history")
+    }
+
+    pub async fn sync_file(&self) -> anyhow::Result<()> {
+        let file = self.0.try_clone()?;
+        Ok(tokio::task::spawn_blocking(move || file.sync_data()).await??)
+    }
+}
+
+/// Returns `None` at the end of the file, and at a truncated or zero-filled frame.
+fn read_frame(reader: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
+    let mut header = [0; size_of::<u32>()];
+    match reader.read_exact(&mut header) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        result => result?,
+    }
+    let (length, mut frame) = (u32::from_be_bytes(header), Vec::new());
+    reader.take(length.into()).read_to_end(&mut frame)?;
+    Ok((length > 0 && frame.len() == length as usize).then_some(frame))
+}

@@ -1,0 +1,66 @@
+//! Changes to the data directory of a stopped peer.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rand::{Rng, RngExt};
+
+const STORE_EXTENSIONS: &[&str] = &["log", "snapshot"];
+const DATA_EXTENSIONS: &[&str] = &["log", "snapshot", "state"];
+
+/// The log files, snapshot and state files of a directory.
+pub(super) struct DiskImage(Vec<(PathBuf, Vec<u8>)>);
+
+impl DiskImage {
+    pub fn read_from(directory: &Path) -> io::Result<Self> {
+        let files = list_files(directory, DATA_EXTENSIONS)?
+            .into_iter()
+            .map(|path| fs::read(&path).map(|content| (path, content)));
+        files.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Restores the directory from which the image was read.
+    pub fn restore_directory(&self, directory: &Path) -> io::Result<()> {
+        list_files(directory, DATA_EXTENSIONS)?
+            .into_iter()
+            .try_for_each(fs::remove_file)?;
+        self.0
+            .iter()
+            .try_for_each(|(path, content)| fs::write(path, content))
+    }
+}
+
+/// Removes every record, but keeps the peer's keys and other state.
+pub(super) fn erase_store(directory: &Path) -> io::Result<()> {
+    list_files(directory, STORE_EXTENSIONS)?
+        .into_iter()
+        .try_for_each(fs::remove_file)
+}
+
+/// Flips one byte in each of about half of the files.
+pub(super) fn flip_bytes(directory: &Path, rng: &mut impl Rng) -> io::Result<()> {
+    for path in list_files(directory, DATA_EXTENSIONS)? {
+        let file = File::options().read(true).write(true).open(path)?;
+        let length = file.metadata()?.len();
+        if length > 0 && rng.random() {
+            let (offset, mut byte) = (rng.random_range(0..length), [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[!byte[0]], offset)?;
+        }
+    }
+    Ok(())
+}
+
+fn list_files(directory: &Path, extensions: &[&str]) -> io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    let mut paths = entries.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| {
+        extensions
+            .iter()
+            .any(|extension| path.extension() == Some(extension.as_ref()))
+    });
+    paths.sort();
+    Ok(paths)
+}

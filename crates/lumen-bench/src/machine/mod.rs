@@ -1,0 +1,248 @@
+//! `lumen-bench machine`: the peers, clients and churn of one machine, and their history.
+
+mod disk_faults;
+mod observed_peer;
+mod reads;
+mod slot;
+mod writes;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::future::try_join_all;
+use lumen::client::Client;
+use lumen_core::{PeerId, Timestamp};
+use lumen_peer::NetworkChoice;
+use lumen_sim::checker::{DiskInspector, Observation};
+
+use crate::history::{Entry, History, Usage};
+use crate::plan::{Plan, RecordGenerator, format_machine_name, get_true_time, sleep_until};
+use crate::summary::write_summary;
+
+/// The file in the founder's history directory that holds the ticket.
+pub const TICKET_FILE: &str = "ticket";
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const HEARTBEATS_PER_USAGE_ENTRY: usize = 10;
+/// Peers keep running until this fraction of the convergence phase, while slower machines finish.
+const SHUTDOWN_FRACTION: f64 = 1.1;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// This machine's index, from 0
+    #[arg(long)]
+    machine_index: u32,
+    /// The network's ticket. Without it, found a network and print its ticket
+    #[arg(
+        long,
+        env = "LUMEN_JOIN",
+        hide_env_values = true,
+        value_name = "TICKET"
+    )]
+    join: Option<String>,
+    /// The replication parameter of a new network
+    #[arg(long, default_value_t = NetworkChoice::DEFAULT_REPLICATION)]
+    replication: u8,
+    /// The UDP address of the first peer. The others use the following ports; port 0 picks free ones
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// The parent of the peers' data directories and logs
+    #[arg(long)]
+    data_directory: PathBuf,
+    /// The directory of the history and summary. To test power loss, put it on another file system:
+    /// its fsyncs could hide a missing fsync of a peer
+    #[arg(long)]
+    history_directory: PathBuf,
+    /// The number of peers on this machine
+    #[arg(long, default_value_t = 40)]
+    peer_count: u16,
+    /// The first starts of the peers are spread over this time
+    #[arg(long, default_value_t = 0.0)]
+    join_seconds: f64,
+    /// The reads per second on this machine
+    #[arg(long, default_value_t = 1.0)]
+    read_rate: f64,
+    /// Departures per 100 peers and hour. Three in four return, and a new peer replaces the others
+    #[arg(long, default_value_t = 20.0)]
+    churn_percent: f64,
+    /// Suspensions, old disks, erased stores and flipped bytes per 100 peers and hour
+    #[arg(long, default_value_t = 0.0)]
+    fault_percent: f64,
+    /// The longest absence or suspension of a peer
+    #[arg(long, default_value_t = 120.0)]
+    max_downtime_seconds: f64,
+    /// Replaces the clock offset that the seed gives this machine
+    #[arg(long, allow_negative_numbers = true)]
+    clock_offset_ms: Option<i64>,
+    /// The lumen binary
+    #[arg(long, default_value_os_t = crate::get_default_binary())]
+    binary: PathBuf,
+    #[command(flatten, next_help_heading = "Plan, equal on all machines")]
+    plan: Plan,
+}
+
+/// The state that the tasks of the command share.
+struct Machine {
+    arguments: Arguments,
+    generator: RecordGenerator,
+    history: History,
+    /// The number of earlier runs of the command on this history.
+    restart_count: usize,
+    clock_offset_ms: i64,
+    ticket: tokio::sync::SetOnce<String>,
+    /// The peers that clients can use, by slot index.
+    online_peers: RefCell<BTreeMap<u16, (PeerId, Client)>>,
+    /// The writes that are pending or got no response, by record index.
+    unresolved_writes: RefCell<BTreeMap<u64, PeerId>>,
+    inspector: Arc<tokio::sync::Mutex<DiskInspector>>,
+    usage: Cell<Usage>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    ensure!(
+        arguments.machine_index < arguments.plan.machine_count,
+        "--machine-index must be less than --machine-count"
+    );
+    ensure!(
+        arguments
+            .listen
+            .port()
+            .checked_add(arguments.peer_count)
+            .is_some(),
+        "the port of --listen plus --peer-count exceeds 65535"
+    );
+    let history_directory = arguments.history_directory.clone();
+    std::fs::create_dir_all(&history_directory)?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(Machine::open(arguments)?.run_plan())?;
+    write_summary(&history_directory)
+}
+
+impl Machine {
+    /// Opens the history. After a crash, records that its online peers went offline at its end.
+    fn open(arguments: Arguments) -> anyhow::Result<Self> {
+        let (mut online_ids, mut unresolved_writes) = (BTreeSet::new(), BTreeMap::new());
+        let (mut restart_count, mut last_time) = (0, Timestamp::MIN);
+        let history = History::open(&arguments.history_directory, |time, entry| {
+            last_time = time;
+            writes::track_unresolved_write(&mut unresolved_writes, &entry);
+            match entry {
+                Entry::Started {
+                    machine_index,
+                    plan,
+                } => {
+                    ensure!(
+                        machine_index == arguments.machine_index && plan == arguments.plan,
+                        "--history-directory belongs to machine {machine_index} of {plan:?}"
+                    );
+                    restart_count += 1;
+                }
+                Entry::Finished => anyhow::bail!("the run in --history-directory has finished"),
+                Entry::Observed(Observation::PeerOnline { peer_id, .. }) => {
+                    online_ids.insert(peer_id);
+                }
+                Entry::Observed(Observation::PeerOffline { peer_id }) => {
+                    online_ids.remove(&peer_id);
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        for peer_id in online_ids {
+            history.append_entry(
+                last_time,
+                &Entry::Observed(Observation::PeerOffline { peer_id }),
+            )?;
+        }
+        let stored_ticket = std::fs::read_to_string(arguments.history_directory.join(TICKET_FILE));
+        let planned_offset_ms = arguments.plan.draw_clock_offset_ms(arguments.machine_index);
+        Ok(Self {
+            generator: RecordGenerator::new(&arguments.plan),
+            history,
+            restart_count,
+            clock_offset_ms: arguments.clock_offset_ms.unwrap_or(planned_offset_ms),
+            ticket: tokio::sync::SetOnce::new_with(arguments.join.clone().or(stored_ticket.ok())),
+            online_peers: RefCell::default(),
+            unresolved_writes: RefCell::new(unresolved_writes),
+            inspector: Arc::default(),
+            usage: Cell::default(),
+            arguments,
+        })
+    }
+
+    async fn run_plan(&self) -> anyhow::Result<()> {
+        let Arguments {
+            machine_index,
+            ref plan,
+            peer_count,
+            ..
+        } = self.arguments;
+        self.record_entry(Entry::Started {
+            machine_index,
+            plan: plan.clone(),
+        })?;
+        self.record_observation(Observation::ClockSet {
+            machine: format_machine_name(machine_index),
+            offset_us: self.clock_offset_ms * 1000,
+        })?;
+        let slots = try_join_all((0..peer_count).map(|index| slot::run_slot(self, index)));
+        let background_tasks = async {
+            tokio::try_join!(
+                writes::send_writes(self),
+                writes::query_unresolved_writes(self),
+                reads::send_reads(self),
+                reads::probe_rounds(self),
+                self.record_heartbeats(),
+            )
+        };
+        let _running_slots = tokio::select! {
+            slots = slots => slots?,
+            Err(error) = background_tasks => return Err(error),
+        };
+        self.record_entry(Entry::Finished)?;
+        sleep_until(plan.get_convergence_time(SHUTDOWN_FRACTION)).await;
+        Ok(())
+    }
+
+    async fn record_heartbeats(&self) -> anyhow::Result<()> {
+        loop {
+            for _ in 0..HEARTBEATS_PER_USAGE_ENTRY {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                self.record_entry(Entry::Heartbeat)?;
+                self.history.sync_file().await?;
+            }
+            self.record_entry(Entry::Usage(self.usage.take()))?;
+        }
+    }
+
+    fn record_entry(&self, entry: Entry) -> anyhow::Result<()> {
+        writes::track_unresolved_write(&mut self.unresolved_writes.borrow_mut(), &entry);
+        self.history.append_entry(get_true_time(), &entry)
+    }
+
+    fn record_observation(&self, observation: Observation) -> anyhow::Result<()> {
+        self.record_entry(Entry::Observed(observation))
+    }
+
+    fn create_rng(&self, purpose: &str) -> rand_chacha::ChaCha8Rng {
+        let Arguments {
+            machine_index,
+            plan,
+            ..
+        } = &self.arguments;
+        plan.create_rng(&format!("{purpose} {machine_index} {}", self.restart_count))
+    }
+
+    /// Returns the online peer at the index that `draw_index` draws below their count.
+    fn choose_peer(&self, draw_index: impl FnOnce(usize) -> usize) -> Option<(PeerId, Client)> {
+        let peers = self.online_peers.borrow();
+        let index = (!peers.is_empty()).then(|| draw_index(peers.len()))?;
+        peers.values().nth(index).cloned()
+    }
+}

@@ -1,0 +1,322 @@
+//! A peer process whose starts, stops, slices, disk content and resource use enter the history.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use lumen::cluster::{PeerProcess, PeerSpec};
+use lumen_core::{ChunkState, PeerId, Slice, Timestamp};
+use lumen_peer::PeerStatus;
+use lumen_sim::checker::Observation;
+use lumen_store::OsFileSystem;
+use tokio::time::{Instant, timeout};
+
+use super::{Machine, TICKET_FILE};
+use crate::history::{Entry, Usage};
+use crate::plan::{format_machine_name, get_true_time, sleep_until};
+use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(120);
+const TICKET_TIMEOUT: Duration = Duration::from_secs(5);
+/// Slices are recorded from this long before the load.
+const SLICE_RECORDING_LEAD_TIME: Duration = Duration::from_secs(5);
+const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
+/// During catch-up, the sampling interval is a tenth of the elapsed time, and at least this.
+const MIN_SAMPLING_INTERVAL: Duration = Duration::from_millis(50);
+const USAGE_INTERVAL: Duration = Duration::from_secs(5);
+/// After the load, a changed disk is inspected after the first interval, and any disk after the second.
+const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_INSPECTION_INTERVAL: Duration = Duration::from_secs(240);
+/// An inspection fails if the peer removes a file meanwhile.
+const MAX_INSPECTION_ATTEMPT_COUNT: usize = 5;
+
+pub(super) struct ObservedPeer<'a> {
+    machine: &'a Machine,
+    slot_index: u16,
+    spec: PeerSpec,
+    /// The identity on the disk. A file in the history directory keeps it across a power loss.
+    peer_id: Option<PeerId>,
+    process: Option<PeerProcess>,
+    samples: Samples,
+}
+
+/// The latest observations since the peer came online.
+#[derive(Default)]
+struct Samples {
+    catch_up_started_at: Option<Timestamp>,
+    initial_record_count: u64,
+    slice: Option<Slice>,
+    /// The time of the inspection and the record count before it.
+    inspection: Option<(Instant, u64)>,
+    /// The time, CPU seconds and bytes sent.
+    usage: Option<(Instant, f64, u64)>,
+}
+
+impl<'a> ObservedPeer<'a> {
+    pub fn new(machine: &'a Machine, slot_index: u16) -> Self {
+        let arguments = &machine.arguments;
+        let mut spec = PeerSpec::new(
+            &arguments.binary,
+            arguments.data_directory.join(format!("peer-{slot_index}")),
+            &format_machine_name(arguments.machine_index),
+        );
+        spec.listen_address = arguments.listen;
+        if arguments.listen.port() != 0 {
+            spec.listen_address
+                .set_port(arguments.listen.port() + slot_index);
+        }
+        spec.new_network_replication = Some(arguments.replication);
+        spec.extra_arguments = vec![format!("--clock-offset-ms={}", machine.clock_offset_ms)];
+        let stored_id = std::fs::read_to_string(get_peer_id_path(machine, slot_index));
+        let peer_id = stored_id.ok().and_then(|text| text.parse().ok());
+        Self {
+            machine,
+            slot_index,
+            spec,
+            peer_id,
+            process: None,
+            samples: Samples::default(),
+        }
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.spec.data_directory
+    }
+
+    /// Starts the process. Without a ticket, it founds the network.
+    pub async fn start_process(&mut self) -> anyhow::Result<()> {
+        self.spec.ticket = self.collect_tickets().await;
+        let started_at = get_true_time();
+        let process = self
+            .process
+            .insert(PeerProcess::start(self.spec.clone()).await?);
+        if self.spec.ticket.is_none() {
+            let ticket = process.client().create_ticket().await?;
+            std::fs::write(
+                self.machine.arguments.history_directory.join(TICKET_FILE),
+                &ticket,
+            )?;
+            println!("{ticket}");
+            self.machine.ticket.set(ticket)?;
+        }
+        self.record_online(started_at).await
+    }
+
+    /// A peer that first starts under load also gets a new ticket, because the founder may be gone.
+    async fn collect_tickets(&self) -> Option<String> {
+        let ticket = self.machine.ticket.get()?;
+        if self.peer_id.is_none()
+            && get_true_time() > self.machine.arguments.plan.get_load_start()
+            && let Some((_, client)) = self.machine.choose_peer(|_| 0)
+            && let Ok(Ok(new_ticket)) = timeout(TICKET_TIMEOUT, client.create_ticket()).await
+        {
+            return Some(format!("{ticket},{new_ticket}"));
+        }
+        Some(ticket.clone())
+    }
+
+    pub fn kill_process(&mut self) -> anyhow::Result<()> {
+        self.record_offline()?;
+        self.process = None;
+        Ok(())
+    }
+
+    pub fn suspend_process(&mut self) -> anyhow::Result<()> {
+        self.record_offline()?;
+        self.get_process()?.suspend()
+    }
+
+    pub async fn resume_process(&mut self) -> anyhow::Result<()> {
+        self.get_process()?.resume()?;
+        self.record_online(get_true_time()).await?;
+        // The first status can precede the detection of the suspension, so it times nothing.
+        self.samples.catch_up_started_at = None;
+        Ok(())
+    }
+
+    /// Removes the stopped peer's directory, so that the next start creates another peer.
+    pub fn destroy_disk(&mut self) -> anyhow::Result<()> {
+        self.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
+        self.peer_id = None;
+        std::fs::remove_file(get_peer_id_path(self.machine, self.slot_index))?;
+        Ok(std::fs::remove_dir_all(self.directory())?)
+    }
+
+    /// Records an observation about this peer, unless it has never started.
+    pub fn record_observation(
+        &self,
+        create: impl FnOnce(PeerId) -> Observation,
+    ) -> anyhow::Result<()> {
+        self.peer_id.map_or(Ok(()), |peer_id| {
+            self.machine.record_observation(create(peer_id))
+        })
+    }
+
+    /// Samples the running peer until `deadline`.
+    pub async fn observe_until(&mut self, deadline: Timestamp) -> anyhow::Result<()> {
+        loop {
+            self.sample_status().await?;
+            let now = get_true_time();
+            if now >= deadline {
+                return Ok(());
+            }
+            let interval = self
+                .samples
+                .catch_up_started_at
+                .map_or(SAMPLING_INTERVAL, |start| {
+                    (now.saturating_duration_since(start) / 10)
+                        .clamp(MIN_SAMPLING_INTERVAL, SAMPLING_INTERVAL)
+                });
+            sleep_until(deadline.min(now.saturating_add(interval))).await;
+        }
+    }
+
+    /// Records what the disk holds, without asking the peer.
+    pub async fn inspect_disk(&self) -> anyhow::Result<()> {
+        let Some(peer_id) = self.peer_id else {
+            return Ok(());
+        };
+        let file_system = OsFileSystem::open_without_lock(self.directory())?;
+        let mut inspector = self.machine.inspector.clone().lock_owned().await;
+        let started_at = get_true_time();
+        let inspection = tokio::task::spawn_blocking(move || {
+            (1..MAX_INSPECTION_ATTEMPT_COUNT)
+                .find_map(|_| inspector.inspect_directory(&*file_system).ok())
+                .map_or_else(|| inspector.inspect_directory(&*file_system), Ok)
+        });
+        let inventory = inspection.await?.context("cannot inspect the disk")?;
+        self.machine.record_entry(Entry::Inspected {
+            peer_id,
+            started_at,
+            inventory,
+        })
+    }
+
+    fn get_process(&self) -> anyhow::Result<&PeerProcess> {
+        self.process.as_ref().context("the peer is not running")
+    }
+
+    async fn get_status(&self) -> anyhow::Result<PeerStatus> {
+        let process = self.get_process()?;
+        let request =
+            async { anyhow::Ok(timeout(STATUS_TIMEOUT, process.client().get_status()).await??) };
+        request
+            .await
+            .with_context(|| format!("no status; the log ends with:\n{}", process.read_log_tail()))
+    }
+
+    async fn record_online(&mut self, started_at: Timestamp) -> anyhow::Result<()> {
+        let status = self.get_status().await?;
+        if self.peer_id != Some(status.peer_id) {
+            anyhow::ensure!(self.peer_id.is_none(), "the peer lost its identity");
+            let path = get_peer_id_path(self.machine, self.slot_index);
+            std::fs::write(path, status.peer_id.to_string())?;
+            self.peer_id = Some(status.peer_id);
+        }
+        self.samples = Samples {
+            catch_up_started_at: Some(started_at),
+            initial_record_count: status.record_count,
+            ..Samples::default()
+        };
+        self.record_slice(&status)?;
+        let machine = self.spec.machine_id.clone();
+        self.record_observation(|peer_id| Observation::PeerOnline { peer_id, machine })?;
+        let peer = (status.peer_id, self.get_process()?.client().clone());
+        self.machine
+            .online_peers
+            .borrow_mut()
+            .insert(self.slot_index, peer);
+        Ok(())
+    }
+
+    fn record_offline(&self) -> anyhow::Result<()> {
+        self.machine
+            .online_peers
+            .borrow_mut()
+            .remove(&self.slot_index);
+        self.record_observation(|peer_id| Observation::PeerOffline { peer_id })
+    }
+
+    async fn sample_status(&mut self) -> anyhow::Result<()> {
+        let status = self.get_status().await?;
+        let (plan, now) = (&self.machine.arguments.plan, get_true_time());
+        self.record_slice(&status)?;
+        self.sample_usage(&status)?;
+        let mut is_inspection_due = now >= plan.get_load_end()
+            && self.samples.inspection.is_none_or(|(time, record_count)| {
+                time.elapsed() >= MAX_INSPECTION_INTERVAL
+                    || (time.elapsed() >= MIN_INSPECTION_INTERVAL
+                        && record_count != status.record_count)
+            });
+        if status.state == ChunkState::Complete
+            && let Some(started_at) = self.samples.catch_up_started_at.take()
+        {
+            self.machine.record_entry(Entry::CaughtUp {
+                peer_id: status.peer_id,
+                started_at,
+                fetched_record_count: status
+                    .record_count
+                    .saturating_sub(self.samples.initial_record_count),
+            })?;
+            is_inspection_due |= started_at > plan.get_load_start();
+        }
+        if is_inspection_due {
+            self.inspect_disk().await?;
+            self.samples.inspection =
+                (now >= plan.get_load_end()).then(|| (Instant::now(), status.record_count));
+        }
+        Ok(())
+    }
+
+    /// Skips the many changes while the network forms, which concern no record.
+    fn record_slice(&mut self, status: &PeerStatus) -> anyhow::Result<()> {
+        let slice = Slice::from_chunks(status.chunks.clone());
+        let recording_start = self
+            .machine
+            .arguments
+            .plan
+            .get_load_start()
+            .saturating_sub(SLICE_RECORDING_LEAD_TIME);
+        if get_true_time() < recording_start || self.samples.slice.as_ref() == Some(&slice) {
+            return Ok(());
+        }
+        self.samples.slice = Some(slice.clone());
+        self.record_observation(|peer_id| Observation::SliceChanged { peer_id, slice })
+    }
+
+    fn sample_usage(&mut self, status: &PeerStatus) -> anyhow::Result<()> {
+        if self
+            .samples
+            .usage
+            .is_some_and(|(time, ..)| time.elapsed() < USAGE_INTERVAL)
+        {
+            return Ok(());
+        }
+        let pid = self.get_process()?.pid().context("the peer has exited")?;
+        let (cpu_seconds, anonymous_mib) =
+            (read_cpu_seconds(pid)?, read_anonymous_mib(pid)? as f32);
+        let sample = (Instant::now(), cpu_seconds, status.bytes_sent);
+        if let Some((time, previous_cpu_seconds, previous_bytes_sent)) =
+            self.samples.usage.replace(sample)
+        {
+            let (peer_seconds, mut usage) =
+                (time.elapsed().as_secs_f32(), self.machine.usage.get());
+            usage.add_usage(Usage {
+                peer_seconds,
+                cpu_seconds: (cpu_seconds - previous_cpu_seconds) as f32,
+                bytes_sent: status.bytes_sent.saturating_sub(previous_bytes_sent) as f32,
+                anonymous_mib_seconds: anonymous_mib * peer_seconds,
+                max_anonymous_mib: anonymous_mib,
+            });
+            self.machine.usage.set(usage);
+        }
+        Ok(())
+    }
+}
+
+fn get_peer_id_path(machine: &Machine, slot_index: u16) -> PathBuf {
+    machine
+        .arguments
+        .history_directory
+        .join(format!("peer-{slot_index}.id"))
+}

@@ -1,0 +1,107 @@
+//! Reads of hot, old, arbitrary and absent records, and probes of the cost of a round.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lumen::client::Client;
+use lumen::workload::draw_zipf_index;
+use lumen_core::PeerId;
+use lumen_sim::checker::{CONVERGENCE_DEADLINE, Observation};
+use rand::{Rng, RngExt};
+use tokio::time::{Instant, timeout};
+
+use super::Machine;
+use crate::history::{Entry, ReadResponse};
+use crate::plan::{Plan, get_true_time, sleep_until};
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(35);
+const MAX_OPEN_REQUEST_COUNT: usize = 256;
+/// All machines share these hot keys: the first records of the plan.
+const HOT_RECORD_COUNT: u64 = 16;
+/// A record is read only once its write has normally ended.
+const MIN_RECORD_AGE: Duration = Duration::from_secs(3);
+
+pub(super) async fn send_reads(machine: &Machine) -> anyhow::Result<()> {
+    let (plan, read_rate) = (&machine.arguments.plan, machine.arguments.read_rate);
+    let mut rng = machine.create_rng("reads");
+    let start = get_true_time().max(plan.get_load_start().saturating_add(MIN_RECORD_AGE));
+    let duration = plan.get_idle_start().saturating_duration_since(start);
+    let phase: f64 = rng.random();
+    stream::iter(0..(duration.as_secs_f64() * read_rate) as u64)
+        .then(|read_index| {
+            let offset = Duration::from_secs_f64((read_index as f64 + phase) / read_rate);
+            sleep_until(start.saturating_add(offset))
+        })
+        .map(Ok)
+        .try_for_each_concurrent(MAX_OPEN_REQUEST_COUNT, |()| {
+            let peer = machine.choose_peer(|peer_count| rng.random_range(0..peer_count));
+            read_record(machine, peer, draw_record_index(plan, &mut rng))
+        })
+        .await
+}
+
+/// Draws 10% absent records, 30% hot ones, 30% that no read may miss (once there are any), and
+/// otherwise any submitted record.
+fn draw_record_index(plan: &Plan, rng: &mut impl Rng) -> u64 {
+    let count_records =
+        |min_age| plan.count_records_before(get_true_time().saturating_sub(min_age));
+    let submitted_count = count_records(MIN_RECORD_AGE).max(1);
+    let old_count = count_records(CONVERGENCE_DEADLINE + MIN_RECORD_AGE);
+    match rng.random_range(0..10) {
+        0 => plan.count_records() + rng.random_range(0..submitted_count),
+        1..4 => {
+            let hot_count = submitted_count.min(HOT_RECORD_COUNT);
+            hot_count - 1 - draw_zipf_index(rng, hot_count as usize) as u64
+        }
+        4..7 if old_count > 0 => rng.random_range(0..old_count),
+        _ => rng.random_range(0..submitted_count),
+    }
+}
+
+async fn read_record(
+    machine: &Machine,
+    peer: Option<(PeerId, Client)>,
+    record_index: u64,
+) -> anyhow::Result<()> {
+    let Some((peer_id, client)) = peer else {
+        return Ok(());
+    };
+    let path = format!(
+        "/v1/records/{}",
+        machine.generator.generate_id(record_index)
+    );
+    let start = Instant::now();
+    let result = timeout(RESPONSE_TIMEOUT, client.get_bytes(&path)).await;
+    let latency_us = start.elapsed().as_micros() as u32;
+    let response = match result {
+        Ok(Ok(bytes)) if bytes == machine.generator.generate_record(record_index) => {
+            ReadResponse::Exact
+        }
+        Ok(Ok(bytes)) => ReadResponse::OtherBytes(bytes.into()),
+        Ok(Err(error)) if error.code() == Some("not_found") => ReadResponse::NotFound,
+        _ => ReadResponse::Unavailable,
+    };
+    machine.record_entry(Entry::Read {
+        peer_id,
+        record_index,
+        latency_us,
+        response,
+    })
+}
+
+/// Has each peer run one round. Its byte count includes all traffic of the connection, so the probes
+/// wait until half of the convergence phase has passed.
+pub(super) async fn probe_rounds(machine: &Machine) -> anyhow::Result<()> {
+    sleep_until(machine.arguments.plan.get_convergence_time(0.5)).await;
+    let peers = machine.online_peers.borrow().clone();
+    for (peer_id, client) in peers.into_values() {
+        if let Ok(Ok(report)) = timeout(RESPONSE_TIMEOUT, client.sync_with_peer(None)).await {
+            machine.record_observation(Observation::Round {
+                peer_id,
+                record_count: report.records_sent + report.records_received,
+                byte_count: report.bytes_sent + report.bytes_received,
+            })?;
+        }
+    }
+    Ok(())
+}

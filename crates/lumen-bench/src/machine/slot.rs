@@ -1,0 +1,163 @@
+//! One port and data directory of a machine, and the churn and faults of the peers that use them.
+
+use std::time::Duration;
+
+use lumen_core::Timestamp;
+use lumen_sim::checker::Observation;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::Machine;
+use super::disk_faults::{DiskImage, erase_store, flip_bytes};
+use super::observed_peer::ObservedPeer;
+use crate::plan::{get_true_time, sleep_until};
+
+/// Faults end this long before the load, so that the convergence deadline applies to their peers.
+const FAULT_END_MARGIN: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Restart,
+    Replacement,
+    Suspension,
+    OldDisk,
+    ErasedStore,
+    FlippedBytes,
+}
+
+/// Runs the slot until the end of the plan. Returns its peer, which keeps running until dropped.
+pub(super) async fn run_slot(
+    machine: &Machine,
+    slot_index: u16,
+) -> anyhow::Result<ObservedPeer<'_>> {
+    let mut slot = Slot {
+        machine,
+        index: slot_index,
+        peer: ObservedPeer::new(machine, slot_index),
+        rng: machine.create_rng(&format!("slot {slot_index}")),
+    };
+    if let Err(error) = slot.run_peers().await {
+        if machine.ticket.get().is_none() {
+            return Err(error.context("cannot found the network"));
+        }
+        let message = format!(
+            "peer {slot_index} of machine {}: {error:#}",
+            machine.arguments.machine_index
+        );
+        eprintln!("{message}");
+        machine.record_observation(Observation::PeerFailed { message })?;
+        slot.peer.kill_process()?;
+    }
+    Ok(slot.peer)
+}
+
+struct Slot<'a> {
+    machine: &'a Machine,
+    index: u16,
+    peer: ObservedPeer<'a>,
+    rng: ChaCha8Rng,
+}
+
+impl Slot<'_> {
+    async fn run_peers(&mut self) -> anyhow::Result<()> {
+        let arguments = &self.machine.arguments;
+        if self.index > 0 {
+            self.machine.ticket.wait().await;
+        }
+        if self.machine.restart_count == 0 && self.machine.ticket.get().is_some() {
+            let fraction = (f64::from(self.index) + self.rng.random::<f64>())
+                / f64::from(arguments.peer_count);
+            tokio::time::sleep(Duration::from_secs_f64(arguments.join_seconds * fraction)).await;
+        }
+        // After a power loss, this shows what was fsynced, before synchronization repairs the rest.
+        self.peer.inspect_disk().await?;
+        self.peer.start_process().await?;
+        let end = arguments.plan.get_end();
+        while let Some((time, fault)) = self.draw_fault().filter(|(time, _)| *time < end) {
+            self.peer.observe_until(time).await?;
+            let deadline = match fault {
+                Fault::Restart | Fault::Replacement => arguments.plan.get_idle_start(),
+                _ => arguments
+                    .plan
+                    .get_load_end()
+                    .saturating_sub(FAULT_END_MARGIN),
+            };
+            let seconds = arguments.max_downtime_seconds * self.rng.random::<f64>();
+            if time < deadline {
+                eprintln!("{}: peer {}: {fault:?}", time.0 / 1_000_000, self.index);
+                let fault_end = deadline.min(time.saturating_add(Duration::from_secs_f64(seconds)));
+                self.inject_fault(fault, fault_end).await?;
+            }
+        }
+        self.peer.observe_until(end).await?;
+        self.peer.inspect_disk().await
+    }
+
+    /// Draws the next event of a Poisson process that starts with the load. `None` at rate 0.
+    fn draw_fault(&mut self) -> Option<(Timestamp, Fault)> {
+        let arguments = &self.machine.arguments;
+        let (churn_percent, fault_percent) = (arguments.churn_percent, arguments.fault_percent);
+        let weights = [
+            (Fault::Restart, churn_percent * 3.0),
+            (Fault::Replacement, churn_percent),
+            (Fault::Suspension, fault_percent),
+            (Fault::OldDisk, fault_percent),
+            (Fault::ErasedStore, fault_percent),
+            (Fault::FlippedBytes, fault_percent),
+        ];
+        let (fault, _) = weights
+            .choose_weighted(&mut self.rng, |(_, weight)| *weight)
+            .ok()?;
+        let mean_seconds = 3600.0 * 100.0 / (churn_percent + fault_percent);
+        let delay =
+            Duration::try_from_secs_f64(-mean_seconds * self.rng.random::<f64>().ln()).ok()?;
+        Some((
+            get_true_time()
+                .max(arguments.plan.get_load_start())
+                .saturating_add(delay),
+            *fault,
+        ))
+    }
+
+    /// Starts `fault` now. At `end`, the slot has a running peer again.
+    async fn inject_fault(&mut self, fault: Fault, end: Timestamp) -> anyhow::Result<()> {
+        let peer = &mut self.peer;
+        match fault {
+            Fault::Suspension => {
+                peer.suspend_process()?;
+                sleep_until(end).await;
+                return peer.resume_process().await;
+            }
+            Fault::Restart => {
+                peer.kill_process()?;
+                peer.inspect_disk().await?;
+                sleep_until(end).await;
+            }
+            Fault::Replacement => {
+                peer.kill_process()?;
+                peer.destroy_disk()?;
+            }
+            Fault::OldDisk => {
+                peer.kill_process()?;
+                let image = DiskImage::read_from(peer.directory())?;
+                peer.start_process().await?;
+                peer.observe_until(end).await?;
+                peer.kill_process()?;
+                peer.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
+                image.restore_directory(peer.directory())?;
+            }
+            Fault::ErasedStore => {
+                peer.kill_process()?;
+                peer.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
+                erase_store(peer.directory())?;
+            }
+            Fault::FlippedBytes => {
+                peer.kill_process()?;
+                peer.record_observation(|peer_id| Observation::DiskDamaged { peer_id })?;
+                flip_bytes(peer.directory(), &mut self.rng)?;
+            }
+        }
+        peer.start_process().await
+    }
+}
