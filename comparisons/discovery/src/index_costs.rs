@@ -1,15 +1,16 @@
 //! The time and memory of index operations. Memory is the resident set, so this needs Linux.
 
 use std::hint::black_box;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use cpu_time::ThreadTime;
 use lumen_core::{AddressRange, Timestamp};
 use lumen_sync::RegionIndex;
 
 use crate::workload::{NOW, SLICE, generate_entries};
 
 const SINGLE_INSERT_COUNT: usize = 10_000;
+const WORK_UNIT_COUNT: u64 = 32;
 const DIGEST_COUNT: u32 = 500;
 
 fn read_resident_bytes() -> Result<usize> {
@@ -22,7 +23,7 @@ fn read_resident_bytes() -> Result<usize> {
 }
 
 fn measure_operation<T>(name: &str, operation_count: usize, run: impl FnOnce() -> T) -> T {
-    let start = Instant::now();
+    let start = ThreadTime::now();
     let result = run();
     println!(
         "| {name} | {:.2} µs |",
@@ -75,5 +76,23 @@ pub fn measure_index(record_count: usize) -> Result<()> {
     let [actual, expected] =
         [loaded, index].map(|index| index.compute_digest(SLICE, Timestamp::MAX, 0));
     ensure!(actual == expected, "the loaded digest differs");
+    let mut grouped = entries;
+    grouped.sort_by_key(|entry| {
+        u64::from(entry.id.address() - SLICE.start()) * WORK_UNIT_COUNT / SLICE.length()
+    });
+    let mut index = RegionIndex::default();
+    measure_operation(
+        "Insert, in batches of 1,000 from 1/32 of the slice",
+        grouped.len(),
+        || {
+            grouped
+                .chunks(1000)
+                .for_each(|batch| index.insert_batch(batch))
+        },
+    );
+    ensure!(
+        index.compute_digest(SLICE, Timestamp::MAX, 0) == expected,
+        "the digest depends on the insertion order"
+    );
     Ok(())
 }

@@ -1,9 +1,10 @@
 //! Runs each protocol between two sides, and checks that it finds exactly their difference.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use cpu_time::ThreadTime;
 use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, RecordId};
 use lumen_sync::{Round, RoundInput, RoundOptions};
 use negentropy::{Id, Negentropy, NegentropyStorageVector};
@@ -58,7 +59,7 @@ pub fn run_lumen(sides: &[Side; 2], salt: u64) -> Result<Cost> {
                 recent_arrivals: Default::default(),
             }
         });
-        let start = Instant::now();
+        let start = ThreadTime::now();
         let (initiator, request) = initiate(
             initiator_input,
             RoundOptions {
@@ -113,7 +114,7 @@ pub fn run_negentropy(sides: &[Side; 2]) -> Result<Cost> {
     let storages = [build_storage(&sides[0])?, build_storage(&sides[1])?];
     let run_from = |side: usize| -> Result<Cost> {
         let mut cost = Cost::default();
-        let start = Instant::now();
+        let start = ThreadTime::now();
         let mut initiator = Negentropy::borrowed(&storages[side], 0)?;
         let mut responder = Negentropy::borrowed(&storages[1 - side], 0)?;
         let (mut pushed_ids, mut requested_ids) = (Vec::new(), Vec::new());

@@ -3,6 +3,7 @@
 use crate::RoundError;
 use crate::bits::{BitReader, BitWriter};
 use crate::region::{ALL_QUANTA, MAX_FANOUT, MAX_TIME_BOUNDARIES, MAX_TIME_EXPONENT, Split};
+use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::FINGERPRINT_BITS;
 
 pub(crate) const MAX_LIST_LENGTH: usize = 1 << 16;
@@ -24,18 +25,16 @@ pub(crate) enum Action {
     Summary { count: usize, fingerprint: u32 },
     /// The sender has no record in the region, so the receiver sends all of its own.
     Empty,
-    /// All the sender's records, in bucket order. Needs `Request` or `Done` as the reply.
+    /// All the sender's records, in bucket order. Needs `IndexRequest` or `Done` as the reply.
     List(Vec<ListItem>),
     /// The ascending indexes of the listed records that the sender lacks.
-    Request(Vec<usize>),
+    IndexRequest(Vec<usize>),
+    /// The sender's count and sketch. Needs a reply.
+    Sketch { count: usize, sums: Vec<u32> },
+    /// The decoded tags of the records that the sender lacks.
+    TagRequest(Vec<u32>),
     /// Replaces the region by its children. The sender's next actions are about them.
     Split(Split),
-}
-
-impl Action {
-    pub fn needs_reply(&self) -> bool {
-        matches!(self, Self::Summary { .. } | Self::List(_))
-    }
 }
 
 /// The state of one message's encoding: each count is relative to the previous one.
@@ -47,44 +46,58 @@ pub(crate) struct ActionCodec {
 impl ActionCodec {
     pub fn write_action(&mut self, writer: &mut BitWriter, action: &Action) {
         match action {
-            Action::Done => writer.write_unary(0),
-            Action::Summary { count, fingerprint } => {
+            Action::Sketch { count, sums } => {
+                writer.write_unary(0);
+                self.write_count(writer, *count);
+                write_words(writer, sums);
+            }
+            Action::TagRequest(tags) => {
                 writer.write_unary(1);
+                write_words(writer, tags);
+            }
+            Action::Done => writer.write_unary(2),
+            Action::Summary { count, fingerprint } => {
+                writer.write_unary(3);
                 self.write_count(writer, *count);
                 writer.write_bits((*fingerprint).into(), FINGERPRINT_BITS);
             }
-            Action::Empty => writer.write_unary(2),
+            Action::Empty => writer.write_unary(4),
             Action::List(items) => {
-                writer.write_unary(3);
+                writer.write_unary(5);
                 write_list(writer, items);
             }
-            Action::Request(indexes) => {
-                writer.write_unary(4);
+            Action::IndexRequest(indexes) => {
+                writer.write_unary(6);
                 write_indexes(writer, indexes);
             }
             Action::Split(split) => {
-                writer.write_unary(5);
+                writer.write_unary(7);
                 write_split(writer, *split);
             }
         }
     }
 
     pub fn write_end(self, writer: &mut BitWriter) {
-        writer.write_unary(6);
+        writer.write_unary(8);
     }
 
     /// Returns `None` at the end of the message.
     pub fn read_action(&mut self, reader: &mut BitReader) -> Result<Option<Action>, RoundError> {
-        Ok(Some(match reader.read_unary(6)? {
-            0 => Action::Done,
-            1 => Action::Summary {
+        Ok(Some(match reader.read_unary(8)? {
+            0 => Action::Sketch {
+                count: self.read_count(reader)?,
+                sums: read_words(reader)?,
+            },
+            1 => Action::TagRequest(read_words(reader)?),
+            2 => Action::Done,
+            3 => Action::Summary {
                 count: self.read_count(reader)?,
                 fingerprint: reader.read_bits(FINGERPRINT_BITS)? as u32,
             },
-            2 => Action::Empty,
-            3 => Action::List(read_list(reader)?),
-            4 => Action::Request(read_indexes(reader)?),
-            5 => Action::Split(read_split(reader)?),
+            4 => Action::Empty,
+            5 => Action::List(read_list(reader)?),
+            6 => Action::IndexRequest(read_indexes(reader)?),
+            7 => Action::Split(read_split(reader)?),
             _ => return Ok(None),
         }))
     }
@@ -111,6 +124,20 @@ impl ActionCodec {
         self.previous_count = count as usize;
         Ok(self.previous_count)
     }
+}
+
+/// Writes 1 to `MAX_CAPACITY` sums or tags.
+fn write_words(writer: &mut BitWriter, words: &[u32]) {
+    writer.write_bits(words.len() as u64 - 1, MAX_CAPACITY.ilog2());
+    words
+        .iter()
+        .for_each(|word| writer.write_bits((*word).into(), u32::BITS));
+}
+
+fn read_words(reader: &mut BitReader) -> Result<Vec<u32>, RoundError> {
+    (0..=reader.read_bits(MAX_CAPACITY.ilog2())?)
+        .map(|_| Ok(reader.read_bits(u32::BITS)? as u32))
+        .collect()
 }
 
 fn write_list(writer: &mut BitWriter, items: &[ListItem]) {

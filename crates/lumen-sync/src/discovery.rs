@@ -2,13 +2,17 @@
 //!
 //! Each side answers the other's open regions in order, so no message names a region.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use crate::action::{Action, ActionCodec, ListItem, MAX_LIST_LENGTH};
+use crate::action::{Action, ActionCodec, MAX_LIST_LENGTH};
 use crate::bits::{BitReader, BitWriter};
+use crate::comparison::{
+    Difference, compare_list, compare_sketch, compare_summary, iter_list_items,
+};
 use crate::error::check_limit;
-use crate::policy::choose_split;
+use crate::policy::{Cause, Mismatch, Plan, TwoSidedEstimator, choose_plan, plan_address_split};
 use crate::region::{Region, Split};
+use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::Snapshot;
 use crate::{IndexEntry, RoundError};
 
@@ -19,18 +23,44 @@ const MAX_REGION_COUNT: usize = 1 << 19;
 /// Each action reads its region a bounded number of times, so this limits the work of a round.
 const MAX_DEPTH: usize = 48;
 
+/// A round decodes at most this many sketch sums per own record. Later sketches count as too small.
+const DECODED_SUMS_PER_RECORD: usize = 2;
+
 /// A region about which the other side must send the next action.
 struct OpenRegion {
     region: Region,
-    is_listed: bool,
+
+    last_sent: LastSent,
+}
+
+/// Decides which actions are valid replies.
+#[derive(Clone, Copy)]
+enum LastSent {
+    List,
+    Sketch,
+    Other,
+}
+
+/// The outcome of one received action.
+enum Reply {
+    Closing(Action),
+    /// The plan depends on the region's siblings, so it is chosen after the whole message is read.
+    Unresolved {
+        region: Region,
+
+        mismatch: Mismatch,
+    },
 }
 
 #[derive(Default)]
 pub(crate) struct Discovery {
     open_regions: VecDeque<OpenRegion>,
     /// Unsent actions, each with the region that it opens.
-    unsent_actions: VecDeque<(Action, Option<Region>)>,
+    unsent_actions: VecDeque<(Action, Option<OpenRegion>)>,
+    /// For the message that is being read, by `Region::group_id`.
+    estimators: BTreeMap<usize, TwoSidedEstimator>,
     region_count: usize,
+    decoding_budget: usize,
     pub records_to_send: Vec<IndexEntry>,
 }
 
@@ -39,12 +69,25 @@ impl Discovery {
         self.open_regions.is_empty() && self.unsent_actions.is_empty()
     }
 
-    /// Makes `region` the subject of the other side's next action.
-    pub fn expect_action(&mut self, region: Region) {
-        self.open_regions.push_front(OpenRegion {
-            region,
-            is_listed: false,
-        });
+    /// Starts discovery on the side that receives the first action.
+    pub fn expect_root(&mut self, snapshot: &Snapshot) {
+        let region = self.create_root(snapshot);
+        self.expect_action(region);
+    }
+
+    /// Starts discovery on the side that sends the first action.
+    pub fn resolve_root(
+        &mut self,
+        snapshot: &mut Snapshot,
+        remote_count: usize,
+    ) -> Result<(), RoundError> {
+        let region = self.create_root(snapshot);
+        let mismatch = Mismatch {
+            count: region.count(),
+            remote_count,
+            cause: Cause::Fingerprint,
+        };
+        self.resolve_region(snapshot, region, mismatch)
     }
 
     pub fn read_actions(
@@ -52,57 +95,83 @@ impl Discovery {
         snapshot: &mut Snapshot,
         reader: &mut BitReader,
     ) -> Result<(), RoundError> {
-        let mut codec = ActionCodec::default();
+        let (mut codec, mut replies) = (ActionCodec::default(), Vec::new());
         while let Some(action) = codec.read_action(reader)? {
             let open_region = self.open_regions.pop_front().ok_or(RoundError::Malformed)?;
-            self.handle_action(snapshot, open_region, action)?;
+            replies.extend(self.handle_action(snapshot, open_region, action)?);
         }
+        for reply in replies {
+            match reply {
+                Reply::Closing(action) => self.unsent_actions.push_back((action, None)),
+                Reply::Unresolved { region, mismatch } => {
+                    self.resolve_region(snapshot, region, mismatch)?
+                }
+            }
+        }
+        self.estimators.clear();
         Ok(())
     }
 
     pub fn write_actions(&mut self, writer: &mut BitWriter) {
         let mut codec = ActionCodec::default();
         while writer.byte_count() < MESSAGE_FILL_BYTES
-            && let Some((action, region)) = self.unsent_actions.pop_front()
+            && let Some((action, open_region)) = self.unsent_actions.pop_front()
         {
             codec.write_action(writer, &action);
-            let is_listed = matches!(action, Action::List(_));
-            self.open_regions
-                .extend(region.map(|region| OpenRegion { region, is_listed }));
+            self.open_regions.extend(open_region);
         }
         codec.write_end(writer);
+    }
+
+    fn create_root(&mut self, snapshot: &Snapshot) -> Region {
+        let root = snapshot.create_root_region();
+        self.decoding_budget = MAX_CAPACITY + DECODED_SUMS_PER_RECORD * root.count();
+        root
+    }
+
+    fn expect_action(&mut self, region: Region) {
+        self.open_regions.push_front(OpenRegion {
+            region,
+
+            last_sent: LastSent::Other,
+        });
     }
 
     fn handle_action(
         &mut self,
         snapshot: &mut Snapshot,
-        OpenRegion {
-            mut region,
-            is_listed,
-        }: OpenRegion,
+        open_region: OpenRegion,
         action: Action,
-    ) -> Result<(), RoundError> {
-        region.depth += 1;
+    ) -> Result<Option<Reply>, RoundError> {
+        let OpenRegion {
+            mut region,
+
+            last_sent,
+        } = open_region;
+        record_action(&mut region, &action);
         check_limit("depth", region.depth, MAX_DEPTH)?;
-        match (action, is_listed) {
-            (Action::Done, _) => {}
-            (Action::Request(indexes), true) => {
+        let (remote_count, result) = match (action, last_sent) {
+            (Action::Done, _) => return Ok(None),
+            (Action::IndexRequest(indexes), LastSent::List) => {
                 let entries: Vec<_> = snapshot.iter_entries(&region).collect();
                 for index in indexes {
                     self.records_to_send
                         .push(**entries.get(index).ok_or(RoundError::Malformed)?);
                 }
+                return Ok(None);
             }
-            (Action::Request(_), false) | (_, true) => return Err(RoundError::Malformed),
-            (Action::Empty, _) => self.records_to_send.extend(snapshot.iter_entries(&region)),
-            (Action::Summary { count, fingerprint }, _) => {
-                if count == region.count() && fingerprint == snapshot.compute_fingerprint(&region) {
-                    self.queue_action(Action::Done, region);
-                } else {
-                    self.resolve_region(snapshot, region, count)?;
-                }
+            (Action::TagRequest(tags), LastSent::Sketch) => {
+                self.records_to_send
+                    .extend(snapshot.find_tags(&region, &tags));
+                return Ok(None);
             }
-            (Action::List(items), _) => self.handle_list(snapshot, region, items),
+            (Action::IndexRequest(_) | Action::TagRequest(_), _) | (_, LastSent::List) => {
+                return Err(RoundError::Malformed);
+            }
+            (Action::Empty, _) => {
+                self.records_to_send.extend(snapshot.iter_entries(&region));
+                return Ok(None);
+            }
             (Action::Split(split), _) => {
                 for child in self
                     .split_region(snapshot, region, split)?
@@ -111,68 +180,120 @@ impl Discovery {
                 {
                     self.expect_action(child);
                 }
+                return Ok(None);
             }
-        }
-        Ok(())
+            (Action::List(items), _) => (items.len(), Ok(compare_list(snapshot, &region, items))),
+            (Action::Summary { count, fingerprint }, _) => (
+                count,
+                compare_summary(snapshot, &region, count, fingerprint),
+            ),
+            (Action::Sketch { count, sums }, _) if sums.len() > self.decoding_budget => {
+                (count, Err(Cause::SketchOverflow(sums.len())))
+            }
+            (Action::Sketch { count, sums }, _) => {
+                self.decoding_budget -= sums.len();
+                (count, compare_sketch(snapshot, &region, count, &sums))
+            }
+        };
+        let count = region.count();
+        self.estimators
+            .entry(region.group_id)
+            .or_default()
+            .add_region(count, remote_count, result.is_ok());
+        Ok(Some(match result {
+            Ok(Difference { surplus, reply }) => {
+                self.records_to_send.extend(surplus);
+                Reply::Closing(reply)
+            }
+            Err(cause) => Reply::Unresolved {
+                region,
+
+                mismatch: Mismatch {
+                    count,
+                    remote_count,
+                    cause,
+                },
+            },
+        }))
     }
 
-    /// Queues this side's action on a region that differs.
-    pub fn resolve_region(
+    /// Queues this side's actions on a region that differs.
+    fn resolve_region(
+        &mut self,
+        snapshot: &mut Snapshot,
+        region: Region,
+
+        mismatch: Mismatch,
+    ) -> Result<(), RoundError> {
+        if mismatch.remote_count == 0 {
+            self.records_to_send.extend(snapshot.iter_entries(&region));
+            self.unsent_actions.push_back((Action::Done, None));
+            return Ok(());
+        }
+        let two_sided = self
+            .estimators
+            .entry(region.group_id)
+            .or_default()
+            .estimate_differences(mismatch);
+        let has_budget =
+            self.region_count < MAX_REGION_COUNT / 4 && self.decoding_budget >= MAX_CAPACITY;
+        let plan = choose_plan(snapshot, &region, mismatch, two_sided, has_budget);
+        self.apply_plan(snapshot, region, &plan)
+    }
+
+    fn apply_plan(
         &mut self,
         snapshot: &mut Snapshot,
         mut region: Region,
-        remote_count: usize,
-    ) -> Result<(), RoundError> {
-        let may_open_regions = self.region_count < MAX_REGION_COUNT / 4;
-        if remote_count == 0 {
-            self.records_to_send.extend(snapshot.iter_entries(&region));
-            self.queue_action(Action::Done, region);
-        } else if region.count() == 0 {
-            self.queue_action(Action::Empty, region);
-        } else if let Some(split) = choose_split(snapshot, &region, remote_count, may_open_regions)
-        {
-            region.depth += 1;
-            self.unsent_actions.push_back((Action::Split(split), None));
-            for child in self.split_region(snapshot, region, split)? {
-                let action = match child.count() {
-                    0 => Action::Empty,
-                    count => Action::Summary {
-                        count,
-                        fingerprint: snapshot.compute_fingerprint(&child),
-                    },
-                };
-                self.queue_action(action, child);
-            }
-        } else {
-            check_limit("list length", region.count(), MAX_LIST_LENGTH)?;
-            let entries = snapshot.iter_entries(&region);
-            let items =
-                entries.map(|entry| create_list_item(snapshot, &region, entry, region.count()));
-            self.queue_action(Action::List(items.collect()), region);
-        }
-        Ok(())
-    }
 
-    fn handle_list(&mut self, snapshot: &Snapshot, region: Region, items: Vec<ListItem>) {
-        let mut sorted: Vec<_> = items.into_iter().zip(0usize..).collect();
-        sorted.sort_unstable();
-        let mut is_missing = vec![true; sorted.len()];
-        for entry in snapshot.iter_entries(&region) {
-            let item = create_list_item(snapshot, &region, entry, sorted.len());
-            match sorted.binary_search_by_key(&item, |(item, _)| *item) {
-                Ok(index) => is_missing[sorted[index].1] = false,
-                Err(_) => self.records_to_send.push(*entry),
+        plan: &Plan,
+    ) -> Result<(), RoundError> {
+        let count = region.count();
+        let (action, last_sent) = match plan {
+            _ if count == 0 => (Action::Empty, None),
+            Plan::Summary => (
+                Action::Summary {
+                    count,
+                    fingerprint: snapshot.compute_fingerprint(&region),
+                },
+                Some(LastSent::Other),
+            ),
+            Plan::Sketch { capacity } => (
+                Action::Sketch {
+                    count,
+                    sums: snapshot.compute_sketch(&region, *capacity),
+                },
+                Some(LastSent::Sketch),
+            ),
+            Plan::List if count > MAX_LIST_LENGTH && region.address_count() > 1 => {
+                let plan =
+                    plan_address_split(&region, count.div_ceil(MAX_LIST_LENGTH / 8), Plan::List);
+                return self.apply_plan(snapshot, region, &plan);
             }
-        }
-        let indexes: Vec<_> = (0..sorted.len())
-            .filter(|index| is_missing[*index])
-            .collect();
-        let action = if indexes.is_empty() {
-            Action::Done
-        } else {
-            Action::Request(indexes)
+            Plan::List => {
+                check_limit("list length", count, MAX_LIST_LENGTH)?;
+                let items = iter_list_items(snapshot, &region, count).map(|(item, _)| item);
+                (Action::List(items.collect()), Some(LastSent::List))
+            }
+            Plan::Split(split, child_plans) => {
+                record_action(&mut region, &Action::Split(*split));
+                self.unsent_actions.push_back((Action::Split(*split), None));
+                let children = self.split_region(snapshot, region, *split)?;
+
+                for (index, child) in children.into_iter().enumerate() {
+                    self.apply_plan(
+                        snapshot,
+                        child,
+                        &child_plans[index.min(child_plans.len() - 1)],
+                    )?;
+                }
+                return Ok(());
+            }
         };
-        self.queue_action(action, region);
+        record_action(&mut region, &action);
+        let open_region = last_sent.map(|last_sent| OpenRegion { region, last_sent });
+        self.unsent_actions.push_back((action, open_region));
+        Ok(())
     }
 
     fn split_region(
@@ -184,28 +305,27 @@ impl Discovery {
         if matches!(split, Split::Address { fanout } if fanout as u64 > region.address_count()) {
             return Err(RoundError::Malformed);
         }
-        let children = snapshot.split_region(region, split);
-        self.region_count += children.len();
+        let mut children = snapshot.split_region(region, split);
+        let split_id = self.region_count + 1;
+        for (child, child_id) in children.iter_mut().zip(split_id + 1..) {
+            (child.segment_id, child.group_id) = match split {
+                Split::Address { .. } => (child.segment_id, child.segment_id),
+                Split::Time { .. } => (child_id, split_id),
+            };
+        }
+        self.region_count = split_id + children.len();
         check_limit("region count", self.region_count, MAX_REGION_COUNT)?;
         Ok(children)
     }
-
-    fn queue_action(&mut self, action: Action, mut region: Region) {
-        region.depth += 1;
-        let region = action.needs_reply().then_some(region);
-        self.unsent_actions.push_back((action, region));
-    }
 }
 
-fn create_list_item(
-    snapshot: &Snapshot,
-    region: &Region,
-    entry: &IndexEntry,
-    list_length: usize,
-) -> ListItem {
-    ListItem {
-        bucket: region.find_part(snapshot.get_offset(entry), list_length),
-        tag: snapshot.compute_tag(entry),
+/// Updates the history of `region` for an action of either side.
+fn record_action(region: &mut Region, action: &Action) {
+    region.depth += 1;
+    match action {
+        Action::Summary { .. } => region.sketch_count = Some(0),
+        Action::Sketch { .. } => region.sketch_count = region.sketch_count.map(|count| count + 1),
+        _ => {}
     }
 }
 
@@ -223,7 +343,7 @@ mod tests {
         let mut snapshot =
             Snapshot::new(RegionIndex::default(), AddressRange::FULL, Timestamp::MAX);
         let mut discovery = Discovery::default();
-        discovery.expect_action(snapshot.create_root_region());
+        discovery.expect_root(&snapshot);
         discovery.read_actions(&mut snapshot, &mut BitReader::new(&writer.into_bytes()))
     }
 

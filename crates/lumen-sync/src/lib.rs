@@ -6,6 +6,7 @@
 
 mod action;
 mod bits;
+mod comparison;
 mod discovery;
 mod error;
 mod handshake;
@@ -14,6 +15,7 @@ mod lthash;
 mod policy;
 mod region;
 mod round;
+mod sketch;
 mod snapshot;
 
 pub use error::RoundError;

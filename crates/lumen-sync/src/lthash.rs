@@ -1,9 +1,22 @@
 //! LtHash: a homomorphic set hash of 1,024 lanes of 16 bits that resists crafted collisions.
 
+use aes::Aes128Enc;
+use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 use lumen_core::IdPrefix;
 
 const LANE_COUNT: usize = 1024;
 pub(crate) const LTHASH_BYTES: usize = 2 * LANE_COUNT;
+
+/// The 16-byte little-endian integers 0 to 127.
+const COUNTER_BLOCKS: [u8; LTHASH_BYTES] = {
+    let mut bytes = [0; LTHASH_BYTES];
+    let mut counter = 0;
+    while 16 * counter < LTHASH_BYTES {
+        bytes[16 * counter] = counter as u8;
+        counter += 1;
+    }
+    bytes
+};
 
 /// The lane-wise sum, modulo 2^16, of the expansions of a set's IDs.
 #[derive(Clone)]
@@ -12,13 +25,11 @@ pub(crate) struct LtHash([u16; LANE_COUNT]);
 impl LtHash {
     pub const EMPTY: Self = Self([0; LANE_COUNT]);
 
-    /// The hash of the set that contains only `id`.
+    /// The hash of the set that contains only `id`: the AES-128 counter-mode keystream under the key
+    /// `id`. An ID is itself a hash, so nobody can choose related keys.
     pub fn from_id(id: &IdPrefix) -> Self {
-        let mut bytes = [0; LTHASH_BYTES];
-        blake3::Hasher::new()
-            .update(&id.0)
-            .finalize_xof()
-            .fill(&mut bytes);
+        let mut bytes = COUNTER_BLOCKS;
+        Aes128Enc::new(&id.0.into()).encrypt_blocks(Array::slice_as_chunks_mut(&mut bytes).0);
         Self::from_bytes(&bytes)
     }
 

@@ -17,27 +17,58 @@ pub(crate) fn to_quantum(timestamp: Timestamp) -> i64 {
     timestamp.0 >> QUANTUM_BITS
 }
 
+/// The first timestamp of `quantum`, saturated.
+pub(crate) fn to_timestamp(quantum: i64) -> Timestamp {
+    Timestamp(quantum.saturating_mul(1 << QUANTUM_BITS))
+}
+
 /// A region with this side's records in it.
 pub(crate) struct Region {
     /// Offsets into the concatenation of the round's address ranges. Never empty.
     pub offsets: Range<u64>,
     /// The number of actions on the region and its ancestors.
     pub depth: usize,
+    /// The number of sketches, sent or received, of the region and its ancestors since their last
+    /// summary. `None` before the first summary.
+    pub sketch_count: Option<usize>,
+    /// Identifies the time segment, over whose addresses differences are spread evenly.
+    pub segment_id: usize,
+    /// Equal for the children of one split by time, and for the address parts of one segment.
+    pub group_id: usize,
     pub members: Members,
 }
 
 pub(crate) enum Members {
-    /// The region spans all time, so the index answers queries about it.
-    AllTime { count: usize },
+    /// The region spans all time up to `time_bound`, so it uses the index's stored sketches.
+    Indexed { time_bound: Timestamp, count: usize },
     /// The region spans one time segment. These handles, in address order, refer to its entries.
     Segment(Vec<u32>),
 }
 
+impl Members {
+    pub fn count(&self) -> usize {
+        match self {
+            Members::Indexed { count, .. } => *count,
+            Members::Segment(handles) => handles.len(),
+        }
+    }
+}
+
 impl Region {
     pub fn count(&self) -> usize {
-        match &self.members {
-            Members::AllTime { count } => *count,
-            Members::Segment(handles) => handles.len(),
+        self.members.count()
+    }
+
+    /// Whether the latest sketch was the first after a summary, and so was sized from counts.
+    pub fn has_estimated_capacity(&self) -> bool {
+        self.sketch_count == Some(1)
+    }
+
+    pub fn create_child(&self, offsets: Range<u64>, members: Members) -> Self {
+        Self {
+            offsets,
+            members,
+            ..*self
         }
     }
 

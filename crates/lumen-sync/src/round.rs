@@ -10,7 +10,7 @@ use crate::lthash::LtHash;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 /// No round sends or accepts a larger message.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_COUNT: usize = 256;
@@ -287,9 +287,8 @@ impl Round {
         if is_agreed {
             return Ok(Phase::Agreed);
         }
-        let root = self.snapshot.create_root_region();
         self.discovery
-            .resolve_region(&mut self.snapshot, root, remote_count)?;
+            .resolve_root(&mut self.snapshot, remote_count)?;
         Ok(Phase::Narrowing)
     }
 
@@ -302,8 +301,7 @@ impl Round {
     }
 
     fn handle_root_actions(&mut self, reader: &mut BitReader) -> Result<Phase, RoundError> {
-        self.discovery
-            .expect_action(self.snapshot.create_root_region());
+        self.discovery.expect_root(&self.snapshot);
         self.handle_actions(reader)
     }
 

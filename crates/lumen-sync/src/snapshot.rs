@@ -1,18 +1,21 @@
 //! The records that one side compares in a round, and the queries on their regions.
 
 use std::hash::Hasher;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 use siphasher::sip::SipHasher13;
 
-use crate::index::{MAX_LEAF_ENTRIES, to_intervals};
+use crate::index::{MAX_LEAF_ENTRIES, to_intervals, to_unsalted_tag};
 use crate::lthash::LtHash;
-use crate::region::{Members, Region, Split, list_time_boundaries, to_quantum};
+use crate::region::{Members, Region, Split, list_time_boundaries, to_quantum, to_timestamp};
+use crate::sketch::toggle_tags;
 use crate::{IndexEntry, RegionIndex};
 
 pub(crate) const FINGERPRINT_BITS: u32 = 24;
+const TIME_SAMPLE_COUNT: usize = 1024;
+const TAG_BUFFER_LENGTH: usize = 1024;
 
 /// The first 8 bytes of `id`, by which a recent arrival is excluded.
 pub(crate) fn to_short_id(id: &IdPrefix) -> u64 {
@@ -88,7 +91,7 @@ impl Snapshot {
         let mut hash = LtHash::EMPTY;
         for interval in self.ranges.iter().copied().flat_map(to_intervals) {
             self.index
-                .accumulate_hash(&interval, self.time_bound, &mut hash);
+                .accumulate_entries(&interval, self.time_bound, &mut hash);
         }
         hash
     }
@@ -96,17 +99,21 @@ impl Snapshot {
     pub fn create_root_region(&self) -> Region {
         let offsets = 0..self.ranges.iter().map(|range| range.length()).sum();
         Region {
-            members: self.count_members(&offsets),
+            members: self.count_members(&offsets, self.time_bound),
             offsets,
             depth: 0,
+            sketch_count: None,
+            segment_id: 0,
+            group_id: 0,
         }
     }
 
-    fn count_members(&self, offsets: &Range<u64>) -> Members {
-        let intervals = self.map_offsets(offsets.clone());
-        let counts =
-            intervals.map(|interval| self.index.count_interval(&interval, self.time_bound));
-        Members::AllTime {
+    fn count_members(&self, offsets: &Range<u64>, time_bound: Timestamp) -> Members {
+        let counts = self
+            .map_offsets(offsets.clone())
+            .map(|interval| self.index.count_interval(&interval, time_bound));
+        Members::Indexed {
+            time_bound,
             count: counts.sum(),
         }
     }
@@ -143,13 +150,13 @@ impl Snapshot {
 
     /// Iterates over the region's entries in offset order.
     pub fn iter_entries<'a>(&'a self, region: &'a Region) -> impl Iterator<Item = &'a IndexEntry> {
-        let (offsets, handles) = match &region.members {
-            Members::AllTime { .. } => (region.offsets.clone(), &[][..]),
-            Members::Segment(handles) => (0..0, &handles[..]),
+        let (offsets, time_bound, handles) = match &region.members {
+            Members::Indexed { time_bound, .. } => (region.offsets.clone(), *time_bound, &[][..]),
+            Members::Segment(handles) => (0..0, self.time_bound, &handles[..]),
         };
         self.map_offsets(offsets)
             .flat_map(|interval| self.index.iter_interval(interval))
-            .filter(|entry| entry.timestamp <= self.time_bound)
+            .filter(move |entry| entry.timestamp <= time_bound)
             .chain(handles.iter().map(|handle| self.get_entry(*handle)))
     }
 
@@ -158,17 +165,66 @@ impl Snapshot {
         if self.is_fallback {
             let mut hasher = SipHasher13::new_with_keys(self.salt, 0);
             hasher.write(&entry.id.0);
-            hasher.finish() as u32
+            (hasher.finish() as u32).max(1)
         } else {
-            to_short_id(&entry.id) as u32
+            to_unsalted_tag(&entry.id)
         }
     }
 
     pub fn compute_fingerprint(&self, region: &Region) -> u32 {
-        let sum = self
-            .iter_entries(region)
-            .fold(0, |sum, entry| sum ^ self.compute_tag(entry));
-        sum % (1 << FINGERPRINT_BITS)
+        self.compute_sketch(region, 1)[0] % (1 << FINGERPRINT_BITS)
+    }
+
+    pub fn compute_sketch(&self, region: &Region, capacity: usize) -> Vec<u32> {
+        let mut sums = vec![0; capacity];
+        if let Members::Indexed { time_bound, .. } = region.members
+            && !self.is_fallback
+        {
+            for interval in self.map_offsets(region.offsets.clone()) {
+                self.index
+                    .accumulate_entries(&interval, time_bound, &mut sums[..]);
+            }
+        } else {
+            let mut tags = Vec::with_capacity(TAG_BUFFER_LENGTH);
+            self.iter_entries(region).for_each(|entry| {
+                tags.push(self.compute_tag(entry));
+                if tags.len() == TAG_BUFFER_LENGTH {
+                    toggle_tags(&mut sums, &tags);
+                    tags.clear();
+                }
+            });
+            toggle_tags(&mut sums, &tags);
+        }
+        sums
+    }
+
+    /// Scans the region for the entries that have one of `tags`.
+    pub fn find_tags(&self, region: &Region, tags: &[u32]) -> Vec<IndexEntry> {
+        let mut entries = Vec::new();
+        if !tags.is_empty() {
+            let mut filter = [false; 4096];
+            tags.iter()
+                .for_each(|tag| filter[*tag as usize % filter.len()] = true);
+            self.iter_entries(region).for_each(|entry| {
+                let tag = self.compute_tag(entry);
+                if filter[tag as usize % filter.len()] && tags.contains(&tag) {
+                    entries.push(*entry);
+                }
+            });
+        }
+        entries
+    }
+
+    /// A quantum after all of the round's records, and the sorted quanta of the first records of
+    /// `region`, which are a random sample because IDs are hashes.
+    pub fn sample_quanta(&self, region: &Region) -> (i64, Vec<i64>) {
+        let entries = self.iter_entries(region).take(TIME_SAMPLE_COUNT);
+        let mut quanta: Vec<_> = entries.map(|entry| to_quantum(entry.timestamp)).collect();
+        quanta.sort_unstable();
+        (
+            to_quantum(self.index.latest_timestamp().min(self.time_bound)) + 1,
+            quanta,
+        )
     }
 
     pub fn split_region(&mut self, region: Region, split: Split) -> Vec<Region> {
@@ -190,7 +246,7 @@ impl Snapshot {
         let create_child = |index| {
             let offsets = region.get_part_offsets(index, fanout);
             let members = match &region.members {
-                Members::AllTime { .. } => self.count_members(&offsets),
+                Members::Indexed { time_bound, .. } => self.count_members(&offsets, *time_bound),
                 Members::Segment(handles) => {
                     let count = handles[start..].partition_point(|handle| {
                         self.get_offset(self.get_entry(*handle)) < offsets.end
@@ -199,11 +255,7 @@ impl Snapshot {
                     Members::Segment(handles[start - count..start].to_vec())
                 }
             };
-            Region {
-                offsets,
-                depth: region.depth,
-                members,
-            }
+            region.create_child(offsets, members)
         };
         (0..fanout).map(create_child).collect()
     }
@@ -214,29 +266,55 @@ impl Snapshot {
             let quantum = to_quantum(entry.timestamp);
             segments[boundaries.partition_point(|boundary| *boundary <= quantum)].push(handle);
         };
-        if let Members::Segment(handles) = &region.members {
-            handles
+        let mut indexed_members = None;
+        match &region.members {
+            Members::Segment(handles) => handles
                 .iter()
-                .for_each(|handle| add_entry(*handle, self.get_entry(*handle)));
-        } else {
-            for interval in self.map_offsets(region.offsets.clone()).collect::<Vec<_>>() {
-                for (leaf, indexes) in self.index.iter_leaves(interval) {
-                    let first_handle = self.leaves.len() * MAX_LEAF_ENTRIES;
-                    for index in indexes.filter(|index| leaf[*index].timestamp <= self.time_bound) {
-                        add_entry((first_handle + index) as u32, &leaf[index]);
-                    }
-                    self.leaves.push(leaf.clone());
-                }
+                .for_each(|handle| add_entry(*handle, self.get_entry(*handle))),
+            &Members::Indexed { time_bound, count } if to_quantum(time_bound) < boundaries[0] => {
+                indexed_members = Some(Members::Indexed { time_bound, count });
+            }
+            &Members::Indexed { time_bound, count } => {
+                // If the root's earliest child has most records, it needs no handles. Below the
+                // root, repeated splits of this kind would grow `leaves` without bound.
+                let first_boundary = to_timestamp(boundaries[0]);
+                indexed_members = first_boundary
+                    .0
+                    .checked_sub(1)
+                    .map(|bound| self.count_members(&region.offsets, Timestamp(bound)))
+                    .filter(|members| region.depth == 1 && members.count() > count / 2);
+                let earliest = if indexed_members.is_some() {
+                    first_boundary
+                } else {
+                    Timestamp::MIN
+                };
+                self.create_handles(&region.offsets, earliest..=time_bound, add_entry);
             }
         }
         let create_child = |mut handles: Vec<u32>| {
             handles.shrink_to_fit();
-            Region {
-                offsets: region.offsets.clone(),
-                depth: region.depth,
-                members: Members::Segment(handles),
-            }
+            region.create_child(
+                region.offsets.clone(),
+                indexed_members.take().unwrap_or(Members::Segment(handles)),
+            )
         };
         segments.into_iter().map(create_child).collect()
+    }
+
+    fn create_handles(
+        &mut self,
+        offsets: &Range<u64>,
+        timestamps: RangeInclusive<Timestamp>,
+        mut add_entry: impl FnMut(u32, &IndexEntry),
+    ) {
+        for interval in self.map_offsets(offsets.clone()).collect::<Vec<_>>() {
+            for (leaf, indexes) in self.index.iter_leaves(interval, *timestamps.start()) {
+                let first_handle = self.leaves.len() * MAX_LEAF_ENTRIES;
+                for index in indexes.filter(|index| timestamps.contains(&leaf[*index].timestamp)) {
+                    add_entry((first_handle + index) as u32, &leaf[index]);
+                }
+                self.leaves.push(leaf.clone());
+            }
+        }
     }
 }

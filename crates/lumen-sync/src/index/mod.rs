@@ -1,5 +1,6 @@
 //! The in-memory index: a copy-on-write B+ tree in ID order whose branches carry fingerprints.
 
+mod accumulator;
 mod node;
 mod query;
 mod serialization;
@@ -8,6 +9,8 @@ use std::ops::Range;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
+pub(crate) use self::accumulator::to_unsalted_tag;
+use self::accumulator::{Accumulator, Fingerprints};
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
 use self::node::{Content, Node, to_sort_key};
 pub(crate) use self::query::to_intervals;
@@ -25,7 +28,7 @@ pub struct IndexEntry {
     pub location: u64,
 }
 
-/// A set of records, searchable by ID and by region, in about 36 B per record.
+/// A set of records, searchable by ID and by region, in about 38 B per record.
 ///
 /// `clone` increments one reference count and gives a snapshot. While a snapshot exists, it retains
 /// the old version of each leaf (up to 2 kB) that is updated.
@@ -46,7 +49,7 @@ impl RegionIndex {
         let nodes = match self.root.take() {
             None => Node::build_leaves(&sorted).collect(),
             Some(mut root) => {
-                let mut added = LtHash::EMPTY;
+                let mut added = Fingerprints::EMPTY;
                 let mut nodes = root.insert_entries(&sorted, &mut added, &mut Vec::new());
                 nodes.insert(0, root);
                 nodes
@@ -59,10 +62,10 @@ impl RegionIndex {
     pub fn remove_batch(&mut self, ids: &[IdPrefix]) -> Vec<IndexEntry> {
         let mut sorted = ids.to_vec();
         sorted.sort_unstable_by_key(to_sort_key);
-        let (mut removed, mut removed_hash) = (Vec::new(), LtHash::EMPTY);
+        let (mut removed, mut removed_fingerprints) = (Vec::new(), Fingerprints::EMPTY);
         let root = self.root.take();
-        self.root =
-            root.and_then(|root| root.remove_entries(&sorted, &mut removed, &mut removed_hash));
+        self.root = root
+            .and_then(|root| root.remove_entries(&sorted, &mut removed, &mut removed_fingerprints));
         while let Some(Content::Branch(branch)) = self.root.as_ref().map(|root| &root.content)
             && let [only_child] = &branch.children[..]
         {
@@ -119,7 +122,7 @@ impl RegionIndex {
     ) -> [u8; 16] {
         let mut hash = LtHash::EMPTY;
         for interval in to_intervals(range) {
-            self.accumulate_hash(&interval, time_bound, &mut hash);
+            self.accumulate_entries(&interval, time_bound, &mut hash);
         }
         hash.compute_digest(salt)
     }
@@ -140,27 +143,37 @@ impl RegionIndex {
             .map_or(0, |root| root.count_entries(interval, time_bound))
     }
 
-    pub(crate) fn iter_leaves(&self, interval: Range<u64>) -> impl Iterator<Item = LeafPart<'_>> {
+    pub(crate) fn iter_leaves(
+        &self,
+        interval: Range<u64>,
+        earliest: Timestamp,
+    ) -> impl Iterator<Item = LeafPart<'_>> {
         self.subtree()
-            .map(|root| root.iter_leaves(interval))
+            .map(|root| root.iter_leaves(interval, earliest))
             .into_iter()
             .flatten()
     }
 
     pub(crate) fn iter_interval(&self, interval: Range<u64>) -> impl Iterator<Item = &IndexEntry> {
-        self.iter_leaves(interval)
+        self.iter_leaves(interval, Timestamp::MIN)
             .flat_map(|(leaf, indexes)| &leaf[indexes])
     }
 
-    pub(crate) fn accumulate_hash(
+    pub(crate) fn accumulate_entries(
         &self,
         interval: &Range<u64>,
         time_bound: Timestamp,
-        hash: &mut LtHash,
+        accumulator: &mut (impl Accumulator + ?Sized),
     ) {
         if let Some(root) = self.subtree() {
-            root.accumulate_hash(interval, time_bound, false, hash);
+            root.accumulate_entries(interval, time_bound, false, accumulator);
         }
+    }
+
+    pub(crate) fn latest_timestamp(&self) -> Timestamp {
+        self.root
+            .as_ref()
+            .map_or(Timestamp::MIN, |root| root.latest_timestamp)
     }
 
     fn subtree(&self) -> Option<Subtree<'_>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lumen_core::{IdPrefix, Timestamp};
 
 use super::IndexEntry;
-use crate::lthash::LtHash;
+use super::accumulator::{Accumulator, Fingerprints, Operation};
 
 /// A leaf is reallocated at its exact size on every update, so it is small.
 pub(crate) const MAX_LEAF_ENTRIES: usize = 64;
@@ -35,7 +35,7 @@ pub(super) enum Content {
 #[derive(Clone)]
 pub(super) struct Branch {
     pub children: Vec<Node>,
-    pub hash: LtHash,
+    pub fingerprints: Fingerprints,
 }
 
 impl Node {
@@ -80,7 +80,7 @@ impl Node {
     pub fn insert_entries(
         &mut self,
         entries: &[IndexEntry],
-        added: &mut LtHash,
+        added: &mut Fingerprints,
         buffer: &mut Vec<IndexEntry>,
     ) -> Vec<Self> {
         match &mut self.content {
@@ -92,7 +92,7 @@ impl Node {
             }
             Content::Branch(shared) => {
                 let branch = Arc::make_mut(shared);
-                let mut branch_added = LtHash::EMPTY;
+                let mut branch_added = Fingerprints::EMPTY;
                 let mut remaining = entries;
                 while let Some((index, batch)) =
                     branch.take_last_batch(&mut remaining, |entry| &entry.id)
@@ -104,8 +104,10 @@ impl Node {
                         branch.children.splice(index + 1..index + 1, siblings);
                     }
                 }
-                branch.hash.add(&branch_added);
-                added.add(&branch_added);
+                branch
+                    .fingerprints
+                    .apply_branch(Operation::Add, &branch_added);
+                added.apply_branch(Operation::Add, &branch_added);
                 let siblings = branch.split_overflow();
                 *self = Self::from_branch(shared.clone());
                 siblings
@@ -114,25 +116,25 @@ impl Node {
     }
 
     /// Removes the sorted `ids`, appends their entries to `removed` and adds them to
-    /// `removed_hash`. Returns what remains of the node.
+    /// `removed_fingerprints`. Returns what remains of the node.
     pub fn remove_entries(
         self,
         ids: &[IdPrefix],
         removed: &mut Vec<IndexEntry>,
-        removed_hash: &mut LtHash,
+        removed_fingerprints: &mut Fingerprints,
     ) -> Option<Self> {
         match self.content {
             Content::Leaf(entries) => {
                 let mut retained = entries.to_vec();
-                for entry in retained.extract_if(.., |entry| ids.binary_search(&entry.id).is_ok()) {
-                    removed_hash.add(&LtHash::from_id(&entry.id));
-                    removed.push(entry);
-                }
+                let start = removed.len();
+                removed
+                    .extend(retained.extract_if(.., |entry| ids.binary_search(&entry.id).is_ok()));
+                removed_fingerprints.apply_entries(Operation::Add, &removed[start..]);
                 (!retained.is_empty()).then(|| Self::from_entries(&retained))
             }
             Content::Branch(mut shared) => {
                 let branch = Arc::make_mut(&mut shared);
-                let mut branch_removed = LtHash::EMPTY;
+                let mut branch_removed = Fingerprints::EMPTY;
                 let mut remaining = ids;
                 while let Some((index, batch)) = branch.take_last_batch(&mut remaining, |id| id) {
                     let child = branch.children.remove(index);
@@ -140,8 +142,10 @@ impl Node {
                         branch.children.insert(index, child);
                     }
                 }
-                branch.hash.subtract(&branch_removed);
-                removed_hash.add(&branch_removed);
+                branch
+                    .fingerprints
+                    .apply_branch(Operation::Subtract, &branch_removed);
+                removed_fingerprints.apply_branch(Operation::Add, &branch_removed);
                 branch.merge_small_children();
                 (!shared.children.is_empty()).then(|| Self::from_branch(shared))
             }
@@ -161,7 +165,9 @@ impl Node {
             {
                 let mut merged = Branch::clone(left);
                 merged.children.extend_from_slice(&right.children);
-                merged.hash.add(&right.hash);
+                merged
+                    .fingerprints
+                    .apply_branch(Operation::Add, &right.fingerprints);
                 merged.merge_small_children();
                 Some(Self::from_branch(Arc::new(merged)))
             }
@@ -172,20 +178,18 @@ impl Node {
 
 impl Branch {
     pub fn from_children(children: &[Node]) -> Arc<Self> {
-        let mut hash = LtHash::EMPTY;
+        let mut fingerprints = Fingerprints::EMPTY;
         for child in children {
             match &child.content {
-                Content::Leaf(entries) => {
-                    entries
-                        .iter()
-                        .for_each(|entry| hash.add(&LtHash::from_id(&entry.id)));
+                Content::Leaf(entries) => fingerprints.apply_entries(Operation::Add, entries),
+                Content::Branch(branch) => {
+                    fingerprints.apply_branch(Operation::Add, &branch.fingerprints)
                 }
-                Content::Branch(branch) => hash.add(&branch.hash),
             }
         }
         Arc::new(Self {
             children: children.to_vec(),
-            hash,
+            fingerprints,
         })
     }
 
@@ -230,7 +234,8 @@ impl Branch {
         groups
             .map(|group| {
                 let sibling = Self::from_children(group);
-                self.hash.subtract(&sibling.hash);
+                self.fingerprints
+                    .apply_branch(Operation::Subtract, &sibling.fingerprints);
                 Node::from_branch(sibling)
             })
             .collect()
@@ -247,7 +252,7 @@ fn split_evenly<T>(items: &[T], max_length: usize) -> impl Iterator<Item = &[T]>
 fn merge_entries(
     mut existing: &[IndexEntry],
     inserted: &[IndexEntry],
-    added: &mut LtHash,
+    added: &mut Fingerprints,
     merged: &mut Vec<IndexEntry>,
 ) {
     merged.clear();
@@ -263,7 +268,7 @@ fn merge_entries(
         existing = &existing[lower_count..];
         match existing {
             [replaced, rest @ ..] if replaced.id == entry.id => existing = rest,
-            _ => added.add(&LtHash::from_id(&entry.id)),
+            _ => added.apply_entries(Operation::Add, &[*entry]),
         }
     }
     merged.extend_from_slice(existing);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lumen_core::{AddressRange, RING_LENGTH, Timestamp};
 
 use super::IndexEntry;
+use super::accumulator::{Accumulator, Operation};
 use super::node::{Branch, Content, Node};
-use crate::lthash::LtHash;
 
 /// The addresses of `range` as up to two intervals, clockwise from its start.
 pub(crate) fn to_intervals(range: AddressRange) -> impl Iterator<Item = Range<u64>> {
@@ -70,8 +70,13 @@ impl<'a> Subtree<'a> {
         find_index(interval.start)..find_index(interval.end)
     }
 
-    /// Iterates over the leaves that overlap `interval`.
-    pub fn iter_leaves(self, interval: Range<u64>) -> impl Iterator<Item = LeafPart<'a>> {
+    /// Iterates over the leaves that overlap `interval`, skipping subtrees whose timestamps are all
+    /// before `earliest`.
+    pub fn iter_leaves(
+        self,
+        interval: Range<u64>,
+        earliest: Timestamp,
+    ) -> impl Iterator<Item = LeafPart<'a>> {
         let mut stack = vec![self];
         std::iter::from_fn(move || {
             loop {
@@ -79,12 +84,9 @@ impl<'a> Subtree<'a> {
                 if let Content::Leaf(entries) = &subtree.node.content {
                     return Some((entries, subtree.find_indexes(entries, &interval)));
                 }
-                stack.extend(
-                    subtree
-                        .iter_children()
-                        .rev()
-                        .filter(|child| child.overlaps(&interval)),
-                );
+                stack.extend(subtree.iter_children().rev().filter(|child| {
+                    child.overlaps(&interval) && child.node.latest_timestamp >= earliest
+                }));
             }
         })
     }
@@ -111,49 +113,59 @@ impl<'a> Subtree<'a> {
         }
     }
 
-    /// Adds the entries in `interval` with timestamps up to `time_bound` to `hash`.
+    /// Adds the entries in `interval` with timestamps up to `time_bound` to `accumulator`.
     ///
-    /// If `is_included`, `hash` already contains the whole subtree, and the other entries are
-    /// subtracted. Each branch takes the direction that visits fewer entries.
-    pub fn accumulate_hash(
+    /// If `is_included`, `accumulator` already contains the whole subtree, and the other entries are
+    /// subtracted. Each branch takes the direction that visits fewer entries, assuming that few
+    /// are after `time_bound`.
+    pub fn accumulate_entries(
         self,
         interval: &Range<u64>,
         time_bound: Timestamp,
         is_included: bool,
-        hash: &mut LtHash,
+        accumulator: &mut (impl Accumulator + ?Sized),
     ) {
-        let selected_count = self.count_entries(interval, time_bound);
-        if selected_count
-            == if is_included {
-                self.node.entry_count
-            } else {
-                0
-            }
-        {
+        let is_wholly_selected =
+            self.is_within(interval) && self.node.latest_timestamp <= time_bound;
+        let is_correct = if is_included {
+            is_wholly_selected
+        } else {
+            !self.overlaps(interval)
+        };
+        if is_correct {
             return;
         }
+        let correction = if is_included {
+            Operation::Subtract
+        } else {
+            Operation::Add
+        };
         match &self.node.content {
             Content::Leaf(entries) => {
-                for entry in entries.iter() {
-                    let is_selected = interval.contains(&entry.id.address().into())
-                        && entry.timestamp <= time_bound;
-                    match (is_included, is_selected) {
-                        (false, true) => hash.add(&LtHash::from_id(&entry.id)),
-                        (true, false) => hash.subtract(&LtHash::from_id(&entry.id)),
-                        _ => {}
-                    }
+                let is_selected = |entry: &IndexEntry| {
+                    interval.contains(&entry.id.address().into()) && entry.timestamp <= time_bound
+                };
+                for run in entries
+                    .split(|entry| is_selected(entry) == is_included)
+                    .filter(|run| !run.is_empty())
+                {
+                    accumulator.apply_entries(correction, run);
                 }
             }
             Content::Branch(branch) => {
-                let is_mostly_selected = 2 * selected_count > self.node.entry_count;
-                match (is_included, is_mostly_selected) {
-                    (false, true) => hash.add(&branch.hash),
-                    (true, false) => hash.subtract(&branch.hash),
-                    _ => {}
+                let is_mostly_selected =
+                    2 * self.count_entries(interval, Timestamp::MAX) > self.node.entry_count;
+                if is_mostly_selected != is_included {
+                    accumulator.apply_branch(correction, &branch.fingerprints);
                 }
-                if (1..self.node.entry_count).contains(&selected_count) {
+                if self.overlaps(interval) && !is_wholly_selected {
                     for child in self.iter_children() {
-                        child.accumulate_hash(interval, time_bound, is_mostly_selected, hash);
+                        child.accumulate_entries(
+                            interval,
+                            time_bound,
+                            is_mostly_selected,
+                            accumulator,
+                        );
                     }
                 }
             }

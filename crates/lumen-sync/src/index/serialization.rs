@@ -1,18 +1,19 @@
 //! The index's snapshot format: a version byte, the tree's height, and its nodes in pre-order.
 //!
 //! A node starts with one byte, its number of children or entries. A branch continues with its
-//! hash and its children. An entry is its ID, timestamp and location. Integers are little-endian.
+//! fingerprints and its children. An entry is its ID, timestamp and location. Integers are little-endian.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use lumen_core::{IdPrefix, Timestamp};
 
+use super::accumulator::Fingerprints;
 use super::node::{Branch, Content, MAX_BRANCH_CHILDREN, MAX_LEAF_ENTRIES, Node, to_sort_key};
 use super::{IndexEntry, RegionIndex};
 use crate::lthash::LtHash;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const ENTRY_BYTES: usize = 32;
 const MAX_HEIGHT: u8 = 16;
 
@@ -60,7 +61,14 @@ fn write_node(node: &Node, writer: &mut dyn Write) -> io::Result<()> {
         }
         Content::Branch(branch) => {
             writer.write_all(&[branch.children.len() as u8])?;
-            writer.write_all(&branch.hash.to_bytes())?;
+            writer.write_all(&branch.fingerprints.hash.to_bytes())?;
+            writer.write_all(
+                branch
+                    .fingerprints
+                    .sketch
+                    .map(u32::to_le_bytes)
+                    .as_flattened(),
+            )?;
             branch
                 .children
                 .iter()
@@ -82,12 +90,19 @@ fn read_node(reader: &mut dyn Read, height: u8, last_key: &mut Option<u128>) -> 
         )));
     }
     if height > 1 {
-        let hash = LtHash::from_bytes(&read_array(reader)?);
+        let mut fingerprints = Fingerprints::EMPTY;
+        fingerprints.hash = LtHash::from_bytes(&read_array(reader)?);
+        for sum in &mut fingerprints.sketch {
+            *sum = u32::from_le_bytes(read_array(reader)?);
+        }
         let mut children = Vec::with_capacity(length);
         for _ in 0..length {
             children.push(read_node(reader, height - 1, last_key)?);
         }
-        return Ok(Node::from_branch(Arc::new(Branch { children, hash })));
+        return Ok(Node::from_branch(Arc::new(Branch {
+            children,
+            fingerprints,
+        })));
     }
     let mut buffer = [0; MAX_LEAF_ENTRIES * ENTRY_BYTES];
     reader.read_exact(&mut buffer[..length * ENTRY_BYTES])?;
