@@ -26,7 +26,7 @@ pub(crate) fn iter_list_items<'a>(
         (
             ListItem {
                 bucket,
-                tag: snapshot.compute_tag(entry),
+                tag: snapshot.compute_list_tag(entry),
             },
             entry,
         )
@@ -80,7 +80,7 @@ pub(crate) fn compare_sketch(
     remote_count: usize,
     remote_sums: &[u32],
 ) -> Result<Difference, Cause> {
-    let overflow = Cause::SketchOverflow(remote_sums.len());
+    let overflow = Cause::SketchOverflow((remote_sums.len() / 3).saturating_sub(2) * 4 / 3);
     if region.count().abs_diff(remote_count) >= remote_sums.len() {
         return Err(overflow);
     }

@@ -17,6 +17,7 @@ mod region;
 mod round;
 mod sketch;
 mod snapshot;
+mod tag;
 
 pub use error::RoundError;
 pub use index::{IndexEntry, RegionIndex};

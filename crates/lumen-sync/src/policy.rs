@@ -22,6 +22,8 @@ const MIN_RECORDS_PER_PART: usize = 128;
 const SHORT_LIST_LENGTH: usize = 24;
 /// After a sketch fails, a list this much longer is preferred to a second sketch that can also fail.
 const LIST_ITEMS_PER_FAILED_SUM: usize = 3;
+/// A larger region with a tag collision is split, which usually separates the two records.
+const MAX_COLLISION_LIST_LENGTH: usize = 1024;
 /// With more than one difference in this many records, sketches read every record anyway, so
 /// splitting all of history by time adds little.
 const FULL_SCAN_RECORDS_PER_DIFFERENCE: usize = 64;
@@ -127,15 +129,23 @@ pub(crate) fn choose_plan(
         Cause::SketchOverflow(capacity) if count <= LIST_ITEMS_PER_FAILED_SUM * capacity => {
             Plan::List
         }
-        Cause::SketchOverflow(capacity) if region.has_estimated_capacity() => plan_sketches(
-            region,
-            count_difference,
-            two_sided.max(1.3 * capacity as f64),
-        ),
-        Cause::SketchOverflow(_) | Cause::TagCollision if region.address_count() == 1 => Plan::List,
-        Cause::SketchOverflow(_) | Cause::TagCollision => {
-            plan_address_split(region, SAMPLE_FANOUT, Plan::Summary)
+        Cause::SketchOverflow(capacity) if region.has_estimated_capacity() => {
+            // A sketch that was sized for a one-sided difference can be far too small.
+            let growth = if two_sided < capacity as f64 / 4.0 {
+                3.0
+            } else {
+                1.3
+            };
+            plan_sketches(
+                region,
+                count_difference,
+                two_sided.max(growth * capacity as f64),
+            )
         }
+        _ if region.address_count() == 1 => Plan::List,
+        Cause::SketchOverflow(_) => plan_address_split(region, SAMPLE_FANOUT, Plan::Summary),
+        Cause::TagCollision if count <= MAX_COLLISION_LIST_LENGTH => Plan::List,
+        Cause::TagCollision => plan_address_split(region, SAMPLE_FANOUT, Plan::Summary),
     }
 }
 
@@ -196,7 +206,7 @@ fn plan_sketches(region: &Region, count_difference: usize, two_sided: f64) -> Pl
         fanout = (expected / DIFFERENCES_PER_SKETCH).ceil() as usize;
         capacity = add_spare_capacity(expected / fanout as f64);
     }
-    if fanout * capacity >= region.count() {
+    if fanout * crate::sketch::to_word_count(capacity) >= region.count() {
         Plan::List
     } else if fanout > MAX_FANOUT {
         plan_address_split(region, MAX_FANOUT, Plan::Summary)

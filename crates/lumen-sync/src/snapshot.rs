@@ -1,20 +1,20 @@
 //! The records that one side compares in a round, and the queries on their regions.
 
-use std::hash::Hasher;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
-use siphasher::sip::SipHasher13;
 
-use crate::index::{MAX_LEAF_ENTRIES, to_intervals, to_unsalted_tag};
+use crate::index::{MAX_LEAF_ENTRIES, to_intervals};
 use crate::lthash::LtHash;
 use crate::region::{Members, Region, Split, list_time_boundaries, to_quantum, to_timestamp};
 use crate::sketch::toggle_tags;
+use crate::tag::{TagSet, compute_salted_tag, to_unsalted_tag};
 use crate::{IndexEntry, RegionIndex};
 
 pub(crate) const FINGERPRINT_BITS: u32 = 24;
-const TIME_SAMPLE_COUNT: usize = 1024;
+const RECORDS_PER_TIME_SAMPLE: usize = 256;
+const MIN_TIME_SAMPLE_COUNT: usize = 1024;
 const TAG_BUFFER_LENGTH: usize = 1024;
 
 /// The first 8 bytes of `id`, by which a recent arrival is excluded.
@@ -150,25 +150,40 @@ impl Snapshot {
 
     /// Iterates over the region's entries in offset order.
     pub fn iter_entries<'a>(&'a self, region: &'a Region) -> impl Iterator<Item = &'a IndexEntry> {
+        self.iter_candidates(region, |_| true)
+    }
+
+    /// Like `iter_entries`, but may skip the entries of address intervals that are not relevant.
+    fn iter_candidates<'a>(
+        &'a self,
+        region: &'a Region,
+        is_relevant: impl Fn(Range<u64>) -> bool + Copy,
+    ) -> impl Iterator<Item = &'a IndexEntry> {
         let (offsets, time_bound, handles) = match &region.members {
             Members::Indexed { time_bound, .. } => (region.offsets.clone(), *time_bound, &[][..]),
             Members::Segment(handles) => (0..0, self.time_bound, &handles[..]),
         };
         self.map_offsets(offsets)
-            .flat_map(|interval| self.index.iter_interval(interval))
+            .flat_map(move |interval| {
+                self.index
+                    .iter_leaves(interval, move |addresses, _| is_relevant(addresses))
+            })
+            .flat_map(|(leaf, indexes)| &leaf[indexes])
             .filter(move |entry| entry.timestamp <= time_bound)
             .chain(handles.iter().map(|handle| self.get_entry(*handle)))
     }
 
-    /// The 32 bits that stand for a record below the root.
     pub fn compute_tag(&self, entry: &IndexEntry) -> u32 {
         if self.is_fallback {
-            let mut hasher = SipHasher13::new_with_keys(self.salt, 0);
-            hasher.write(&entry.id.0);
-            (hasher.finish() as u32).max(1)
+            compute_salted_tag(&entry.id, self.salt)
         } else {
             to_unsalted_tag(&entry.id)
         }
+    }
+
+    /// It is independent of the sketch's tag, so a list resolves that tag's collisions.
+    pub fn compute_list_tag(&self, entry: &IndexEntry) -> u32 {
+        compute_salted_tag(&entry.id, !self.salt)
     }
 
     pub fn compute_fingerprint(&self, region: &Region) -> u32 {
@@ -177,48 +192,35 @@ impl Snapshot {
 
     pub fn compute_sketch(&self, region: &Region, capacity: usize) -> Vec<u32> {
         let mut sums = vec![0; capacity];
-        if let Members::Indexed { time_bound, .. } = region.members
-            && !self.is_fallback
-        {
-            for interval in self.map_offsets(region.offsets.clone()) {
-                self.index
-                    .accumulate_entries(&interval, time_bound, &mut sums[..]);
+        let mut tags = Vec::with_capacity(TAG_BUFFER_LENGTH);
+        self.iter_entries(region).for_each(|entry| {
+            tags.push(self.compute_tag(entry));
+            if tags.len() == TAG_BUFFER_LENGTH {
+                toggle_tags(&mut sums, &tags);
+                tags.clear();
             }
-        } else {
-            let mut tags = Vec::with_capacity(TAG_BUFFER_LENGTH);
-            self.iter_entries(region).for_each(|entry| {
-                tags.push(self.compute_tag(entry));
-                if tags.len() == TAG_BUFFER_LENGTH {
-                    toggle_tags(&mut sums, &tags);
-                    tags.clear();
-                }
-            });
-            toggle_tags(&mut sums, &tags);
-        }
+        });
+        toggle_tags(&mut sums, &tags);
         sums
     }
 
-    /// Scans the region for the entries that have one of `tags`.
+    /// The region's entries that have one of `tags`.
     pub fn find_tags(&self, region: &Region, tags: &[u32]) -> Vec<IndexEntry> {
-        let mut entries = Vec::new();
-        if !tags.is_empty() {
-            let mut filter = [false; 4096];
-            tags.iter()
-                .for_each(|tag| filter[*tag as usize % filter.len()] = true);
-            self.iter_entries(region).for_each(|entry| {
-                let tag = self.compute_tag(entry);
-                if filter[tag as usize % filter.len()] && tags.contains(&tag) {
-                    entries.push(*entry);
-                }
-            });
-        }
+        let (tags, mut entries) = (TagSet::new(tags), Vec::new());
+        self.iter_candidates(region, |addresses| {
+            self.is_fallback || tags.can_occur_in(addresses)
+        })
+        .filter(|entry| tags.contains(self.compute_tag(entry)))
+        .for_each(|entry| entries.push(*entry));
         entries
     }
 
     /// A quantum after all of the round's records, and the sorted quanta of the first records of
     /// `region`, which are a random sample because IDs are hashes.
     pub fn sample_quanta(&self, region: &Region) -> (i64, Vec<i64>) {
-        let entries = self.iter_entries(region).take(TIME_SAMPLE_COUNT);
+        let entries = self
+            .iter_entries(region)
+            .take(MIN_TIME_SAMPLE_COUNT.max(region.count() / RECORDS_PER_TIME_SAMPLE));
         let mut quanta: Vec<_> = entries.map(|entry| to_quantum(entry.timestamp)).collect();
         quanta.sort_unstable();
         (
@@ -308,7 +310,10 @@ impl Snapshot {
         mut add_entry: impl FnMut(u32, &IndexEntry),
     ) {
         for interval in self.map_offsets(offsets.clone()).collect::<Vec<_>>() {
-            for (leaf, indexes) in self.index.iter_leaves(interval, *timestamps.start()) {
+            for (leaf, indexes) in self
+                .index
+                .iter_leaves(interval, |_, latest| latest >= *timestamps.start())
+            {
                 let first_handle = self.leaves.len() * MAX_LEAF_ENTRIES;
                 for index in indexes.filter(|index| timestamps.contains(&leaf[*index].timestamp)) {
                     add_entry((first_handle + index) as u32, &leaf[index]);

@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
-pub(crate) use self::accumulator::to_unsalted_tag;
 use self::accumulator::{Accumulator, Fingerprints};
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
 use self::node::{Content, Node, to_sort_key};
@@ -146,16 +145,16 @@ impl RegionIndex {
     pub(crate) fn iter_leaves(
         &self,
         interval: Range<u64>,
-        earliest: Timestamp,
+        is_relevant: impl Fn(Range<u64>, Timestamp) -> bool,
     ) -> impl Iterator<Item = LeafPart<'_>> {
         self.subtree()
-            .map(|root| root.iter_leaves(interval, earliest))
+            .map(|root| root.iter_leaves(interval, is_relevant))
             .into_iter()
             .flatten()
     }
 
     pub(crate) fn iter_interval(&self, interval: Range<u64>) -> impl Iterator<Item = &IndexEntry> {
-        self.iter_leaves(interval, Timestamp::MIN)
+        self.iter_leaves(interval, |_, _| true)
             .flat_map(|(leaf, indexes)| &leaf[indexes])
     }
 

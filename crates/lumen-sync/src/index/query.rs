@@ -70,12 +70,12 @@ impl<'a> Subtree<'a> {
         find_index(interval.start)..find_index(interval.end)
     }
 
-    /// Iterates over the leaves that overlap `interval`, skipping subtrees whose timestamps are all
-    /// before `earliest`.
+    /// Iterates over the leaves that overlap `interval`. It skips each subtree for whose addresses and
+    /// latest timestamp `is_relevant` is false.
     pub fn iter_leaves(
         self,
         interval: Range<u64>,
-        earliest: Timestamp,
+        is_relevant: impl Fn(Range<u64>, Timestamp) -> bool,
     ) -> impl Iterator<Item = LeafPart<'a>> {
         let mut stack = vec![self];
         std::iter::from_fn(move || {
@@ -85,7 +85,8 @@ impl<'a> Subtree<'a> {
                     return Some((entries, subtree.find_indexes(entries, &interval)));
                 }
                 stack.extend(subtree.iter_children().rev().filter(|child| {
-                    child.overlaps(&interval) && child.node.latest_timestamp >= earliest
+                    child.overlaps(&interval)
+                        && is_relevant(child.start()..child.end, child.node.latest_timestamp)
                 }));
             }
         })

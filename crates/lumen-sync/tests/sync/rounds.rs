@@ -131,7 +131,7 @@ fn rounds_terminate_when_all_records_share_a_few_tags() {
             let mut entries: Vec<IndexEntry> = input.index.iter_range(AddressRange::FULL).collect();
             entries
                 .iter_mut()
-                .for_each(|entry| entry.id.0[4..7 + seed as usize % 2].fill(0));
+                .for_each(|entry| entry.id.0[2 + seed as usize % 2..7].fill(0));
             create_input(&[&entries])
         });
         let expected = compute_difference(&inputs);
