@@ -80,7 +80,7 @@ pub(crate) fn compare_sketch(
     remote_count: usize,
     remote_sums: &[u32],
 ) -> Result<Difference, Cause> {
-    let overflow = Cause::SketchOverflow((remote_sums.len() / 3).saturating_sub(2) * 4 / 3);
+    let overflow = Cause::SketchOverflow(remote_sums.len());
     if region.count().abs_diff(remote_count) >= remote_sums.len() {
         return Err(overflow);
     }

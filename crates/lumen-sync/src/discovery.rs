@@ -24,7 +24,7 @@ const MAX_REGION_COUNT: usize = 1 << 19;
 const MAX_DEPTH: usize = 48;
 
 /// A round decodes at most this many sketch sums per own record. Later sketches count as too small.
-const DECODED_SUMS_PER_RECORD: usize = 5;
+const DECODED_SUMS_PER_RECORD: usize = 2;
 
 /// A region about which the other side must send the next action.
 struct OpenRegion {
@@ -261,7 +261,7 @@ impl Discovery {
             Plan::Sketch { capacity } => (
                 Action::Sketch {
                     count,
-                    sums: snapshot.compute_sketch(&region, crate::sketch::to_word_count(*capacity)),
+                    sums: snapshot.compute_sketch(&region, *capacity),
                 },
                 Some(LastSent::Sketch),
             ),

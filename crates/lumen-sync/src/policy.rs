@@ -206,7 +206,7 @@ fn plan_sketches(region: &Region, count_difference: usize, two_sided: f64) -> Pl
         fanout = (expected / DIFFERENCES_PER_SKETCH).ceil() as usize;
         capacity = add_spare_capacity(expected / fanout as f64);
     }
-    if fanout * crate::sketch::to_word_count(capacity) >= region.count() {
+    if fanout * capacity >= region.count() {
         Plan::List
     } else if fanout > MAX_FANOUT {
         plan_address_split(region, MAX_FANOUT, Plan::Summary)
