@@ -192,15 +192,24 @@ impl Snapshot {
 
     pub fn compute_sketch(&self, region: &Region, capacity: usize) -> Vec<u32> {
         let mut sums = vec![0; capacity];
-        let mut tags = Vec::with_capacity(TAG_BUFFER_LENGTH);
-        self.iter_entries(region).for_each(|entry| {
-            tags.push(self.compute_tag(entry));
-            if tags.len() == TAG_BUFFER_LENGTH {
-                toggle_tags(&mut sums, &tags);
-                tags.clear();
+        if let Members::Indexed { time_bound, .. } = region.members
+            && !self.is_fallback
+        {
+            for interval in self.map_offsets(region.offsets.clone()) {
+                self.index
+                    .accumulate_entries(&interval, time_bound, &mut sums[..]);
             }
-        });
-        toggle_tags(&mut sums, &tags);
+        } else {
+            let mut tags = Vec::with_capacity(TAG_BUFFER_LENGTH);
+            self.iter_entries(region).for_each(|entry| {
+                tags.push(self.compute_tag(entry));
+                if tags.len() == TAG_BUFFER_LENGTH {
+                    toggle_tags(&mut sums, &tags);
+                    tags.clear();
+                }
+            });
+            toggle_tags(&mut sums, &tags);
+        }
         sums
     }
 

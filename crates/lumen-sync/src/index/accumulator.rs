@@ -1,8 +1,10 @@
 //! The homomorphic set functions that each branch stores.
 
 use super::IndexEntry;
-
+use super::node::MAX_LEAF_ENTRIES;
 use crate::lthash::LtHash;
+use crate::sketch::{MAX_CAPACITY, merge_sketch, toggle_tags};
+use crate::tag::to_unsalted_tag;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Operation {
@@ -21,21 +23,25 @@ pub(crate) trait Accumulator {
 #[derive(Clone)]
 pub(crate) struct Fingerprints {
     pub(super) hash: LtHash,
+    pub(super) sketch: [u32; MAX_CAPACITY],
 }
 
 impl Fingerprints {
     pub(super) const EMPTY: Self = Self {
         hash: LtHash::EMPTY,
+        sketch: [0; MAX_CAPACITY],
     };
 }
 
 impl Accumulator for Fingerprints {
     fn apply_entries(&mut self, operation: Operation, entries: &[IndexEntry]) {
         self.hash.apply_entries(operation, entries);
+        self.sketch.apply_entries(operation, entries);
     }
 
     fn apply_branch(&mut self, operation: Operation, branch: &Fingerprints) {
         self.hash.apply_branch(operation, branch);
+        self.sketch.apply_branch(operation, branch);
     }
 }
 
@@ -55,5 +61,22 @@ fn apply_hash(hash: &mut LtHash, operation: Operation, operand: &LtHash) {
     match operation {
         Operation::Add => hash.add(operand),
         Operation::Subtract => hash.subtract(operand),
+    }
+}
+
+/// A sketch of unsalted tags, in which addition and subtraction are the same.
+impl Accumulator for [u32] {
+    fn apply_entries(&mut self, _: Operation, entries: &[IndexEntry]) {
+        let mut tags = [0; MAX_LEAF_ENTRIES];
+        for chunk in entries.chunks(MAX_LEAF_ENTRIES) {
+            tags.iter_mut()
+                .zip(chunk)
+                .for_each(|(tag, entry)| *tag = to_unsalted_tag(&entry.id));
+            toggle_tags(self, &tags[..chunk.len()]);
+        }
+    }
+
+    fn apply_branch(&mut self, _: Operation, branch: &Fingerprints) {
+        merge_sketch(self, &branch.sketch);
     }
 }

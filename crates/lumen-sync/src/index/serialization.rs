@@ -62,7 +62,13 @@ fn write_node(node: &Node, writer: &mut dyn Write) -> io::Result<()> {
         Content::Branch(branch) => {
             writer.write_all(&[branch.children.len() as u8])?;
             writer.write_all(&branch.fingerprints.hash.to_bytes())?;
-
+            writer.write_all(
+                branch
+                    .fingerprints
+                    .sketch
+                    .map(u32::to_le_bytes)
+                    .as_flattened(),
+            )?;
             branch
                 .children
                 .iter()
@@ -86,7 +92,9 @@ fn read_node(reader: &mut dyn Read, height: u8, last_key: &mut Option<u128>) -> 
     if height > 1 {
         let mut fingerprints = Fingerprints::EMPTY;
         fingerprints.hash = LtHash::from_bytes(&read_array(reader)?);
-
+        for sum in &mut fingerprints.sketch {
+            *sum = u32::from_le_bytes(read_array(reader)?);
+        }
         let mut children = Vec::with_capacity(length);
         for _ in 0..length {
             children.push(read_node(reader, height - 1, last_key)?);
