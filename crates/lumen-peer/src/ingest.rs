@@ -14,9 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::node::Node;
 
 /// Arrivals up to this age are proposed for exclusion from a round.
-const PROPOSED_ARRIVAL_AGE: Duration = Duration::from_secs(3);
-/// Arrivals up to this age are matched against the other side's proposals.
-const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(10);
+const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 /// How long after the start admission waits for the neighbors' clocks.
 const FIRST_NEIGHBORHOOD_TIMEOUT: Duration = Duration::from_secs(3);
@@ -69,12 +67,9 @@ impl Ingest {
         let mut arrivals = self.arrivals.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
-        let count_older = |age| arrivals.partition_point(|(time, _)| now - *time > age);
-        let start = count_older(max_age);
-        let split = count_older(PROPOSED_ARRIVAL_AGE.min(max_age));
+        let start = arrivals.partition_point(|(time, _)| now - *time > max_age);
         RecentArrivals {
-            proposed: arrivals.range(split..).map(|(_, id)| *id).collect(),
-            earlier: arrivals.range(start..split).map(|(_, id)| *id).collect(),
+            proposed: arrivals.range(start..).map(|(_, id)| *id).collect(),
         }
     }
 
@@ -195,17 +190,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn arrivals_are_classified_by_age() {
         let ingest = Ingest::default();
-        for (number, seconds) in [(0, 6), (1, 4), (2, 1)] {
+        for (number, seconds) in [(0, 1), (1, 2), (2, 1)] {
             ingest.add_arrivals(vec![create_id(number)]);
             tokio::time::advance(Duration::from_secs(seconds)).await;
         }
         let arrivals = ingest.get_recent_arrivals(Duration::MAX);
+        assert_eq!(arrivals.proposed, [create_id(1), create_id(2)]);
+        let arrivals = ingest.get_recent_arrivals(Duration::from_secs(2));
         assert_eq!(arrivals.proposed, [create_id(2)]);
-        assert_eq!(arrivals.earlier, [create_id(1)]);
-        assert_eq!(
-            ingest.get_recent_arrivals(Duration::from_secs(2)).earlier,
-            []
-        );
     }
 
     #[tokio::test(start_paused = true)]

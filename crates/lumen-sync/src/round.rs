@@ -35,8 +35,6 @@ pub struct RecentArrivals {
     /// Arrivals of the last 3 s, which both sides leave out. A side proposes none if the two lists
     /// together would exceed 250 records within the round's range.
     pub proposed: Vec<IdPrefix>,
-    /// Not read: the other side's proposals are matched against the whole index.
-    pub earlier: Vec<IdPrefix>,
 }
 
 /// The initiator's choices.

@@ -1,7 +1,7 @@
 //! Rounds between honest sides.
 
 use lumen_core::AddressRange;
-use lumen_sync::{IndexEntry, MAX_MESSAGE_BYTES, RoundOptions};
+use lumen_sync::{IndexEntry, MAX_MESSAGE_BYTES, RoundInput, RoundOptions};
 use rand::RngExt;
 
 use crate::harness::*;
@@ -161,4 +161,50 @@ fn actions_beyond_the_message_size_limit_follow_in_later_messages() {
             .all(|message| message.len() <= MAX_MESSAGE_BYTES)
     );
     assert!(outcome.sent_ids.iter().all(|ids| ids.len() == 800_000) && outcome.has_equal_digests());
+}
+
+#[test]
+fn bytes_follow_the_difference_whatever_the_set_size_and_timestamps() {
+    for (seed, record_count) in (0..5).flat_map(|seed| [(seed, 10_000), (seed, 200_000)]) {
+        let range = AddressRange::new(0xfff0_0000, 1 << 21);
+        let entries = generate_entries(&mut create_rng(seed), record_count, range, seed);
+        for (responder_missing_count, max_bytes) in [(0, 7_000), (500, 16_000)] {
+            let inputs = [
+                &entries[1000 - responder_missing_count..],
+                &entries[..record_count - responder_missing_count],
+            ]
+            .map(|entries| RoundInput {
+                range,
+                ..create_input(&[entries])
+            });
+            let outcome = run_round(&inputs, create_options(seed), false);
+            assert!(outcome.has_equal_digests(), "seed = {seed}");
+            assert!(
+                outcome.messages.len() <= 9,
+                "seed = {seed}, sizes = {:?}",
+                outcome.messages.iter().map(Vec::len).collect::<Vec<_>>()
+            );
+            assert!(
+                outcome.count_bytes() <= max_bytes,
+                "seed = {seed}, bytes = {}",
+                outcome.count_bytes()
+            );
+        }
+    }
+}
+
+#[test]
+fn missing_record_with_the_tag_of_a_shared_record_needs_no_fallback() {
+    let entries = generate_entries(&mut create_rng(0), 20_000, AddressRange::FULL, 3);
+    let mut colliding = entries[0];
+    colliding.id.0[15] ^= 1;
+    let mut inputs = [
+        create_input(&[&entries]),
+        create_input(&[&entries, &[colliding]]),
+    ];
+    for _ in 0..2 {
+        inputs.reverse();
+        let outcome = run_round(&inputs, create_options(0), false);
+        assert!(outcome.sent_ids == compute_difference(&inputs) && outcome.has_equal_digests());
+    }
 }
