@@ -14,8 +14,9 @@ use crate::network::NetworkState;
 use crate::pooled_connection::{PooledConnection, StreamLease, StreamRole};
 use crate::{ByteStream, FrameReceiver, FrameSender, NetError, Stream, TrafficMeter};
 
-/// Streams of an authenticated connection that wait for their header or for the accept queue.
-const MAX_PENDING_STREAMS: usize = 64;
+/// Streams that wait for their header or for the accept queue. Their headers are read concurrently,
+/// because a later stream can fill the connection's window before an earlier one sends its proof.
+const MAX_PENDING_STREAMS: usize = 128;
 const MAX_DRAIN_MESSAGE_BYTES: usize = 10;
 
 /// Delivers the streams of `connection` until it closes, then removes it from the pool.
@@ -26,9 +27,7 @@ pub(crate) async fn serve_connection(
     let mut pending_streams = FuturesUnordered::new();
     let mut next_stream = connection.transport.accept_stream();
     loop {
-        let has_capacity = pending_streams.is_empty()
-            || pending_streams.len() < MAX_PENDING_STREAMS
-                && connection.get_usage().is_remote_authenticated;
+        let has_capacity = pending_streams.len() < MAX_PENDING_STREAMS;
         tokio::select! {
             biased;
             Some(result) = pending_streams.next() => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lumen_core::PeerId;
-use lumen_net::{NetError, Network, NetworkSecret, Transport};
+use lumen_net::{NetError, Network, NetworkSecret, Service, Transport};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
@@ -110,4 +110,15 @@ async fn silent_connections_are_bounded_expire_and_do_not_exclude_members() {
     request_echo(&switch.start_peer(3), &address).await.unwrap();
     sleep(Duration::from_secs(15)).await;
     assert_eq!(switch.count_open_connections(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn proof_is_not_blocked_by_an_earlier_stream_without_a_header() {
+    let switch = Switch::new();
+    let (client, address) = (
+        switch.start_peer(1),
+        get_address(&serve_echo(switch.start_peer(2))),
+    );
+    let _silent_stream = client.open_stream(&address, Service::Sync).await.unwrap();
+    request_echo(&client, &address).await.unwrap();
 }

@@ -8,6 +8,7 @@ mod namespace;
 mod nat;
 mod peers;
 mod rate_limits;
+mod relay_command;
 #[cfg(target_os = "linux")]
 mod setup_cost;
 #[cfg(target_os = "linux")]

@@ -36,8 +36,10 @@ impl Topology {
             return Ok(None);
         }
         let public_segment = Namespace::create()?;
+        // Without a fixed MAC address, a new port can change it and invalidate the routers' ARP entries.
         public_segment.run_script(
-            "ip link add public up type bridge; ip address add 198.51.100.1/24 dev public",
+            "ip link add public address 02:00:00:00:00:01 up type bridge
+            ip address add 198.51.100.1/24 dev public",
         )?;
         public_segment.attach_current_thread()?;
         Ok(Some(Self {
@@ -78,13 +80,6 @@ impl Topology {
             ip link set lan up; ip address add 192.168.{number}.2/24 dev lan
             ip route add default via 192.168.{number}.1"
         ))?;
-        // A link drops packets for up to a second after it is set up.
-        for namespace in [&host, &router, &self.public_segment] {
-            namespace.run_script(
-                "while ip link show | grep -qE 'state (LOWERLAYER)?DOWN' ||
-                    bridge link | grep -qv forwarding; do sleep 0.05; done",
-            )?;
-        }
         let name = format!("home-{number}");
         let spec = PeerSpec {
             command_prefix: host.get_command_prefix().map(Into::into).into(),
