@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::NonZero;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::future::BoxFuture;
@@ -15,6 +16,8 @@ use tokio::signal::unix::{SignalKind, signal};
 const MAX_TASK_THREADS: usize = 4;
 /// The most disk jobs that run at once. Further jobs wait in a queue.
 const MAX_DISK_THREADS: usize = 64;
+/// Idle threads take jobs in turn, so a longer timeout lets rare periodic jobs keep several alive.
+const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
@@ -25,12 +28,13 @@ pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(get_core_count().min(MAX_TASK_THREADS))
         .max_blocking_threads(MAX_DISK_THREADS)
+        .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()
 }
 
 /// Runs tasks and disk jobs on the current runtime, and compute jobs on up to one thread per core.
-/// Job threads start on demand and end when idle, so an idle peer has none.
+/// Job threads start on demand and end when idle.
 pub struct ThreadPoolExecutor {
     runtime: Handle,
     /// Only its blocking pool is used. `None` only during `drop`.

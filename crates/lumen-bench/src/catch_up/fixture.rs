@@ -213,10 +213,10 @@ async fn start_network(
     });
     let mut peers = vec![founder];
     peers.extend(start_peers(other_specs.collect()).await?);
-    let cluster = LocalCluster { spec, peers };
+    let mut cluster = LocalCluster { spec, peers };
     cluster.wait_until_complete(TIMEOUT).await?;
     sleep(SETTLING_TIME).await;
-    Ok(cluster.peers)
+    Ok(std::mem::take(&mut cluster.peers))
 }
 
 fn is_store_file(name: &str) -> bool {

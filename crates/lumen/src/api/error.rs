@@ -65,7 +65,10 @@ impl IntoResponse for ApiError {
             message: self.to_string(),
         };
         let headers = extra_header.map(|(name, value)| [(name, HeaderValue::from_static(value))]);
-        (status, headers, Json(ErrorResponse { error })).into_response()
+        // The server closes a connection with an unread body, so the client must not reuse it.
+        let may_leave_body_unread = status.is_client_error() && status != StatusCode::NOT_FOUND;
+        let closure = may_leave_body_unread.then_some([(header::CONNECTION, "close")]);
+        (status, headers, closure, Json(ErrorResponse { error })).into_response()
     }
 }
 

@@ -21,7 +21,7 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the rest of a refused body is discarded. Closing at once would reset the connection
 /// before a client that is still sending has read the error.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long requests in progress may continue after the shutdown starts.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);

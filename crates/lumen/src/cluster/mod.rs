@@ -10,10 +10,12 @@ use futures::{StreamExt, TryStreamExt};
 use lumen_core::ChunkState;
 use lumen_peer::{NetworkChoice, PeerStatus};
 pub use process::{PeerProcess, PeerSpec};
+use rustix::process::Signal;
 use tokio::time::Instant;
 
 /// The most peers that start at the same time.
 const MAX_CONCURRENT_STARTS: usize = 16;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The poll interval is the time already waited divided by this, which bounds the relative error
@@ -115,6 +117,7 @@ impl LocalCluster {
     /// Starts `count` more peers and waits until each serves its API.
     pub async fn add_peers(&mut self, count: usize) -> anyhow::Result<()> {
         let final_count = self.peers.len() + count;
+        let mut last_report = Instant::now();
         while self.peers.len() < final_count {
             // A new ticket for each group spreads the joins over more contacts.
             let ticket = self.create_ticket().await?;
@@ -125,6 +128,10 @@ impl LocalCluster {
             });
             let peers = start_peers(specs.collect()).await?;
             self.peers.extend(peers);
+            if last_report.elapsed() >= PROGRESS_INTERVAL {
+                tracing::info!("started {} of {final_count} peers", self.peers.len());
+                last_report = Instant::now();
+            }
         }
         Ok(())
     }
@@ -163,6 +170,15 @@ impl LocalCluster {
             );
         }
         Ok(statuses)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // Signaling all before waiting for any keeps the rest from reacting to each failure.
+        for peer in self.iter_running_peers() {
+            let _ = peer.send_signal(Signal::KILL);
+        }
     }
 }
 

@@ -279,3 +279,25 @@ async fn bodies_beyond_the_memory_bound_are_refused_before_they_are_sent() -> Re
     })
     .await
 }
+
+#[tokio::test]
+async fn every_request_gets_a_response_under_overload() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let client = cluster.get_client(0);
+    let mut connections = Vec::new();
+    for _ in 0..4 {
+        connections.push(announce_batch(client, MAX_BATCH_BODY_BYTES).await?);
+    }
+    let clients = (0..50).map(|client_index| async move {
+        let body = Bytes::from(vec![0; 1 + client_index * 40_000]);
+        for _ in 0..10 {
+            let request = client.build_request(Method::POST, "/v1/records/batch");
+            assert_eq!(
+                get_error(client, request, body.clone()).await?,
+                "429 overloaded"
+            );
+        }
+        Ok(())
+    });
+    futures::future::try_join_all(clients).await.map(drop)
+}

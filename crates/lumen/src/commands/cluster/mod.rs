@@ -195,13 +195,14 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<(
         "Starting {peer_count} peers in {}",
         spec.directory.display()
     );
-    let cluster = LocalCluster::start(spec, peer_count).await?;
+    let mut cluster = LocalCluster::start(spec, peer_count).await?;
+    eprintln!("Waiting until every slice is complete");
     cluster.wait_until_complete(COMPLETION_TIMEOUT).await?;
     eprintln!(
         "Ready. Try: lumen status --data-dir {:?}",
         cluster.peers[0].spec.data_directory
     );
-    cluster.peers.into_iter().for_each(PeerProcess::detach);
+    cluster.peers.drain(..).for_each(PeerProcess::detach);
     Ok(())
 }
 
