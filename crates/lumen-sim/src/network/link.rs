@@ -119,7 +119,10 @@ impl Link {
     ) -> Instant {
         let (now, receiver) = (Instant::now(), 1 - sender);
         let payload_bytes = match &frame {
-            Frame::Stream(_, StreamFrame::Data(data)) => data.len() as u64,
+            Frame::Stream(stream_id, StreamFrame::Data(data)) => {
+                self.trace_payload(*stream_id, data.len() as u64);
+                data.len() as u64
+            }
             _ => 0,
         };
         // Frames sent at one instant share packets.
@@ -229,6 +232,18 @@ impl Link {
 
     fn network(&self) -> &SimulatedNetwork {
         &self.endpoints[CLIENT].network
+    }
+
+    fn trace_payload(&self, stream_id: StreamId, byte_count: u64) {
+        if let Some(trace) = &mut self.network().state.lock().traced_streams {
+            let mut peer_ids = self.endpoints.each_ref().map(|endpoint| endpoint.peer_id);
+            peer_ids.sort();
+            *trace
+                .entry(peer_ids)
+                .or_default()
+                .entry((self.id, stream_id))
+                .or_default() += byte_count;
+        }
     }
 
     fn count_bytes(&self, state: &mut LinkState, sender: Side, byte_count: u64) {

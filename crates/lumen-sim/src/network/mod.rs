@@ -19,6 +19,7 @@ use std::time::Duration;
 
 pub(crate) use endpoint::{Endpoint, SimulatedTransport};
 use link::{Link, LinkEvent};
+use lumen_core::PeerId;
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -92,6 +93,9 @@ pub struct SimulatedNetwork {
     state: Mutex<NetworkState>,
 }
 
+/// Payload bytes by link ID and stream.
+type StreamBytes = BTreeMap<(u64, stream::StreamId), u64>;
+
 struct NetworkState {
     rng: Xoshiro256PlusPlus,
     /// Events by their due time in milliseconds since `start`, the resolution of tokio's timers.
@@ -105,6 +109,8 @@ struct NetworkState {
     allocated_address_count: u32,
     handshake_count: u64,
     event_count: u64,
+    /// While a trace runs, the payload bytes of each stream, by its two peers in ID order.
+    traced_streams: Option<BTreeMap<[PeerId; 2], StreamBytes>>,
 }
 
 impl SimulatedNetwork {
@@ -123,6 +129,7 @@ impl SimulatedNetwork {
                 allocated_address_count: 0,
                 handshake_count: 0,
                 event_count: 0,
+                traced_streams: None,
             }),
         });
         tokio::spawn(EventDriver(network.clone()).deliver_events());
@@ -182,6 +189,23 @@ impl SimulatedNetwork {
     /// The number of frames and transport timers scheduled so far.
     pub fn get_event_count(&self) -> u64 {
         self.state.lock().event_count
+    }
+
+    /// Starts counting the payload bytes of every stream.
+    pub(crate) fn start_stream_trace(&self) {
+        self.state.lock().traced_streams = Some(BTreeMap::new());
+    }
+
+    /// Ends the trace and returns the payload bytes of each stream between `peer_ids`.
+    pub(crate) fn finish_stream_trace(&self, mut peer_ids: [PeerId; 2]) -> Vec<u64> {
+        peer_ids.sort();
+        let streams = self
+            .state
+            .lock()
+            .traced_streams
+            .take()
+            .and_then(|mut trace| trace.remove(&peer_ids));
+        streams.unwrap_or_default().into_values().collect()
     }
 
     /// Whether packets from `source` reach `destination`.

@@ -17,7 +17,7 @@ use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FINAL_READ_COUNT: usize = 20;
-const FINAL_ROUND_COUNT: usize = 4;
+const FINAL_ROUND_COUNT: usize = 8;
 
 type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
 
@@ -154,11 +154,19 @@ async fn send_final_requests(cluster: &Cluster<'_>) {
             .map(|peer| workload::read_random_record(cluster, peer)),
     )
     .await;
+    let network = cluster.simulation.network();
     for peer in peers.iter().take(FINAL_ROUND_COUNT) {
+        network.start_stream_trace();
         if let Some(Ok(report)) = peer
             .call_peer(async |peer| peer.sync_with_peer(None).await)
             .await
         {
+            // The report counts the whole connection, so it measures the round only if that was alone.
+            let stream_bytes = network.finish_stream_trace([peer.peer_id(), report.peer_id]);
+            tracing::info!(?report, ?stream_bytes, "requested round");
+            if stream_bytes.len() > 1 {
+                continue;
+            }
             cluster.simulation.record_observation(Observation::Round {
                 peer_id: peer.peer_id(),
                 record_count: report.records_sent + report.records_received,
