@@ -139,8 +139,5 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
     let executor = node.executor();
     executor.spawn_detached(dispatch::run_dispatch_loop(node.clone()));
     executor.spawn_detached(dispatch::run_retry_loop(node.clone()));
-    // A recheck pushes records beyond the quorum.
-    if node.config.is_push_enabled {
-        executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
-    }
+    executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
 }

@@ -143,7 +143,9 @@ async fn recheck_group(node: &Arc<Node>, group: Group) {
     let check = Attempt::start(node, &holders, Batch::from_ids(ids));
     let mut counts = check.collect_machine_counts(ACKNOWLEDGEMENT_TIMEOUT).await;
     let is_missing = |(id, count): &mut (IdPrefix, usize)| {
-        *count < count_holder_machines(node, &holders, id, ChunkState::Partial)
+        // Without push, a record is sent again only to restore its quorum.
+        (node.config.is_push_enabled || *count < QUORUM_MACHINE_COUNT)
+            && *count < count_holder_machines(node, &holders, id, ChunkState::Partial)
     };
     let mut missing: Vec<_> = counts.extract_if(.., is_missing).collect();
     if !missing.is_empty()
