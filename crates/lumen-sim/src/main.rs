@@ -17,6 +17,7 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const PROGRESS_SEED_COUNT: usize = 100;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 3;
 
 /// Deterministic simulator and history checker. Exits with 1 on any violation.
@@ -117,9 +118,17 @@ fn run_seed(seed: u64) -> Option<(Scenario, Report)> {
 
 fn run_campaign(seeds: Vec<Range<u64>>) -> bool {
     let start = Instant::now();
+    let report_progress = |(index, seed): (usize, u64)| {
+        if index > 0 && index.is_multiple_of(PROGRESS_SEED_COUNT) {
+            eprintln!("{index} seeds started after {:.0?}", start.elapsed());
+        }
+        seed
+    };
     let results: Vec<_> = seeds
         .into_iter()
         .flatten()
+        .enumerate()
+        .map(report_progress)
         .par_bridge()
         .map(run_seed)
         .collect();

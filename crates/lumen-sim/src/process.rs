@@ -11,6 +11,7 @@ use lumen_store::FileSystem;
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::executor::{RunState, SimulatedExecutor};
 use crate::network::{Endpoint, SimulatedTransport};
@@ -26,6 +27,7 @@ pub struct Process {
     pub(crate) executor: Arc<SimulatedExecutor>,
     endpoints: Arc<Mutex<Vec<Arc<Endpoint>>>>,
     rng_seed: [u8; 32],
+    pub(crate) started_at: Instant,
 }
 
 impl Process {
@@ -44,6 +46,7 @@ impl Process {
             executor: Arc::new(SimulatedExecutor::new(span, rng.random())),
             endpoints: Arc::default(),
             rng_seed: rng.random(),
+            started_at: Instant::now(),
         }
     }
 

@@ -52,6 +52,15 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
                 report.add_violation(Property::Convergence, time, message);
             }
             if time >= deadline
+                && peer
+                    .slices
+                    .get_values(interval)
+                    .all(|slice| slice.range().is_empty())
+            {
+                let message = format!("peer {peer_id:?} still has no slice after {elapsed:.0?}");
+                report.add_violation(Property::Convergence, time, message);
+            }
+            if time >= deadline
                 && let Some(address) = find_address_always_syncing(peer, interval)
             {
                 let message = format!(

@@ -1,30 +1,45 @@
 //! Upholds the assumption of one surviving address between any two groups of peers.
 //!
 //! Faults can erase or move every peer that a group ever knew. No protocol can reconnect such a
-//! group, so its operator passes a new ticket. Peers that merely forgot an address get none.
+//! group, so its operator passes a new ticket. An address survives if it is in a contacts file, or
+//! if both peers have kept running since they were neighbors, however long a partition lasted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use lumen_core::PeerId;
 use lumen_peer::NetworkChoice;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::SimulatedPeer;
 
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// For each peer, every address that was ever in its ticket or its neighborhood.
+/// For each peer, when each address was last in its ticket or its neighborhood.
 #[derive(Default)]
-pub(super) struct ContactGraph(BTreeMap<PeerId, BTreeSet<(SocketAddr, PeerId)>>);
+pub(super) struct ContactGraph(BTreeMap<PeerId, BTreeMap<(SocketAddr, PeerId), Instant>>);
 
 impl ContactGraph {
     fn has_edge(&self, peer: &SimulatedPeer, contact: &SimulatedPeer) -> bool {
-        self.0
+        let contact_id = contact.peer_id();
+        let seen_at = self
+            .0
             .get(&peer.peer_id())
-            .is_some_and(|contacts| contacts.contains(&(contact.address(), contact.peer_id())))
+            .and_then(|contacts| contacts.get(&(contact.address(), contact_id)));
+        let is_stored = || {
+            peer.disk().read_files().iter().any(|(name, content)| {
+                name.starts_with("contacts")
+                    && content.array_windows().any(|bytes| *bytes == contact_id.0)
+            })
+        };
+        seen_at.is_some_and(|seen_at| {
+            [peer, contact]
+                .iter()
+                .all(|side| side.process().started_at <= *seen_at)
+                || is_stored()
+        })
     }
 
     /// Returns the connected components of `peers`, largest first.
@@ -53,6 +68,7 @@ pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
 }
 
 fn sample_contacts(cluster: &Cluster<'_>) {
+    let now = Instant::now();
     let graph = &mut cluster.contact_graph.borrow_mut().0;
     for peer in cluster.simulation.get_online_peers() {
         let (neighbors, ticket_contacts) =
@@ -61,8 +77,9 @@ fn sample_contacts(cluster: &Cluster<'_>) {
             .iter()
             .map(|neighbor| &neighbor.address)
             .chain(&ticket_contacts);
-        let contacts = addresses
-            .filter_map(|address| Some((*address.socket_addresses.first()?, address.peer_id)));
+        let contacts = addresses.filter_map(|address| {
+            Some(((*address.socket_addresses.first()?, address.peer_id), now))
+        });
         graph.entry(peer.peer_id()).or_default().extend(contacts);
     }
 }
