@@ -4,6 +4,7 @@ mod catch_up;
 mod check;
 mod fault_runner;
 mod history;
+mod import_export;
 mod link_shaper;
 mod machine;
 mod plan;
@@ -29,6 +30,8 @@ enum Command {
     Check(check::Arguments),
     /// Time a returning peer's catch-up and check every record
     CatchUp(catch_up::Arguments),
+    /// Time import and export on a local cluster and check every row
+    ImportExport(import_export::Arguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
     Roofline(roofline::Arguments),
 }
@@ -40,6 +43,7 @@ fn main() -> anyhow::Result<()> {
         Command::Summarize(arguments) => summary::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::CatchUp(arguments) => catch_up::run_command(arguments),
+        Command::ImportExport(arguments) => import_export::run_command(arguments),
         Command::Roofline(arguments) => roofline::run_command(arguments),
     }
 }

@@ -7,13 +7,20 @@ const TICKS_PER_SECOND: f64 = 100.0;
 
 /// Reads the resident anonymous memory in MiB.
 pub fn read_anonymous_mib(pid: u32) -> anyhow::Result<f64> {
+    read_memory_mib(pid, "RssAnon:")
+}
+
+/// Reads the highest resident memory so far in MiB.
+pub fn read_peak_resident_mib(pid: u32) -> anyhow::Result<f64> {
+    read_memory_mib(pid, "VmHWM:")
+}
+
+fn read_memory_mib(pid: u32, label: &str) -> anyhow::Result<f64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let mut words = status
-        .split_whitespace()
-        .skip_while(|&word| word != "RssAnon:");
+    let mut words = status.split_whitespace().skip_while(|&word| word != label);
     Ok(words
         .nth(1)
-        .context("the process has no RssAnon")?
+        .with_context(|| format!("the process status has no {label}"))?
         .parse::<f64>()?
         / 1024.0)
 }

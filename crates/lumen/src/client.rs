@@ -11,7 +11,7 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use lumen_core::{
-    PeerId, Record, RecordId, Timestamp, VerifiedRecord, append_to_record_stream,
+    AddressRange, PeerId, Record, RecordId, Timestamp, VerifiedRecord, append_to_record_stream,
     split_record_stream,
 };
 use lumen_peer::PeerStatus;
@@ -22,12 +22,14 @@ use serde::de::DeserializeOwned;
 use crate::api::{
     Coverage, ErrorDetail, ErrorResponse, Invite, LeaveResult, ListParameters, NEXT_CURSOR_HEADER,
     PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, UNCOVERED_RANGES_HEADER,
-    WriteResult,
+    WriteListParameters, WriteResult, WriteSession,
 };
 use crate::data_directory;
 
 /// Shorter than the server's, so that no request is sent on a connection that it is closing.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_OVERLOAD_RETRY_COUNT: usize = 3600;
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +51,9 @@ pub enum ClientError {
         /// The code and message.
         error: ErrorDetail,
     },
+    /// A listing that must be complete is not.
+    #[error("too few holders of address {:08x} answered", .0.start())]
+    Uncovered(AddressRange),
     /// The response violates the API.
     #[error("the peer's response is invalid: {0}")]
     InvalidResponse(String),
@@ -59,6 +64,7 @@ impl ClientError {
     pub fn code(&self) -> Option<&str> {
         match self {
             Self::Api { error, .. } => Some(&error.code),
+            Self::Uncovered(_) => Some("unavailable"),
             _ => None,
         }
     }
@@ -133,11 +139,30 @@ impl Client {
         records: &[Bytes],
         timeout: Duration,
     ) -> Result<Vec<WriteResult>, ClientError> {
+        self.write_session_records(None, records, timeout).await
+    }
+
+    /// Starts a write session. Afterward, the peer stores no batch of an earlier one.
+    pub async fn start_write_session(&self) -> Result<WriteSession, ClientError> {
+        self.request_json(Method::POST, "/v1/write-session", Bytes::new())
+            .await
+    }
+
+    /// Like [`Client::write_records`], but the peer refuses the batch if `session` has ended.
+    pub async fn write_session_records(
+        &self,
+        session: Option<WriteSession>,
+        records: &[Bytes],
+        timeout: Duration,
+    ) -> Result<Vec<WriteResult>, ClientError> {
         let mut stream = Vec::new();
         for record in records {
             append_to_record_stream(&mut stream, record);
         }
-        let path = format!("/v1/records/batch?timeout_ms={}", timeout.as_millis());
+        let mut path = format!("/v1/records/batch?timeout_ms={}", timeout.as_millis());
+        if let Some(WriteSession { session }) = session {
+            path += &format!("&session={session}");
+        }
         let response = self
             .send_request(self.build_request(Method::POST, &path), stream.into())
             .await?;
@@ -171,9 +196,25 @@ impl Client {
         &self,
         parameters: &ListParameters,
     ) -> Result<RecordPage<Record>, ClientError> {
+        self.read_page("/v1/records", parameters).await
+    }
+
+    /// Reads one page of the records that were written through this peer.
+    pub async fn list_writes(
+        &self,
+        parameters: &WriteListParameters,
+    ) -> Result<RecordPage<Record>, ClientError> {
+        self.read_page("/v1/writes", parameters).await
+    }
+
+    async fn read_page(
+        &self,
+        path: &str,
+        parameters: &impl serde::Serialize,
+    ) -> Result<RecordPage<Record>, ClientError> {
         let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
         let request = self
-            .build_request(Method::GET, &format!("/v1/records?{query}"))
+            .build_request(Method::GET, &format!("{path}?{query}"))
             .header(header::ACCEPT, RECORD_STREAM_MEDIA_TYPE);
         let response = require_success(self.send_request(request, Bytes::new()).await?)?;
         parse_stream_page(&response).map_err(ClientError::from_invalid_response)
@@ -306,6 +347,21 @@ impl Client {
             .await?;
         serde_json::from_slice(response.body()).map_err(|cause| parse_error(&response, cause))
     }
+}
+
+/// Repeats `send_request` while the peer answers `overloaded`, for up to 30 minutes.
+pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>>>(
+    send_request: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    for _ in 0..MAX_OVERLOAD_RETRY_COUNT {
+        match send_request().await {
+            Err(error) if error.code() == Some("overloaded") => {
+                tokio::time::sleep(OVERLOAD_RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+    send_request().await
 }
 
 /// Returns the error in `response`, or else `cause` as an invalid response.

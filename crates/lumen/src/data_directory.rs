@@ -13,6 +13,7 @@ use rustix::process::Pid;
 
 const API_ADDRESS_FILE: &str = "api-address";
 const API_TOKEN_FILE: &str = "api-token";
+const IMPORTED_KEY_FILE: &str = "author-key-imported";
 const PID_FILE: &str = "pid";
 const TOKEN_BYTES: usize = 32;
 
@@ -61,6 +62,17 @@ pub fn read_api_address(directory: &Path) -> io::Result<Option<SocketAddr>> {
 /// Reads the PID of the peer; `None` unless a peer runs in `directory` now.
 pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
     Ok(read_published_value(&directory.join(PID_FILE))?.and_then(Pid::from_raw))
+}
+
+/// Records durably that the author may have written records through another peer.
+pub(crate) fn mark_author_key_imported(directory: &Path) -> io::Result<()> {
+    File::create(directory.join(IMPORTED_KEY_FILE))?;
+    File::open(directory)?.sync_all()
+}
+
+/// Whether [`mark_author_key_imported`] was called for `directory`.
+pub(crate) fn is_author_key_imported(directory: &Path) -> io::Result<bool> {
+    directory.join(IMPORTED_KEY_FILE).try_exists()
 }
 
 /// Replaces a file atomically with a locked one that only its owner can read.

@@ -4,6 +4,7 @@ mod absence;
 mod coverage;
 mod hedging;
 mod listing;
+mod listing_step;
 mod message;
 mod record;
 mod scan;
@@ -60,7 +61,7 @@ pub struct ListQuery {
 pub struct RecordPage {
     /// Distinct records in ID order.
     pub records: Vec<VerifiedRecord>,
-    /// Ranges passed by this page for which no complete holder answered. `records` may still have
+    /// Ranges passed by this page for which too few holders answered. `records` may still have
     /// some of their records.
     pub uncovered_ranges: Vec<AddressRange>,
     /// `None` after the last page. A page can be empty and still have a cursor.

@@ -29,7 +29,7 @@ pub(super) fn get_last_address(range: AddressRange, address: Address) -> Option<
 }
 
 /// The highest ID up to which `slice` is complete from `address` on.
-pub(super) fn get_last_complete_id(slice: &Slice, address: Address) -> Option<IdPrefix> {
+fn get_last_complete_id(slice: &Slice, address: Address) -> Option<IdPrefix> {
     let mut complete = slice
         .chunks()
         .iter()

@@ -30,7 +30,7 @@ use crate::byte_budget::ByteBudget;
 use crate::node::Node;
 
 /// The machines, other than the author's, that must acknowledge a record before it is saved.
-const QUORUM_MACHINE_COUNT: usize = 3;
+pub(crate) const QUORUM_MACHINE_COUNT: usize = 3;
 /// The machines, other than the author's, that must acknowledge a record to end its rechecks.
 const TARGET_MACHINE_COUNT: usize = 7;
 /// The memory of all client requests in progress; further ones are refused as overloaded.

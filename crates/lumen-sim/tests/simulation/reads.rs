@@ -225,3 +225,33 @@ fn record_of_the_other_side_is_never_not_found_during_or_after_a_partition() {
         );
     });
 }
+
+#[test]
+fn listing_right_after_a_save_is_exact_or_names_the_range() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation
+            .add_configured_peers(12, |config| config.is_push_enabled = false)
+            .await;
+        let mut records = Vec::new();
+        for _ in 0..40 {
+            records.extend(simulation.create_records(1, 100));
+            peers[0].save_records(&records[records.len() - 1..]).await;
+            assert_eq!(
+                list_all_pages(&peers[11], UNFILTERED_QUERY).await,
+                (get_sorted_ids(&records), Vec::new())
+            );
+        }
+        peers[1..3].iter().for_each(SimulatedPeer::suspend);
+        assert_eq!(
+            list_all_pages(&peers[11], UNFILTERED_QUERY).await,
+            (get_sorted_ids(&records), Vec::new())
+        );
+        peers[3..6].iter().for_each(SimulatedPeer::suspend);
+        assert!(
+            !list_all_pages(&peers[11], UNFILTERED_QUERY)
+                .await
+                .1
+                .is_empty()
+        );
+    });
+}

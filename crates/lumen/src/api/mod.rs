@@ -6,6 +6,7 @@ mod error;
 mod extract;
 mod local_ids;
 mod metrics;
+mod own_records;
 mod reads;
 mod server;
 mod types;
@@ -43,6 +44,8 @@ pub(crate) struct ApiState {
     request_permits: Semaphore,
     body_byte_permits: Semaphore,
     id_listing_permits: Arc<Semaphore>,
+    /// Each batch of the current session holds a read lock.
+    write_session: tokio::sync::RwLock<Option<u32>>,
 }
 
 type SharedState = axum::extract::State<Arc<ApiState>>;
@@ -56,6 +59,8 @@ fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(writes::write_payload, reads::list_records))
         .routes(routes!(writes::write_batch))
         .routes(routes!(writes::get_write_result))
+        .routes(routes!(own_records::list_writes))
+        .routes(routes!(own_records::start_write_session))
         .routes(routes!(reads::read_record))
         .routes(routes!(local_ids::list_local_ids))
         .routes(routes!(control::get_status))
@@ -101,6 +106,7 @@ pub(crate) fn build_router(
         shutdown,
         request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
         body_byte_permits: Semaphore::new(MAX_BUFFERED_BODY_BYTES),
+        write_session: Default::default(),
         id_listing_permits: Arc::new(Semaphore::new(local_ids::MAX_CONCURRENT_LISTINGS)),
     });
     Router::from(build_described_routes())

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
-use lumen_core::{Address, IdPrefix, Timestamp, append_to_record_stream};
+use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp, append_to_record_stream};
 use lumen_peer::reads::ListQuery;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -111,18 +111,26 @@ fn encode_json_page(page: lumen_peer::reads::RecordPage) -> Response {
 }
 
 fn encode_stream_page(page: lumen_peer::reads::RecordPage) -> Response {
+    let records = page.records.iter().map(|record| &**record);
+    encode_record_stream(records, &page.uncovered_ranges, page.next_cursor)
+}
+
+pub(super) fn encode_record_stream<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+    uncovered_ranges: &[AddressRange],
+    next_cursor: Option<IdPrefix>,
+) -> Response {
     let mut stream = Vec::new();
-    for record in &page.records {
+    for record in records {
         append_to_record_stream(&mut stream, record.bytes());
     }
     (
         [(header::CONTENT_TYPE, RECORD_STREAM_MEDIA_TYPE)],
         [(
             UNCOVERED_RANGES_HEADER,
-            serde_json::json!(page.uncovered_ranges).to_string(),
+            serde_json::json!(uncovered_ranges).to_string(),
         )],
-        page.next_cursor
-            .map(|cursor| [(NEXT_CURSOR_HEADER, cursor.to_string())]),
+        next_cursor.map(|cursor| [(NEXT_CURSOR_HEADER, cursor.to_string())]),
         stream,
     )
         .into_response()

@@ -137,12 +137,31 @@ pub struct ListParameters {
     pub limit: Option<usize>,
 }
 
+/// The position of one page of the records that were written through this peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct WriteListParameters {
+    /// The previous page's next cursor.
+    #[param(value_type = Option<String>)]
+    pub cursor: Option<IdPrefix>,
+    /// List only the records that are not yet saved.
+    pub pending: bool,
+}
+
+/// The response of `POST /v1/write-session`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct WriteSession {
+    /// A fencing token for batches, valid until the next session starts or the peer restarts.
+    pub session: u32,
+}
+
 /// One page of the network's records, in ID order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RecordPage<R> {
     /// The records. A page can be empty and still have a successor.
     pub records: Vec<R>,
-    /// The ranges of this page for which no complete holder answered.
+    /// The ranges of this page in which records may be missing, because too few holders answered.
     pub uncovered_ranges: Vec<AddressRange>,
     /// The `cursor` of the next page; null after the last page.
     pub next_cursor: Option<IdPrefix>,

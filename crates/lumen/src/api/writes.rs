@@ -45,6 +45,16 @@ pub(super) struct PayloadParameters {
     timeout_ms: Option<u32>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BatchParameters {
+    /// How long to wait for other peers; by default 30,000.
+    timeout_ms: Option<u32>,
+    /// Refuse the batch unless this is the current write session.
+    session: Option<u32>,
+}
+
 /// Sign a payload with the peer's author key and save it.
 #[utoipa::path(
     post, path = "/v1/records", params(PayloadParameters),
@@ -84,7 +94,7 @@ pub(super) async fn write_payload(
 
 /// Save signed records. The response has one write result per record, in order, as JSON Lines.
 #[utoipa::path(
-    post, path = "/v1/records/batch", params(TimeoutParameters),
+    post, path = "/v1/records/batch", params(BatchParameters),
     request_body(content_type = "application/vnd.lumen.record-stream", description = "Up to 16 MiB"),
     responses(
         (status = 200, description = "All are saved", body = WriteResult, content_type = "application/jsonl"),
@@ -95,14 +105,30 @@ pub(super) async fn write_payload(
 )]
 pub(super) async fn write_batch(
     state: SharedState,
-    Parameters(parameters): Parameters<TimeoutParameters>,
+    Parameters(parameters): Parameters<BatchParameters>,
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
     let (stream, _permit) = read_body(&state, body, MAX_BATCH_BODY_BYTES).await?;
-    let results = state
-        .peer
-        .write_records(split_batch(stream)?, parameters.get_timeout())
-        .await?;
+    let BatchParameters {
+        timeout_ms,
+        session,
+    } = parameters;
+    let (records, timeout) = (
+        split_batch(stream)?,
+        TimeoutParameters { timeout_ms }.get_timeout(),
+    );
+    let results = match session {
+        None => state.peer.write_records(records, timeout).await?,
+        // A disconnect cancels this handler but not its disk job, so a task holds the session lock.
+        Some(session) => tokio::spawn(write_session_batch(
+            state.clone(),
+            session,
+            records,
+            timeout,
+        ))
+        .await
+        .expect("the task is never aborted")?,
+    };
     let status = if results
         .iter()
         .all(|result| result.status == writes::WriteStatus::Saved)
@@ -121,6 +147,21 @@ pub(super) async fn write_batch(
         .run_compute_job(move || encode_results(results))
         .await;
     Ok((status, [(header::CONTENT_TYPE, "application/jsonl")], lines))
+}
+
+async fn write_session_batch(
+    state: SharedState,
+    session: u32,
+    records: Vec<Bytes>,
+    timeout: Duration,
+) -> Result<Vec<writes::WriteResult>, ApiError> {
+    let current_session = state.write_session.read().await;
+    if *current_session != Some(session) {
+        return Err(ApiError::InvalidRequest(format!(
+            "write session {session} has ended"
+        )));
+    }
+    Ok(state.peer.write_records(records, timeout).await?)
 }
 
 /// Counts the entries before splitting, because 16 MiB can hold 4 million empty ones.

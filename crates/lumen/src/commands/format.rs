@@ -1,6 +1,7 @@
 //! Text forms of values in the output of commands.
 
 use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressStyle};
 use lumen_core::{AddressRange, ChunkState, RING_LENGTH};
 
 pub(super) fn format_bytes(byte_count: u64) -> String {
@@ -79,4 +80,10 @@ pub(super) fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, Strin
             .into_iter()
             .map(|(label, value)| [label.into(), value]),
     )
+}
+
+/// A progress bar on stderr, if that is a terminal. Dropping it clears it.
+pub(super) fn create_progress_bar(length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left");
+    ProgressBar::new(length).with_style(style.expect("the template is valid"))
 }

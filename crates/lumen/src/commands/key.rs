@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::input::read_input;
 use super::{Context, Outcome};
+use crate::data_directory::mark_author_key_imported;
 
 /// The text form is this prefix, the seed and the public key, which detects a mistyped digit.
 const TEXT_PREFIX: &str = "lumen-author-key-v1:";
@@ -89,6 +90,7 @@ fn import_key(context: &Context, path: &Path) -> anyhow::Result<()> {
         eprintln!("The previous key is kept in {}.", path.display());
         backup_file = Some(path.display().to_string());
     }
+    mark_author_key_imported(&directory)?;
     Identity::write_author_key(&files, &key)?;
     context.print_result(
         &json!({"author": author, "backup_file": backup_file}),

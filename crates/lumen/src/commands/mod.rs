@@ -4,8 +4,10 @@ mod cluster;
 mod completions;
 mod coverage;
 mod demo;
+mod export;
 mod format;
 mod get;
+mod import;
 mod input;
 mod invite;
 mod key;
@@ -56,6 +58,10 @@ enum Command {
     Put(put::Arguments),
     /// Print the payload of a record
     Get(get::Arguments),
+    /// Save each row of a file as a record
+    Import(import::Arguments),
+    /// Write the network's records as JSON Lines, CSV or a backup
+    Export(export::Arguments),
     /// Show this peer's state and problems
     Status,
     /// List this peer's online neighbors
@@ -92,6 +98,8 @@ impl Command {
             Self::Invite => invite::run_command(context).await,
             Self::Put(arguments) => put::run_command(context, arguments).await,
             Self::Get(arguments) => get::run_command(context, arguments).await,
+            Self::Import(arguments) => import::run_command(context, arguments).await,
+            Self::Export(arguments) => export::run_command(context, arguments).await,
             Self::Status => status::run_command(context).await,
             Self::Peers => peers::run_command(context).await,
             Self::Coverage => coverage::run_command(context).await,

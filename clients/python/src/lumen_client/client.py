@@ -1,0 +1,217 @@
+"""A synchronous client of the HTTP API."""
+
+import fcntl
+import itertools
+import json
+import re
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import httpx
+
+from .errors import AddressRange, IncompleteListingError, LumenError
+from .record import Record, decode_record_stream, encode_record_stream
+
+BATCH_BYTES = 2 << 20
+PAGE_RECORD_COUNT = 1000
+# The timeout of a request, in addition to the time that the peer waits for a save.
+REQUEST_TIMEOUT_S = 60.0
+MAX_OVERLOAD_RETRY_COUNT = 60
+OVERLOAD_RETRY_INTERVAL_S = 1.0
+
+
+@dataclass(frozen=True)
+class Replica:
+    """A peer that acknowledged a write."""
+
+    peer_id: str
+    machine_id: str
+
+
+@dataclass(frozen=True)
+class WriteResult:
+    """The state of one write. The peer retries a pending one; a refused one has an `error`."""
+
+    id: str
+    status: Literal["saved", "pending", "refused"]
+    replicas: tuple[Replica, ...]
+    error: LumenError | None
+
+
+class Client:
+    """A client of the peer at `address` (`IP:PORT`). Failed requests raise `LumenError`."""
+
+    def __init__(self, address: str, token: str) -> None:
+        self._http = httpx.Client(
+            base_url=f"http://{address}",
+            headers={
+                "Authorization": f"Bearer {token}",
+                "Accept": "application/vnd.lumen.record-stream",
+            },
+            # A proxy from the environment would receive the token.
+            trust_env=False,
+        )
+
+    @classmethod
+    def from_data_directory(cls, data_directory: str | Path) -> "Client":
+        """Creates a client of the peer that now runs in `data_directory`."""
+        directory = Path(data_directory).expanduser()
+        address = _read_locked_file(directory / "api-address")
+        if address is None:
+            raise LumenError("connection_failed", f"no peer is running in {directory}")
+        return cls(address, (directory / "api-token").read_text().strip())
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._http.close()
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the fields of `GET /v1/status`."""
+        return dict(self._send_request("GET", "/v1/status").json())
+
+    def write_record(self, record: Record, timeout_s: float = 30.0) -> WriteResult:
+        """Submits `record` and waits up to `timeout_s` for the save. Repeating it is harmless."""
+        return self.write_records([record], timeout_s)[0]
+
+    def write_records(
+        self, records: Iterable[Record], timeout_s: float = 30.0
+    ) -> list[WriteResult]:
+        """Returns one result per record, in order. `timeout_s` applies to each batch of 2 MiB."""
+        results: list[WriteResult] = []
+        for batch in _split_into_batches(records):
+            response = self._send_request(
+                "POST",
+                "/v1/records/batch",
+                {"timeout_ms": round(timeout_s * 1000)},
+                encode_record_stream(batch),
+                REQUEST_TIMEOUT_S + timeout_s,
+            )
+            results += (_parse_write_result(json.loads(line)) for line in response.iter_lines())
+        return results
+
+    def get_write_result(self, record_id: str) -> WriteResult | None:
+        """Returns the state of an earlier write, or `None` if this peer never took the record."""
+        response = self._get_by_id("/v1/writes", record_id)
+        return None if response is None else _parse_write_result(response.json())
+
+    def read_record(self, record_id: str) -> Record | None:
+        """Returns `None` for a confirmed absence. An unconfirmed one raises `unavailable`."""
+        response = self._get_by_id("/v1/records", record_id)
+        if response is None:
+            return None
+        record = Record(response.content)
+        if record.id != record_id.lower():
+            raise LumenError("invalid_response", f"expected record {record_id}, got {record.id}")
+        return record
+
+    def list_records(
+        self, *, since_us: int | None = None, until_us: int | None = None, author: str | None = None
+    ) -> Iterator[Record]:
+        """Yields the network's records with timestamps in `[since_us, until_us)`, in ID order.
+
+        Raises `IncompleteListingError` after the last record if any range was uncovered.
+        """
+        parameters = {
+            "since_us": since_us,
+            "until_us": until_us,
+            "author": author,
+            "limit": PAGE_RECORD_COUNT,
+        }
+        uncovered_ranges: list[AddressRange] = []
+        while True:
+            response = self._send_request("GET", "/v1/records", parameters)
+            yield from decode_record_stream(response.content)
+            for fields in json.loads(response.headers["lumen-uncovered-ranges"]):
+                uncovered_ranges.append(AddressRange(fields["start"], fields["length"]))
+            parameters["cursor"] = response.headers.get("lumen-next-cursor")
+            if parameters["cursor"] is None:
+                break
+        if uncovered_ranges:
+            raise IncompleteListingError(uncovered_ranges)
+
+    def _get_by_id(self, path: str, record_id: str) -> httpx.Response | None:
+        if not re.fullmatch("[0-9a-fA-F]{64}", record_id):
+            raise LumenError("invalid_request", f"record_id {record_id!r} is not 64 hex digits")
+        try:
+            return self._send_request("GET", f"{path}/{record_id.lower()}")
+        except LumenError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def _send_request(
+        self,
+        method: str,
+        path: str,
+        parameters: Mapping[str, int | str | None] | None = None,
+        body: bytes | None = None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+    ) -> httpx.Response:
+        query = {name: value for name, value in (parameters or {}).items() if value is not None}
+        for retry_count in itertools.count():
+            try:
+                response = self._http.request(
+                    method, path, params=query, content=body, timeout=timeout_s
+                )
+            except httpx.RequestError as error:
+                raise LumenError("connection_failed", f"{method} {path}: {error}") from error
+            if response.status_code != 429 or retry_count == MAX_OVERLOAD_RETRY_COUNT:
+                break
+            time.sleep(OVERLOAD_RETRY_INTERVAL_S)
+        # Pending and refused writes have an error status, but a body of write results.
+        if response.is_success or response.headers.get("content-type") == "application/jsonl":
+            return response
+        try:
+            api_error = _parse_error(response.json()["error"])
+        except (ValueError, KeyError, TypeError):
+            api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")
+        raise api_error
+
+
+def _read_locked_file(path: Path) -> str | None:
+    """Returns `None` unless a running peer holds the lock, so no token goes to a reused port."""
+    try:
+        file = path.open()
+    except FileNotFoundError:
+        return None
+    with file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return file.read().strip()
+    return None
+
+
+def _split_into_batches(records: Iterable[Record]) -> Iterator[list[Record]]:
+    batch: list[Record] = []
+    batch_bytes = 0
+    for record in records:
+        batch.append(record)
+        batch_bytes += len(record.encoded)
+        if batch_bytes >= BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+    if batch:
+        yield batch
+
+
+def _parse_error(fields: Mapping[str, str]) -> LumenError:
+    return LumenError(fields["code"], fields["message"])
+
+
+def _parse_write_result(fields: Mapping[str, Any]) -> WriteResult:
+    return WriteResult(
+        id=fields["id"],
+        status=fields["status"],
+        replicas=tuple(Replica(peer["peer_id"], peer["machine_id"]) for peer in fields["replicas"]),
+        error=_parse_error(fields["error"]) if "error" in fields else None,
+    )

@@ -1,0 +1,29 @@
+"""The exceptions of this package."""
+
+from typing import NamedTuple
+
+
+class LumenError(Exception):
+    """An invalid record or a failed request.
+
+    `code` is an error code of the HTTP API, `connection_failed` or `invalid_response`.
+    """
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+class AddressRange(NamedTuple):
+    """The addresses `[start, start + length)` modulo 2^32."""
+
+    start: int
+    length: int
+
+
+class IncompleteListingError(LumenError):
+    """A listing has ended, but may lack records in `uncovered_ranges`."""
+
+    def __init__(self, uncovered_ranges: list[AddressRange]) -> None:
+        super().__init__("unavailable", f"too few holders answered for {uncovered_ranges}")
+        self.uncovered_ranges = uncovered_ranges

@@ -1,0 +1,119 @@
+"""The record format, version 1, and record streams."""
+
+import secrets
+import struct
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from blake3 import blake3
+from nacl.signing import SigningKey
+
+from .errors import LumenError
+from .zip215 import verify_signature
+
+MAX_PAYLOAD_BYTES = 65_536
+RECORD_VERSION = 1
+SIGNATURE_BYTES = 64
+SIGNATURE_CONTEXT = b"lumen-record-v1"
+# Version, author and timestamp.
+HEADER = struct.Struct(">B32sq")
+LENGTH_PREFIX_BYTES = 4
+
+
+@dataclass(frozen=True)
+class Record:
+    """A verified record. Construction raises `LumenError` unless `encoded` is a valid one."""
+
+    encoded: bytes
+
+    def __post_init__(self) -> None:
+        payload_bytes = len(self.encoded) - HEADER.size - SIGNATURE_BYTES
+        if payload_bytes < 0:
+            raise LumenError("malformed_record", f"the record has only {len(self.encoded)} bytes")
+        if payload_bytes > MAX_PAYLOAD_BYTES:
+            raise LumenError(
+                "record_too_large",
+                f"the payload has {payload_bytes} bytes, but the maximum is {MAX_PAYLOAD_BYTES}",
+            )
+        if self.encoded[0] != RECORD_VERSION:
+            raise LumenError("malformed_record", f"record version {self.encoded[0]} is unknown")
+        message = SIGNATURE_CONTEXT + self.encoded[:-SIGNATURE_BYTES]
+        signature = self.encoded[-SIGNATURE_BYTES:]
+        if not verify_signature(bytes.fromhex(self.author), message, signature):
+            raise LumenError("invalid_signature", f"the signature of record {self.id} is not valid")
+
+    @property
+    def id(self) -> str:
+        """The hash of the record, in hexadecimal."""
+        return blake3(self.encoded).hexdigest()
+
+    @property
+    def address(self) -> int:
+        """The record's address on the ring."""
+        return int(self.id[:8], 16)
+
+    @property
+    def author(self) -> str:
+        """The author's public key, in hexadecimal."""
+        return bytes.hex(HEADER.unpack_from(self.encoded)[1])
+
+    @property
+    def timestamp_us(self) -> int:
+        """Microseconds since the Unix epoch."""
+        return int(HEADER.unpack_from(self.encoded)[2])
+
+    @property
+    def payload(self) -> bytes:
+        """The opaque payload."""
+        return self.encoded[HEADER.size : -SIGNATURE_BYTES]
+
+
+class AuthorKey:
+    """An Ed25519 signing key, made from a secret `seed` of 32 bytes."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._key = SigningKey(seed)
+
+    @classmethod
+    def generate(cls) -> "AuthorKey":
+        """Creates a random key."""
+        return cls(secrets.token_bytes(32))
+
+    @property
+    def seed(self) -> bytes:
+        """The secret from which the key can be restored."""
+        return bytes(self._key)
+
+    @property
+    def author(self) -> str:
+        """The public key, in hexadecimal."""
+        return bytes(self._key.verify_key).hex()
+
+    def sign_record(self, payload: bytes, timestamp_us: int | None = None) -> Record:
+        """Signs `payload`. `timestamp_us` defaults to the local clock."""
+        if timestamp_us is None:
+            timestamp_us = time.time_ns() // 1000
+        if not -(2**63) <= timestamp_us < 2**63:
+            raise LumenError("malformed_record", f"timestamp_us {timestamp_us} exceeds 64 bits")
+        content = HEADER.pack(RECORD_VERSION, bytes(self._key.verify_key), timestamp_us) + payload
+        return Record(content + self._key.sign(SIGNATURE_CONTEXT + content).signature)
+
+
+def encode_record_stream(records: Iterable[Record]) -> bytes:
+    """Precedes each record with its length."""
+    return b"".join(
+        len(record.encoded).to_bytes(LENGTH_PREFIX_BYTES, "big") + record.encoded
+        for record in records
+    )
+
+
+def decode_record_stream(stream: bytes) -> Iterator[Record]:
+    """Verifies and yields each record of `stream`."""
+    end = 0
+    while end < len(stream):
+        start = end + LENGTH_PREFIX_BYTES
+        end = start + int.from_bytes(stream[end:start], "big")
+        if end > len(stream):
+            raise LumenError("malformed_record", "the record stream is truncated")
+        yield Record(stream[start:end])

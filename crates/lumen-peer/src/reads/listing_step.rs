@@ -1,0 +1,232 @@
+//! One step of a listing: the records of a range in which all addresses have the same holders.
+//!
+//! One complete holder returns the records. A save needs only 3 holders, so that one may still lack a
+//! saved record. Every other holder therefore compares a digest, and returns its records if they
+//! differ. With at most 2 machines silent, the answers include one of each saved record's 3 replicas.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use lumen_core::{Address, ChunkState, IdPrefix, RecordId, VerifiedRecord};
+use lumen_net::{NetError, decode_batch};
+use tokio::time::timeout;
+
+use super::coverage::get_last_unknown_address;
+use super::hedging::ask_hedged;
+use super::message::{Request, ScanRequest, ScanResponse, send_request};
+use super::scan::{compute_id_digest, get_last_address, get_last_id, scan_local_records};
+use crate::holder_selection::{rank_holders, report_failure};
+use crate::ingest::verify_records;
+use crate::membership::{Freshness, Holders, PeerRecord};
+use crate::node::Node;
+use crate::writes::QUORUM_MACHINE_COUNT;
+
+/// The time for a scan and its transfer before another holder is asked as well.
+const SCAN_TRANSFER_TIME: Duration = Duration::from_millis(1500);
+/// The comparison ends after this long without an answer.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(4);
+/// The wait for the last 2 machines, which matter only if other replicas have failed.
+const LAST_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The verified records from a request's `first_id` to `last_id`, distinct and in ID order.
+pub(super) struct Scan {
+    pub last_id: IdPrefix,
+    pub records: Vec<VerifiedRecord>,
+}
+
+impl Scan {
+    pub fn new(last_id: IdPrefix, mut records: Vec<VerifiedRecord>) -> Self {
+        records.retain(|record| record.id().prefix() <= last_id);
+        records.sort_by_key(|record| record.id());
+        records.dedup_by_key(|record| record.id());
+        Self { last_id, records }
+    }
+
+    /// The union, as far as both scans reach.
+    fn merge(mut self, mut other: Self) -> Self {
+        self.records.append(&mut other.records);
+        Self::new(self.last_id.min(other.last_id), self.records)
+    }
+}
+
+/// Scans from `request.first_id` on, and returns whether enough holders answered.
+pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> (Scan, bool) {
+    let address = request.first_id.address();
+    // A cached look-up could lack the holders that acknowledged a recent save.
+    let holders = node
+        .membership
+        .find_holders(address, Freshness::Fresh)
+        .await
+        .ok();
+    let last_address = holders
+        .as_ref()
+        .and_then(|holders| get_last_equivalent_address(holders, address));
+    request.last_id = request.last_id.min(get_last_id(
+        last_address.unwrap_or_else(|| get_last_unknown_address(node, address)),
+    ));
+    let mut sources = holders.map_or(Vec::new(), |holders| rank_holders(node, &holders));
+    sources.retain(|holder| holder.slice.get_state_at(address).is_some());
+
+    let scan = scan_complete_holder(node, &mut sources, request).await;
+    let has_complete_holder = scan.is_some();
+    let scan = scan.unwrap_or_else(|| Scan::new(request.last_id, Vec::new()));
+    let comparison = ScanRequest {
+        last_id: scan.last_id,
+        requires_complete: false,
+        known_digest: Some(compute_id_digest(
+            scan.records.iter().map(|record| record.id().prefix()),
+        )),
+        ..request
+    };
+    let ((remote_scans, has_enough_answers), local_scan) = join(
+        compare_holders(node, &sources, comparison, &scan.records),
+        scan_own_store(node, comparison, &scan.records),
+    )
+    .await;
+    (
+        remote_scans
+            .into_iter()
+            .chain(local_scan)
+            .fold(scan, Scan::merge),
+        has_complete_holder && has_enough_answers,
+    )
+}
+
+/// The last address from `address` on that has the same holders in the same states.
+fn get_last_equivalent_address(holders: &Holders, address: Address) -> Option<Address> {
+    let chunks = holders
+        .peers
+        .iter()
+        .flat_map(|holder| holder.slice.chunks());
+    let boundaries = chunks.flat_map(|chunk| [chunk.range.start(), chunk.range.end()]);
+    let last_addresses = boundaries
+        .filter(|&boundary| boundary > address)
+        .map(|boundary| boundary - 1);
+    last_addresses
+        .chain([get_last_address(holders.range, address)?])
+        .min()
+}
+
+/// Prefers the own store. Removes the holder that answered from `sources`.
+async fn scan_complete_holder(
+    node: &Node,
+    sources: &mut Vec<Arc<PeerRecord>>,
+    request: ScanRequest,
+) -> Option<Scan> {
+    if let Some(scan) = scan_own_store(node, request, &[]).await {
+        return Some(scan);
+    }
+    let mut complete_holders = sources.clone();
+    complete_holders.retain(|holder| {
+        holder.slice.get_state_at(request.first_id.address()) == Some(ChunkState::Complete)
+    });
+    let (peer_id, scan) = ask_hedged(node, &complete_holders, SCAN_TRANSFER_TIME, |holder| {
+        scan_holder(node, holder, request, &[])
+    })
+    .await?;
+    sources.retain(|holder| holder.peer_id() != peer_id);
+    Some(scan)
+}
+
+/// Returns what `sources` have besides `known_records`, and whether the silent ones are too few to
+/// have saved a record alone.
+async fn compare_holders(
+    node: &Node,
+    sources: &[Arc<PeerRecord>],
+    request: ScanRequest,
+    known_records: &[VerifiedRecord],
+) -> (Vec<Scan>, bool) {
+    let mut requests = FuturesUnordered::new();
+    for holder in sources {
+        requests.push(async move {
+            (
+                holder.peer_id(),
+                scan_holder(node, holder, request, known_records).await,
+            )
+        });
+    }
+    let is_below_quorum = |holders: &[Arc<PeerRecord>]| {
+        BTreeSet::from_iter(holders.iter().map(|holder| &holder.machine_id)).len()
+            < QUORUM_MACHINE_COUNT
+    };
+    let mut silent_holders = sources.to_vec();
+    let mut scans = Vec::new();
+    loop {
+        let duration = if is_below_quorum(&silent_holders) {
+            LAST_ANSWERS_TIMEOUT
+        } else {
+            COMPARISON_TIMEOUT
+        };
+        let Ok(Some((peer_id, scan))) = timeout(duration, requests.next()).await else {
+            break;
+        };
+        silent_holders.retain(|holder| scan.is_none() || holder.peer_id() != peer_id);
+        scans.extend(scan);
+    }
+    for holder in &silent_holders {
+        report_failure(node, holder.peer_id(), &NetError::Timeout);
+    }
+    (scans, is_below_quorum(&silent_holders))
+}
+
+async fn scan_own_store(
+    node: &Node,
+    request: ScanRequest,
+    known_records: &[VerifiedRecord],
+) -> Option<Scan> {
+    let (last_id, records) = scan_local_records(node, request).await?;
+    let encoded = records
+        .iter()
+        .map(|record| record.bytes().clone())
+        .collect();
+    verify_scan(node, request, last_id, encoded, known_records).await
+}
+
+async fn scan_holder(
+    node: &Node,
+    holder: &PeerRecord,
+    request: ScanRequest,
+    known_records: &[VerifiedRecord],
+) -> Option<Scan> {
+    let ScanResponse { last_id, batch } =
+        send_request(node, holder, Request::Scan(request)).await?;
+    let encoded = match batch {
+        Some(batch) => node
+            .executor()
+            .run_compute_job(move || decode_batch(&batch))
+            .await
+            .ok()?,
+        None => Vec::new(),
+    };
+    verify_scan(node, request, last_id, encoded, known_records).await
+}
+
+/// Verifies and returns the records that are not among `known_records`, which are in ID order.
+/// `None` if any part of the response is forged or does not answer `request`.
+async fn verify_scan(
+    node: &Node,
+    request: ScanRequest,
+    last_id: IdPrefix,
+    mut encoded: Vec<Bytes>,
+    known_records: &[VerifiedRecord],
+) -> Option<Scan> {
+    if !known_records.is_empty() {
+        encoded.retain(|bytes| {
+            known_records
+                .binary_search_by_key(&RecordId::from_record_bytes(bytes), |record| record.id())
+                .is_err()
+        });
+    }
+    let results = verify_records(node, encoded).await.into_iter();
+    let records = results
+        .map(|result| result.ok().filter(|record| request.matches_record(record)))
+        .collect::<Option<_>>()?;
+    (request.first_id..=request.last_id)
+        .contains(&last_id)
+        .then(|| Scan::new(last_id, records))
+}

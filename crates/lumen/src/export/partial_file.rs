@@ -1,0 +1,177 @@
+//! The resumable output of an export: `FILE.partial` and `FILE.checkpoint`.
+
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use lumen_core::IdPrefix;
+use serde::{Deserialize, Serialize};
+
+use super::encoding::convert_to_csv;
+use super::{ExportFormat, ExportQuery, ExportReport};
+
+const CHECKPOINT_VERSION: u32 = 1;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The first `byte_count` bytes of the partial file are durable and hold all records below `cursor`.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
+    version: u32,
+    query: ExportQuery,
+    cursor: IdPrefix,
+    byte_count: u64,
+    record_count: u64,
+}
+
+pub(super) struct PartialFile {
+    file: File,
+    query: ExportQuery,
+    output_path: PathBuf,
+    partial_path: PathBuf,
+    checkpoint_path: PathBuf,
+    next_checkpoint_at: Instant,
+}
+
+impl PartialFile {
+    /// Returns the file, and the cursor and report with which an interrupted export resumes.
+    pub fn open(
+        output_path: &Path,
+        query: ExportQuery,
+    ) -> anyhow::Result<(Self, Option<IdPrefix>, ExportReport)> {
+        let output_path = std::path::absolute(output_path)?;
+        ensure!(
+            !output_path.try_exists()?,
+            "{} exists: delete it, or choose another --output",
+            output_path.display()
+        );
+        let partial_path = output_path.with_added_extension("partial");
+        let checkpoint_path = output_path.with_added_extension("checkpoint");
+        let file = File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(&partial_path);
+        let file = file.with_context(|| format!("cannot create {}", partial_path.display()))?;
+        file.try_lock()
+            .with_context(|| format!("another export is writing {}", partial_path.display()))?;
+        let checkpoint = read_checkpoint(&checkpoint_path, query, file.metadata()?.len())
+            .with_context(|| {
+                format!(
+                    "cannot resume the export; to restart it, delete {}",
+                    checkpoint_path.display()
+                )
+            })?;
+        file.set_len(
+            checkpoint
+                .as_ref()
+                .map_or(0, |checkpoint| checkpoint.byte_count),
+        )?;
+        let mut report = ExportReport::default();
+        if let Some(checkpoint) = &checkpoint {
+            report.record_count = checkpoint.record_count;
+            tracing::info!(
+                "resuming after {} records; the export covers what was saved before its first start",
+                report.record_count
+            );
+        }
+        let partial_file = Self {
+            file,
+            query,
+            output_path,
+            partial_path,
+            checkpoint_path,
+            next_checkpoint_at: Instant::now(),
+        };
+        Ok((
+            partial_file,
+            checkpoint.map(|checkpoint| checkpoint.cursor),
+            report,
+        ))
+    }
+
+    pub fn append_content(&mut self, content: &[u8]) -> anyhow::Result<()> {
+        self.file
+            .write_all(content)
+            .with_context(|| format!("cannot write {}", self.partial_path.display()))
+    }
+
+    pub fn save_checkpoint_if_due(
+        &mut self,
+        cursor: IdPrefix,
+        record_count: u64,
+    ) -> anyhow::Result<()> {
+        if Instant::now() < self.next_checkpoint_at {
+            return Ok(());
+        }
+        self.file.sync_data()?;
+        let byte_count = self.file.metadata()?.len();
+        let checkpoint = Checkpoint {
+            version: CHECKPOINT_VERSION,
+            query: self.query,
+            cursor,
+            byte_count,
+            record_count,
+        };
+        write_atomically(&self.checkpoint_path, |file| {
+            Ok(file.write_all(&serde_json::to_vec(&checkpoint)?)?)
+        })?;
+        self.next_checkpoint_at = Instant::now() + CHECKPOINT_INTERVAL;
+        Ok(())
+    }
+
+    /// Creates the durable output file and removes the other two.
+    pub fn finish_output(self) -> anyhow::Result<()> {
+        if self.query.format == ExportFormat::Csv {
+            write_atomically(&self.output_path, |output| {
+                convert_to_csv(&self.file, output)
+            })?;
+            std::fs::remove_file(&self.partial_path)?;
+        } else {
+            self.file.sync_all()?;
+            std::fs::rename(&self.partial_path, &self.output_path)?;
+        }
+        if self.checkpoint_path.try_exists()? {
+            std::fs::remove_file(&self.checkpoint_path)?;
+        }
+        Ok(File::open(self.output_path.with_file_name(""))?.sync_all()?)
+    }
+}
+
+fn read_checkpoint(
+    path: &Path,
+    query: ExportQuery,
+    partial_bytes: u64,
+) -> anyhow::Result<Option<Checkpoint>> {
+    let checkpoint: Checkpoint = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        content => serde_json::from_slice(&content?)?,
+    };
+    ensure!(
+        checkpoint.version == CHECKPOINT_VERSION,
+        "the checkpoint has the unknown version {}",
+        checkpoint.version
+    );
+    ensure!(
+        checkpoint.query == query,
+        "it was started with another --since, --until, --author or --format"
+    );
+    ensure!(
+        checkpoint.byte_count <= partial_bytes,
+        "the partial file is truncated"
+    );
+    Ok(Some(checkpoint))
+}
+
+/// The temporary name is fixed, so that the next run replaces what a killed one left.
+fn write_atomically(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let temporary_path = path.with_added_extension("lumen-tmp");
+    let mut file = File::create(&temporary_path)?;
+    write_content(&mut file)?;
+    file.sync_all()?;
+    Ok(std::fs::rename(temporary_path, path)?)
+}

@@ -1,0 +1,33 @@
+//! Publishes each row of a file as one record.
+//!
+//! Publication cannot be undone, so it has two steps. [`validate_file`] reads the whole file into a
+//! temporary file of payloads. [`import_rows`] compares those with the author's earlier records,
+//! and signs and saves the new ones.
+
+mod archive;
+mod columns;
+mod dates;
+mod delimited;
+mod duplicates;
+mod json_lines;
+mod layout;
+mod lines;
+mod options;
+mod publication;
+mod rows;
+mod submission;
+mod table;
+#[cfg(test)]
+mod tests;
+mod validation;
+
+pub use options::*;
+pub use publication::{ImportReport, import_rows};
+pub use validation::{FileSummary, ValidatedFile, validate_file};
+
+/// Restarts `progress` for a phase of `length` steps.
+fn start_phase(progress: &indicatif::ProgressBar, name: &'static str, length: u64) {
+    progress.reset();
+    progress.set_length(length);
+    progress.set_message(name);
+}

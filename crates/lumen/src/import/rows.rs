@@ -1,0 +1,179 @@
+//! Checks the rows of every format, and collects their payloads and errors.
+
+use std::fs::File;
+use std::io::{BufWriter, Seek};
+
+use anyhow::{Context, bail, ensure};
+use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
+
+use super::columns::{ColumnError, is_private_column, normalize_name};
+use super::dates::TimestampColumn;
+use super::duplicates::RowDigest;
+use super::{FileSummary, ImportFormat, ImportOptions, PrivateColumns, ValidatedFile};
+use crate::payload::encode_object;
+use crate::record_file::write_entry;
+
+/// The validation ends at this many invalid rows.
+const MAX_ERROR_COUNT: usize = 10;
+const PREVIEW_ROW_COUNT: usize = 5;
+
+pub(super) struct RowCollector<'a> {
+    pub options: &'a ImportOptions,
+    pub summary: FileSummary,
+    entries: BufWriter<File>,
+    digests: Vec<RowDigest>,
+    line_numbers: Vec<u64>,
+    timestamp_column: TimestampColumn,
+    errors: Vec<String>,
+}
+
+impl<'a> RowCollector<'a> {
+    pub fn new(options: &'a ImportOptions, format: ImportFormat) -> anyhow::Result<Self> {
+        Ok(Self {
+            options,
+            summary: FileSummary {
+                format,
+                ..FileSummary::default()
+            },
+            entries: BufWriter::new(
+                tempfile::tempfile().context("cannot create a temporary file in TMPDIR")?,
+            ),
+            digests: Vec::new(),
+            line_numbers: Vec::new(),
+            timestamp_column: TimestampColumn::new(options)?,
+            errors: Vec::new(),
+        })
+    }
+
+    /// Runs `add_row` and records its error. Fails if the validation should not continue.
+    pub fn check_row(
+        &mut self,
+        line_number: u64,
+        add_row: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        match add_row(self).with_context(|| format!("line {line_number}")) {
+            Err(error) if !error.is::<ColumnError>() && !error.is::<std::io::Error>() => {
+                self.errors.push(format!("{error:#}"));
+                ensure!(
+                    self.errors.len() < MAX_ERROR_COUNT,
+                    "stopped after {MAX_ERROR_COUNT} errors"
+                );
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Adds a row of column names and texts.
+    pub fn add_table_row(
+        &mut self,
+        line_number: u64,
+        mut cells: Vec<(&str, &str)>,
+    ) -> anyhow::Result<()> {
+        match self.options.private_columns {
+            Some(PrivateColumns::Include) => {}
+            Some(PrivateColumns::Drop) => cells.retain(|(name, _)| !is_private_column(name)),
+            None => {
+                if let Some((name, _)) = cells
+                    .iter()
+                    .find(|(name, text)| is_private_column(name) && !text.trim().is_empty())
+                {
+                    bail!(ColumnError::Private(name.to_string()));
+                }
+            }
+        }
+        self.add_payload(line_number, &cells, &encode_object(cells.iter().copied()))
+    }
+
+    /// Adds `payload`, which encodes `cells`, unless every cell is blank.
+    pub fn add_payload(
+        &mut self,
+        line_number: u64,
+        cells: &[(&str, impl AsRef<str>)],
+        payload: &[u8],
+    ) -> anyhow::Result<()> {
+        if cells
+            .iter()
+            .all(|(_, text)| text.as_ref().trim().is_empty())
+        {
+            return Ok(());
+        }
+        ensure!(
+            payload.len() <= MAX_PAYLOAD_BYTES,
+            RecordError::PayloadTooLarge(payload.len())
+        );
+        if let Some(name) = &self.options.timestamp_column {
+            let (name, text) = find_timestamp_cell(cells, name)?;
+            self.timestamp_column
+                .add_cell(line_number, name, text.as_ref())?;
+        }
+        if self.summary.first_rows.len() < PREVIEW_ROW_COUNT {
+            self.summary.add_preview_row(cells);
+        }
+        self.digests.push(RowDigest::from_cells(
+            cells.iter().map(|(name, text)| (*name, text)),
+        ));
+        self.line_numbers.push(line_number);
+        self.add_entry(payload)
+    }
+
+    /// Adds a payload, or a signed record of a backup.
+    pub fn add_entry(&mut self, entry: &[u8]) -> anyhow::Result<()> {
+        self.summary.row_count += 1;
+        write_entry(&mut self.entries, entry).context("cannot write a temporary file in TMPDIR")
+    }
+
+    /// Reports all errors, the last of which is that of `read_result`.
+    pub fn finish_validation(
+        mut self,
+        read_result: anyhow::Result<()>,
+        admission_limit: Timestamp,
+    ) -> anyhow::Result<ValidatedFile> {
+        self.errors
+            .extend(read_result.err().map(|error| format!("{error:#}")));
+        ensure!(self.errors.is_empty(), "{}", self.errors.join("\n"));
+        ensure!(self.summary.row_count > 0, "the file has no data rows");
+        let timestamps = self.timestamp_column.into_timestamps()?;
+        if let Some(row_index) = timestamps
+            .iter()
+            .position(|&timestamp| timestamp > admission_limit)
+        {
+            bail!(
+                "line {}: column {:?}: {} is more than 5 minutes in the future. Correct it, or pass --time-zone for local times",
+                self.line_numbers[row_index],
+                self.options.timestamp_column.as_deref().unwrap_or_default(),
+                jiff::Timestamp::from_microsecond(timestamps[row_index].0)?
+            );
+        }
+        let mut entries = self.entries.into_inner()?;
+        entries.rewind()?;
+        Ok(ValidatedFile {
+            summary: self.summary,
+            entries,
+            digests: self.digests,
+            line_numbers: self.line_numbers,
+            timestamps,
+        })
+    }
+}
+
+/// Finds the column `name`, or else the only one that differs from it in case or punctuation.
+fn find_timestamp_cell<'a, T>(
+    cells: &'a [(&'a str, T)],
+    name: &str,
+) -> Result<&'a (&'a str, T), ColumnError> {
+    let mut similar_cells = cells
+        .iter()
+        .filter(|cell| normalize_name(cell.0).eq(normalize_name(name)));
+    let exact_cell = cells.iter().find(|cell| cell.0 == name);
+    exact_cell
+        .or_else(|| {
+            similar_cells
+                .next()
+                .filter(|_| similar_cells.next().is_none())
+        })
+        .ok_or_else(|| ColumnError::UnknownTimestampColumn {
+            name: name.into(),
+            columns: cells.iter().map(|cell| cell.0.into()).collect(),
+        })
+}

@@ -1,0 +1,110 @@
+//! Sends batches of records to the peer.
+
+use std::io::{self, BufRead};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::bail;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use lumen_core::MIN_RECORD_BYTES;
+use tokio::sync::mpsc;
+
+use crate::api::{WriteSession, WriteStatus};
+use crate::client::{Client, retry_while_overloaded};
+use crate::record_file::read_entry;
+
+const BATCH_BYTES: usize = 2 << 20;
+const CONCURRENT_BATCH_COUNT: usize = 4;
+const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Applies while a save is unlikely, so that an offline peer takes a file at the speed of its disk.
+const OFFLINE_SAVE_TIMEOUT: Duration = Duration::from_millis(100);
+/// Gives a peer that has just started the time to find its neighbors.
+const STARTUP_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUIRED_MACHINE_COUNT: usize = 4;
+
+/// Appends the entries for one request to `batch`, which stays empty at the end of the file.
+pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> io::Result<()> {
+    let mut batch_bytes = 0;
+    while batch_bytes < BATCH_BYTES
+        && let Some(entry) = read_entry(reader)?
+    {
+        batch_bytes += entry.len() + MIN_RECORD_BYTES;
+        batch.push(entry);
+    }
+    Ok(())
+}
+
+/// Submits the records that `create_records` makes of each batch of `entries`, on a blocking
+/// thread. Returns the number that are pending.
+pub(super) async fn submit_entries(
+    client: &Client,
+    session: WriteSession,
+    mut entries: impl BufRead + Send + 'static,
+    mut create_records: impl FnMut(Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> + Send + 'static,
+    progress: &ProgressBar,
+) -> anyhow::Result<usize> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let producer = tokio::task::spawn_blocking(move || {
+        loop {
+            let mut batch = Vec::new();
+            read_batch(&mut entries, &mut batch)?;
+            if batch.is_empty() || sender.blocking_send(create_records(batch)?).is_err() {
+                return anyhow::Ok(());
+            }
+        }
+    });
+    let pending_count = AtomicUsize::new(0);
+    stream::poll_fn(move |context| receiver.poll_recv(context))
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |records| {
+            submit_batch(client, session, records, &pending_count, progress)
+        })
+        .await?;
+    producer.await??;
+    Ok(pending_count.into_inner())
+}
+
+async fn submit_batch(
+    client: &Client,
+    session: WriteSession,
+    records: Vec<Bytes>,
+    pending_count: &AtomicUsize,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    if records.is_empty() {
+        return Ok(());
+    }
+    let timeout = if has_enough_machines(client).await? {
+        SAVE_TIMEOUT
+    } else if pending_count.load(Ordering::Relaxed) == 0 {
+        STARTUP_SAVE_TIMEOUT
+    } else {
+        OFFLINE_SAVE_TIMEOUT
+    };
+    for result in
+        retry_while_overloaded(|| client.write_session_records(Some(session), &records, timeout))
+            .await?
+    {
+        if let Some(error) = result.error {
+            bail!("record {} is refused: {}", result.id, error.message);
+        }
+        if result.status == WriteStatus::Pending {
+            pending_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+    progress.inc(records.len() as u64);
+    Ok(())
+}
+
+async fn has_enough_machines(client: &Client) -> anyhow::Result<bool> {
+    let (status, neighbors) = tokio::try_join!(client.get_status(), client.list_peers())?;
+    let machine_ids = neighbors
+        .peers
+        .into_iter()
+        .map(|peer| peer.machine_id)
+        .chain([status.machine_id]);
+    Ok(!status.is_paused
+        && std::collections::BTreeSet::from_iter(machine_ids).len() >= REQUIRED_MACHINE_COUNT)
+}
