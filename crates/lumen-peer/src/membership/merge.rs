@@ -21,6 +21,8 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 const ROUNDS_PER_CONTACT_PROBE: usize = 4;
 /// The own position is looked up through a distant peer once in this many rounds.
 const ROUNDS_PER_DISTANT_PROBE: usize = 60;
+/// A large network as a whole probes a permanent contact about every 5 s.
+const PERMANENT_PROBE_FACTOR: f64 = 0.125;
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;
 
@@ -99,9 +101,12 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
         }
         // Many peers share the permanent contacts. Scaling by the known fraction of the ring keeps
         // the load on each of those independent of the network size.
-        let known_fraction = state.view.known_range().length() as f64 / RING_LENGTH as f64;
+        let probability = match state.view.known_range() {
+            AddressRange::FULL => 1.0,
+            range => PERMANENT_PROBE_FACTOR * range.length() as f64 / RING_LENGTH as f64,
+        };
         if phase == ROUNDS_PER_CONTACT_PROBE / 2
-            && environment.with_rng(|rng| rng.random_bool(known_fraction))
+            && environment.with_rng(|rng| rng.random_bool(probability))
         {
             let permanent = contacts.from_tickets.iter().chain(&contacts.public);
             addresses.extend(select_in_rotation(state, permanent, cycle));
