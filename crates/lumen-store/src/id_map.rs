@@ -1,6 +1,7 @@
 //! A compact ordered map from record IDs to small values, with copy-on-write clones.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use lumen_core::IdPrefix;
@@ -35,14 +36,17 @@ fn search_bucket<V>(bucket: &[(IdPrefix, V)], id: &IdPrefix) -> Result<usize, us
 }
 
 impl<V: Copy> IdMap<V> {
-    /// Collects entries that are in ascending ID order.
-    pub fn from_sorted<E>(
-        entries: impl Iterator<Item = Result<(IdPrefix, V), E>>,
-    ) -> Result<Self, E> {
+    /// Collects `entries`, or fails unless they are in ascending ID order.
+    pub fn from_sorted(
+        entries: impl Iterator<Item = io::Result<(IdPrefix, V)>>,
+    ) -> io::Result<Self> {
         let mut map = Self::default();
         let mut bucket = Vec::new();
         let mut entries = entries.peekable();
         while let Some(entry) = entries.next().transpose()? {
+            if matches!(entries.peek(), Some(Ok((id, _))) if *id <= entry.0) {
+                return Err(io::Error::other(format!("ID {} is out of order", entry.0)));
+            }
             let key = get_bucket_key(&entry.0);
             bucket.push(entry);
             if !matches!(entries.peek(), Some(Ok((id, _))) if get_bucket_key(id) == key) {

@@ -84,9 +84,20 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<(Catalog
             "snapshot version {version} is not supported"
         )));
     }
-    let mut encoded_metadata = vec![0; u64::from_le_bytes(reader.read_field()?) as usize];
+    let metadata_bytes = u64::from_le_bytes(reader.read_field()?);
+    if metadata_bytes > file_length {
+        return Err(io::Error::other(format!(
+            "metadata length {metadata_bytes} exceeds the snapshot"
+        )));
+    }
+    let mut encoded_metadata = vec![0; metadata_bytes as usize];
     reader.read_exact(&mut encoded_metadata)?;
     let metadata: Metadata = postcard::from_bytes(&encoded_metadata).map_err(io::Error::other)?;
+    if !metadata.files.is_within_limits() {
+        return Err(io::Error::other(
+            "the snapshot's file table has a value out of range",
+        ));
+    }
     let mut catalog = Catalog::default();
     catalog.files = metadata.files;
     catalog.totals = metadata.totals;

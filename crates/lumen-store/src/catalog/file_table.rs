@@ -4,6 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::location::MAX_FILE_NUMBER;
+
+/// Above every length and counter of a real file, and low enough that no sum of them overflows.
+const MAX_COUNTER_VALUE: u64 = 1 << 40;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FileState {
     /// The durable length, which excludes the last commit frame.
@@ -27,6 +32,19 @@ pub(crate) struct FileTable {
 }
 
 impl FileTable {
+    /// Whether a deserialized table has only file numbers and counters that a store can produce.
+    pub fn is_within_limits(&self) -> bool {
+        let is_valid = |(number, file): (u32, &FileState)| {
+            let counters = [&file.length, &file.reference_count, &file.garbage_bytes];
+            number < self.next_file_number
+                && counters
+                    .into_iter()
+                    .chain(file.tombstone_bytes.values())
+                    .all(|value| *value <= MAX_COUNTER_VALUE)
+        };
+        self.next_file_number <= MAX_FILE_NUMBER + 1 && self.iter().all(is_valid)
+    }
+
     pub fn get(&self, file_number: u32) -> Option<&FileState> {
         self.files.get(&file_number)
     }
@@ -65,7 +83,7 @@ impl FileTable {
 
     pub fn release_reference(&mut self, file_number: u32, garbage_bytes: u64) {
         self.update_file(file_number, |file| {
-            file.reference_count -= 1;
+            file.reference_count = file.reference_count.saturating_sub(1);
             file.garbage_bytes += garbage_bytes;
         });
     }
