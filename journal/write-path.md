@@ -5,7 +5,7 @@ peers, each peer writes only once in 13 s, so handshakes dominate. An import is 
 megabytes per second, and duplicates dominate.
 
 Simulated figures come from `cargo run --release -p lumen-sim --example request_cost` (home links, 80 ms round trip,
-0.075 requests per peer-second, one seed). Real ones come from the `write_throughput` example of `lumen`: 32 processes
+0.075 requests per peer-second, one seed). Real ones come from the `write_throughput` example at 43fbcdb, which `lumen-bench import-export` replaced: 32 processes
 with fsync, built without LTO, on 32 cores that other work kept at a load average of 70 and more.
 
 ## Delegated push

@@ -6,7 +6,7 @@ use anyhow::ensure;
 
 use crate::export::{CSV_METADATA_COLUMNS, JSON_METADATA_NAMES};
 
-const MAX_COLUMN_COUNT: usize = 4096;
+pub(super) const MAX_COLUMN_COUNT: usize = 4096;
 
 /// The characters by which names are compared: `eventDate`, `event_date` and `Event Date` are equal.
 pub(super) fn normalize_name(name: &str) -> impl Iterator<Item = char> {

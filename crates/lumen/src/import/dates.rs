@@ -72,7 +72,9 @@ impl TimestampColumn {
             .retain(|interpretation| get_value(interpretation).is_some());
         for interpretation in &mut self.interpretations {
             let value = get_value(interpretation);
-            interpretation.timestamps.extend(value);
+            interpretation
+                .timestamps
+                .extend(value.map(|time| Timestamp(time.as_microsecond())));
         }
         if values[0] != values[1] {
             self.ambiguous_cell
@@ -94,7 +96,11 @@ impl TimestampColumn {
 }
 
 /// A year, a month, a day or an ISO 8601 interval stands for its start.
-fn parse_timestamp(text: &str, order: DateOrder, default_zone: &TimeZone) -> Option<Timestamp> {
+pub(super) fn parse_timestamp(
+    text: &str,
+    order: DateOrder,
+    default_zone: &TimeZone,
+) -> Option<jiff::Timestamp> {
     let is_interval = |(start, end): &(&str, &str)| {
         start.contains('-') || start.len() == 4 && end.len() == 4 && !end.contains('/')
     };
@@ -124,11 +130,7 @@ fn parse_timestamp(text: &str, order: DateOrder, default_zone: &TimeZone) -> Opt
         "Z" | "z" | "UTC" | "GMT" => TimeZone::UTC,
         offset => TimeZone::fixed(parse_any_format(&OFFSET_FORMATS, offset)?.offset()?),
     };
-    Some(Timestamp(
-        zone.to_timestamp(date.to_datetime(time))
-            .ok()?
-            .as_microsecond(),
-    ))
+    zone.to_timestamp(date.to_datetime(time)).ok()
 }
 
 fn parse_date(text: &str, order: DateOrder) -> Option<jiff::civil::Date> {

@@ -2,71 +2,14 @@
 //!
 //! The records are the only state, so nothing can disagree with them after a crash.
 
-use std::hash::{DefaultHasher, Hasher};
+use std::fs::File;
+use std::io::{self, BufReader, Seek};
 
-use lumen_core::{Record, Timestamp};
+use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
 
-use super::columns::{is_private_column, normalize_name};
-use crate::payload::Members;
-
-/// Larger numbers are identifiers, which an `f64` would round.
-const MAX_EXACT_NUMBER: f64 = 1e15;
-
-/// Identifies a row within one process. Both parts ignore the column order, the case and punctuation
-/// of column names, blank cells, and whitespace around values.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RowDigest {
-    /// Also ignores private columns and what a spreadsheet changes when it saves a file.
-    approximate: u64,
-    exact: u64,
-}
-
-impl RowDigest {
-    pub fn from_cells<'a>(cells: impl Iterator<Item = (&'a str, impl AsRef<str>)>) -> Self {
-        let mut digest = Self::default();
-        let mut normalized_name = String::new();
-        for (name, text) in cells {
-            let text = text.as_ref().trim();
-            if text.is_empty() {
-                continue;
-            }
-            normalized_name.clear();
-            normalized_name.extend(normalize_name(name).chain(['=']));
-            let hash_text = |text: &str| {
-                let mut hasher = DefaultHasher::new();
-                hasher.write(normalized_name.as_bytes());
-                hasher.write(text.as_bytes());
-                hasher.finish()
-            };
-            digest.exact = digest.exact.wrapping_add(hash_text(text));
-            if !is_private_column(name) {
-                digest.approximate = digest
-                    .approximate
-                    .wrapping_add(hash_approximately(text, hash_text));
-            }
-        }
-        digest
-    }
-}
-
-/// Hashes a number by its value, and other text by its words in any order and case, without leading
-/// zeros. So `3,50` equals `3.5`, and `2024-01-31` equals `31/1/2024`.
-fn hash_approximately(text: &str, hash_text: impl Fn(&str) -> u64) -> u64 {
-    if let Ok(number) = text.replace(',', ".").parse::<f64>()
-        && number.abs() < MAX_EXACT_NUMBER
-    {
-        return hash_text(&number.to_bits().to_string());
-    }
-    let text = text.to_lowercase();
-    let words = text
-        .split(|character: char| !character.is_alphanumeric())
-        .map(|word| word.trim_start_matches('0'));
-    words
-        .filter(|word| !word.is_empty())
-        .map(hash_text)
-        .fold(0, u64::wrapping_add)
-}
+use super::digest::{ColumnSet, RowDigest};
+use super::submission::read_batch;
 
 /// An earlier record of the author.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,14 +18,53 @@ pub(super) struct PublishedRow {
     timestamp: Timestamp,
 }
 
-impl PublishedRow {
-    /// `None` unless the payload is a JSON object.
-    pub fn from_record(record: &Record) -> Option<Self> {
-        let digest = RowDigest::from_cells(Members::from_payload(record.payload())?.iter_cells());
-        Some(Self {
-            digest,
-            timestamp: record.timestamp(),
-        })
+/// Computes comparable digests: first those of all published records, then those of the file.
+pub(super) struct RowDigester<'a> {
+    pub author: PublicKey,
+    pub file_columns: &'a ColumnSet,
+    /// The columns of the file that comparable published rows have too.
+    pub shared_columns: ColumnSet,
+}
+
+impl RowDigester<'_> {
+    pub fn digest_records(&mut self, records: &[Record]) -> Vec<PublishedRow> {
+        let digest_record = |record: &Record| {
+            let (digest, columns) = RowDigest::from_payload(record.payload(), self.file_columns)?;
+            Some((
+                PublishedRow {
+                    digest,
+                    timestamp: record.timestamp(),
+                },
+                columns,
+            ))
+        };
+        let own_records = records
+            .par_iter()
+            .filter(|record| record.author() == self.author);
+        let (rows, mut column_lists): (Vec<_>, Vec<_>) =
+            own_records.filter_map(digest_record).unzip();
+        column_lists.dedup();
+        self.shared_columns
+            .extend(column_lists.into_iter().flatten());
+        rows
+    }
+
+    /// Reads all of `payloads` and rewinds it.
+    pub fn digest_file(&self, payloads: &File) -> io::Result<Vec<RowDigest>> {
+        let mut reader = BufReader::new(payloads);
+        let mut digests = Vec::new();
+        loop {
+            let mut batch = Vec::new();
+            read_batch(&mut reader, &mut batch)?;
+            if batch.is_empty() {
+                return reader.rewind().map(|()| digests);
+            }
+            digests.par_extend(batch.par_iter().map(|payload| {
+                RowDigest::from_payload(payload, &self.shared_columns)
+                    .expect("a validated payload is a JSON object")
+                    .0
+            }));
+        }
     }
 }
 
@@ -169,13 +151,9 @@ fn find_equal_rows<K: Ord>(
 mod tests {
     use super::*;
 
-    fn compute_digest(text: &str) -> RowDigest {
-        RowDigest::from_cells([("value", text)].into_iter())
-    }
-
     #[test]
     fn identical_rows_fill_the_gaps_of_an_interrupted_import() {
-        let digest = compute_digest("heron");
+        let digest = RowDigest::default();
         let published_rows = [101, 103].map(|time| PublishedRow {
             digest,
             timestamp: Timestamp(time),
@@ -191,28 +169,5 @@ mod tests {
             [None, None, Some(0), Some(2), Some(4)]
         );
         assert_eq!((plan.pending_count, plan.similar_row_indexes.len()), (1, 0));
-    }
-
-    #[test]
-    fn only_other_spellings_are_similar() {
-        for (left, right, expected) in [
-            ("2024-01-31", "31/1/2024", true),
-            ("3,50", "3.5", true),
-            ("1,000000", "1", true),
-            ("007", "7", true),
-            ("TRUE", "true", true),
-            ("10", "1", false),
-            ("-1", "1", false),
-            ("3.05", "3.5", false),
-            ("3.5", "5.3", false),
-        ] {
-            let (left_digest, right_digest) = (compute_digest(left), compute_digest(right));
-            assert_ne!(left_digest, right_digest);
-            assert_eq!(
-                left_digest.approximate == right_digest.approximate,
-                expected,
-                "{left} and {right}"
-            );
-        }
     }
 }

@@ -8,6 +8,7 @@ mod archive;
 mod columns;
 mod dates;
 mod delimited;
+mod digest;
 mod duplicates;
 mod json_lines;
 mod layout;

@@ -8,13 +8,14 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use lumen_core::{PublicKey, RING_LENGTH, Record, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{PublicKey, RING_LENGTH, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::Identity;
 use lumen_store::{OsFileSystem, StateFiles};
 use rayon::prelude::*;
 use serde::Serialize;
+use tokio::task::block_in_place;
 
-use super::duplicates::{ImportPlan, PublishedRow, plan_import};
+use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
 use super::submission::submit_entries;
 use super::{DuplicateCheck, ImportFormat, ImportOptions, SimilarRows, ValidatedFile, start_phase};
 use crate::api::{ListParameters, WriteListParameters};
@@ -36,7 +37,7 @@ pub struct ImportReport {
 }
 
 /// Signs and saves the rows of `file` that the author has not published. `client` belongs to the
-/// peer that runs in `data_directory`.
+/// peer that runs in `data_directory`. Needs a multi-threaded runtime.
 pub async fn import_rows(
     client: &Client,
     data_directory: &Path,
@@ -122,25 +123,27 @@ async fn create_plan(
     progress: &ProgressBar,
 ) -> anyhow::Result<ImportPlan> {
     start_phase(progress, "Comparing", RING_LENGTH);
-    let mut published_rows = list_local_rows(client, author, false, progress).await?;
-    let pending_rows = list_local_rows(client, author, true, progress).await?;
+    let mut digester = RowDigester {
+        author,
+        file_columns: &file.columns,
+        shared_columns: Default::default(),
+    };
+    let mut published_rows = list_local_rows(client, &mut digester, false, progress).await?;
+    let pending_rows = list_local_rows(client, &mut digester, true, progress).await?;
     let checks_network = match options.duplicate_check {
         Some(scope) => scope == DuplicateCheck::Network,
         None => is_author_key_imported(data_directory)?,
     };
     if checks_network {
         start_phase(progress, "Searching the network", RING_LENGTH);
-        published_rows.extend(list_network_rows(client, author, progress).await?);
+        published_rows.extend(list_network_rows(client, &mut digester, progress).await?);
     }
-    let mut plan = plan_import(
-        &file.digests,
-        &file.timestamps,
-        published_rows,
-        pending_rows,
-    );
+    let digests = block_in_place(|| digester.digest_file(&file.entries))?;
+    let mut plan =
+        block_in_place(|| plan_import(&digests, &file.timestamps, published_rows, pending_rows));
     match (options.similar_rows, plan.similar_row_indexes.iter().min()) {
         (None, Some(&row_index)) => bail!(
-            "nothing was published: line {} differs from a published row only in private columns or in the \
+            "nothing was published: line {} differs from a published row only in added or removed columns, or in the \
              spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {}). \
              Pass --similar-rows skip or --similar-rows publish",
             file.line_numbers[row_index],
@@ -158,7 +161,7 @@ async fn create_plan(
 
 async fn list_local_rows(
     client: &Client,
-    author: PublicKey,
+    digester: &mut RowDigester<'_>,
     pending: bool,
     progress: &ProgressBar,
 ) -> anyhow::Result<Vec<PublishedRow>> {
@@ -168,7 +171,7 @@ async fn list_local_rows(
         let page = client
             .list_writes(&WriteListParameters { cursor, pending })
             .await?;
-        rows.extend(digest_records(page.records, author).await?);
+        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
         cursor = page.next_cursor;
         match cursor {
             Some(cursor) => progress.set_position(cursor.address().into()),
@@ -179,14 +182,14 @@ async fn list_local_rows(
 
 async fn list_network_rows(
     client: &Client,
-    author: PublicKey,
+    digester: &mut RowDigester<'_>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Vec<PublishedRow>> {
     let mut rows = Vec::new();
     let mut walk = RingWalk::new(
         client,
         ListParameters {
-            author: Some(author),
+            author: Some(digester.author),
             ..ListParameters::default()
         },
     );
@@ -201,23 +204,9 @@ async fn list_network_rows(
             page.next_cursor
                 .map_or(RING_LENGTH, |cursor| cursor.address().into()),
         );
-        rows.extend(digest_records(page.records, author).await?);
+        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
     }
     Ok(rows)
-}
-
-async fn digest_records(
-    records: Vec<Record>,
-    author: PublicKey,
-) -> anyhow::Result<Vec<PublishedRow>> {
-    let job = move || {
-        records
-            .par_iter()
-            .filter(|record| record.author() == author)
-            .filter_map(PublishedRow::from_record)
-            .collect()
-    };
-    Ok(tokio::task::spawn_blocking(job).await?)
 }
 
 struct RowSigner {

@@ -1,14 +1,15 @@
 //! Checks the rows of every format, and collects their payloads and errors.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufWriter, Seek};
 
 use anyhow::{Context, bail, ensure};
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 
-use super::columns::{ColumnError, is_private_column, normalize_name};
+use super::columns::{ColumnError, MAX_COLUMN_COUNT, is_private_column, normalize_name};
 use super::dates::TimestampColumn;
-use super::duplicates::RowDigest;
+use super::digest::hash_column_name;
 use super::{FileSummary, ImportFormat, ImportOptions, PrivateColumns, ValidatedFile};
 use crate::payload::encode_object;
 use crate::record_file::write_entry;
@@ -21,7 +22,7 @@ pub(super) struct RowCollector<'a> {
     pub options: &'a ImportOptions,
     pub summary: FileSummary,
     entries: BufWriter<File>,
-    digests: Vec<RowDigest>,
+    column_names: HashSet<String>,
     line_numbers: Vec<u64>,
     timestamp_column: TimestampColumn,
     errors: Vec<String>,
@@ -38,7 +39,7 @@ impl<'a> RowCollector<'a> {
             entries: BufWriter::new(
                 tempfile::tempfile().context("cannot create a temporary file in TMPDIR")?,
             ),
-            digests: Vec::new(),
+            column_names: HashSet::new(),
             line_numbers: Vec::new(),
             timestamp_column: TimestampColumn::new(options)?,
             errors: Vec::new(),
@@ -110,9 +111,15 @@ impl<'a> RowCollector<'a> {
         if self.summary.first_rows.len() < PREVIEW_ROW_COUNT {
             self.summary.add_preview_row(cells);
         }
-        self.digests.push(RowDigest::from_cells(
-            cells.iter().map(|(name, text)| (*name, text)),
-        ));
+        for &(name, _) in cells {
+            if !self.column_names.contains(name) {
+                self.column_names.insert(name.into());
+            }
+        }
+        ensure!(
+            self.column_names.len() <= MAX_COLUMN_COUNT,
+            "the file exceeds the maximum of {MAX_COLUMN_COUNT} columns"
+        );
         self.line_numbers.push(line_number);
         self.add_entry(payload)
     }
@@ -150,7 +157,11 @@ impl<'a> RowCollector<'a> {
         Ok(ValidatedFile {
             summary: self.summary,
             entries,
-            digests: self.digests,
+            columns: self
+                .column_names
+                .iter()
+                .map(|name| hash_column_name(name))
+                .collect(),
             line_numbers: self.line_numbers,
             timestamps,
         })

@@ -78,6 +78,12 @@ fn describe_non_data_row(layout: &Layout, row: &Row) -> Option<&'static str> {
         Some("the end of a Markdown code block")
     } else if row.iter_values().eq(layout.header.iter_values()) {
         Some("a repeated header")
+    } else if layout.header.get_width() > 1
+        && row
+            .iter_values()
+            .all(|value| is_label(value, &MISSING_VALUE_LABELS))
+    {
+        Some("a placeholder without values")
     } else if is_second_header(layout, row) {
         Some("units, or the real header (see --header-line)")
     } else if row.cells.iter().any(|cell| {

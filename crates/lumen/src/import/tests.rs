@@ -124,6 +124,12 @@ fn quotes_in_an_unquoted_tab_separated_file_stay_text() {
 fn ambiguous_files_name_the_cause_and_an_option_resolves_it() {
     for (content, expected, arguments, row_count) in [
         (
+            "a,b\n-,-\nx,1\n",
+            "line 2: the row looks like a placeholder",
+            "--skip-lines 2",
+            1,
+        ),
+        (
             "a;b,c\n1;2,3\n",
             "line 1: the separator could be",
             "--separator ;",

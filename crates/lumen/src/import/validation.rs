@@ -10,7 +10,7 @@ use lumen_core::{RECORD_VERSION, Timestamp, verify_batch};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::duplicates::RowDigest;
+use super::digest::ColumnSet;
 use super::lines::LineReader;
 use super::rows::RowCollector;
 use super::submission::read_batch;
@@ -57,7 +57,7 @@ pub struct ValidatedFile {
     pub summary: FileSummary,
     /// A temporary file with each row's payload, or with the records of a backup.
     pub(super) entries: File,
-    pub(super) digests: Vec<RowDigest>,
+    pub(super) columns: ColumnSet,
     pub(super) line_numbers: Vec<u64>,
     /// Empty without a timestamp column.
     pub(super) timestamps: Vec<Timestamp>,
