@@ -146,6 +146,14 @@ impl Round {
         }
     }
 
+    /// Leaves entries of [`RoundStep::records_to_send`] that the caller will not send out of the
+    /// final digest.
+    pub fn withhold_records(&mut self, entries: &[IndexEntry]) {
+        for entry in entries {
+            self.hash.subtract(&LtHash::from_id(&entry.id));
+        }
+    }
+
     /// Whether this side expects no further message.
     pub fn is_discovery_finished(&self) -> bool {
         matches!(self.phase, Phase::Agreed | Phase::Narrowing) && self.discovery.is_finished()

@@ -31,7 +31,7 @@ pub struct Request {
 pub enum Purpose {
     /// Leaves nothing out, whatever the responder's state.
     Full,
-    /// Like `Full`, but only with a responder that is complete in the whole range.
+    /// Like `Full`, but without offers, and only with a responder that is complete in the range.
     CatchUp,
     /// Fetches what catch-up's sources lacked, leaving out arrivals up to `max_arrival_age`.
     CrossCheck {
@@ -58,7 +58,7 @@ impl Purpose {
 impl Request {
     /// Whether both sides offer IDs and send only the records that are then requested.
     pub fn uses_offers(&self) -> bool {
-        !self.is_fallback && !matches!(self.purpose, Purpose::Full | Purpose::CatchUp)
+        !self.is_fallback && self.purpose != Purpose::CatchUp
     }
 }
 

@@ -111,3 +111,38 @@ fn round_repairs_both_sides_and_then_agrees_in_one_round_trip() {
         );
     });
 }
+
+#[test]
+fn gossip_leaves_a_slow_uplink_to_the_outbox() {
+    run_simulation(5, async |simulation| {
+        let slow_link = LinkProfile {
+            upload_bytes_per_second: Some(30_000),
+            ..LinkProfile::HOME
+        };
+        simulation.network().set_link_profile(4, slow_link);
+        let author = simulation.add_peers(5).await[4].peer();
+        let records = simulation.create_records(1000, 3000);
+        let encoded = records.iter().map(|record| record.bytes().clone());
+        author
+            .write_records(encoded.collect(), Duration::from_secs(1))
+            .await
+            .unwrap();
+        let is_saved = || author.get_status().pending_write_count == 0;
+        let duration = simulation
+            .wait_until("the outbox is empty", Duration::from_secs(600), is_saved)
+            .await;
+        println!("saved after {duration:?}");
+        assert!(author.get_status().sync.records_sent < 10);
+    });
+}
+
+#[test]
+fn simultaneous_rounds_transfer_each_record_once() {
+    run_simulation(6, async |simulation| {
+        let peers = simulation.add_peers(2).await;
+        append_records(&peers[..1], &simulation.create_records(5000, 400));
+        let (source, receiver) = (peers[0].peer(), peers[1].peer());
+        futures::try_join!(source.sync_with_peer(None), receiver.sync_with_peer(None)).unwrap();
+        assert_eq!(receiver.get_status().sync.records_received, 5000);
+    });
+}

@@ -74,6 +74,7 @@ pub(super) fn create_round_input(node: &Node, range: AddressRange, purpose: Purp
 pub(super) struct Session {
     node: Arc<Node>,
     purpose: Purpose,
+    withholds_pending_writes: bool,
     /// Records and offers outside these ranges are refused.
     ranges: Vec<AddressRange>,
     /// `None` in a handoff.
@@ -103,6 +104,7 @@ impl Session {
         Arc::new(Self {
             node: node.clone(),
             purpose: request.purpose,
+            withholds_pending_writes: request.purpose == Purpose::Gossip && !request.is_fallback,
             ranges,
             send_queue: Mutex::new(SendQueue::new(request.uses_offers(), round.is_none())),
             round: round.map(|round| Arc::new(AsyncMutex::new(round))),
@@ -170,10 +172,30 @@ impl Session {
         Ok(step)
     }
 
-    pub async fn queue_step(&self, step: RoundStep) -> Result<(), SyncError> {
+    pub async fn queue_step(&self, mut step: RoundStep) -> Result<(), SyncError> {
+        if self.withholds_pending_writes && !step.records_to_send.is_empty() {
+            step.records_to_send = self.withhold_pending_writes(step.records_to_send).await?;
+        }
         let is_last = self.with_round(Round::is_discovery_finished).await?;
         self.update_send_queue(|queue| queue.add_step(step, is_last));
         Ok(())
+    }
+
+    /// Returns the `entries` that are not in the outbox, whose records the write path is sending.
+    async fn withhold_pending_writes(
+        &self,
+        entries: Vec<IndexEntry>,
+    ) -> Result<Vec<IndexEntry>, SyncError> {
+        let mut round = self.get_round()?.clone().lock_owned().await;
+        let store = self.node.store.clone();
+        let job = move || {
+            let (pending, others): (Vec<_>, _) = entries
+                .into_iter()
+                .partition(|entry| store.is_write_pending(&entry.id));
+            round.withhold_records(&pending);
+            others
+        };
+        Ok(self.node.executor().run_compute_job(job).await)
     }
 
     pub async fn with_round<T>(&self, read: impl FnOnce(&Round) -> T) -> Result<T, SyncError> {
