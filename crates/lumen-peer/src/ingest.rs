@@ -120,17 +120,8 @@ pub(crate) async fn verify_records(
     join_all(jobs).await.into_iter().flatten().collect()
 }
 
-/// Returns one result per input, in order; each `Ok` record is durable and indexed. Large inputs
-/// are verified on all cores. The slice is not checked: a replica outside it is pending handoff.
-pub(crate) async fn ingest_records(
-    node: &Node,
-    records: Vec<Bytes>,
-    source: IngestSource,
-) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
-    admit_records(node, verify_records(node, records).await, source).await
-}
-
-/// The steps of [`ingest_records`] after [`verify_records`], for callers that act in between.
+/// Admits, appends and indexes verified records. Returns one result per input, in order; each `Ok`
+/// record is durable. The slice is not checked: a replica outside it is pending handoff.
 pub(crate) async fn admit_records(
     node: &Node,
     verified: Vec<Result<VerifiedRecord, RecordError>>,

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{IdPrefix, Record, Timestamp};
+use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
 use lumen_net::{FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES, decode_batch};
 use lumen_sync::Round;
 use tokio::sync::mpsc;
 
 use super::Session;
 use super::send_queue::MAX_OFFER_ID_COUNT;
-use crate::ingest::{IngestSource, IngestedRecord, ingest_records};
+use crate::ingest::{IngestSource, IngestedRecord, admit_records};
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame, Summary};
 
@@ -107,11 +107,11 @@ async fn ingest_batch(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
     let node = &session.node;
     node.replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
     let job_session = session.clone();
-    let records = node
+    let verified = node
         .executor()
-        .run_compute_job(move || decode_records(&job_session, &batch))
+        .run_compute_job(move || decode_and_verify(&job_session, &batch))
         .await?;
-    let results = ingest_records(node, records, IngestSource::Sync).await?;
+    let results = admit_records(node, verified, IngestSource::Sync).await?;
     count_records(session, &results.iter().flatten().collect::<Vec<_>>());
     let stored = results
         .into_iter()
@@ -121,7 +121,11 @@ async fn ingest_batch(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
     Ok(())
 }
 
-fn decode_records(session: &Session, batch: &Batch) -> Result<Vec<Bytes>, SyncError> {
+/// Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
+fn decode_and_verify(
+    session: &Session,
+    batch: &Batch,
+) -> Result<Vec<Result<VerifiedRecord, RecordError>>, SyncError> {
     let records = decode_batch(&batch.encoded_records)?;
     let record_bytes: usize = records.iter().map(Bytes::len).sum();
     if (records.len(), record_bytes) != (batch.record_count as usize, batch.record_bytes as usize) {
@@ -129,10 +133,11 @@ fn decode_records(session: &Session, batch: &Batch) -> Result<Vec<Bytes>, SyncEr
             "a batch differs from its declared size",
         ));
     }
-    for bytes in &records {
-        session.check_range(Record::decode(bytes.clone())?.id().prefix())?;
+    let verified = verify_batch(records);
+    for record in verified.iter().flatten() {
+        session.check_range(record.id().prefix())?;
     }
-    Ok(records)
+    Ok(verified)
 }
 
 fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {
