@@ -19,12 +19,13 @@ use crate::{NetError, Traffic};
 pub(super) const ALPN: &[u8] = b"lumen/1";
 /// A lost handshake packet is sent again after three times this.
 pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
-/// Eight stream windows, so that blocked bulk streams do not block the connection's other streams.
+/// Many stream windows, so that blocked bulk streams do not block the connection's other streams.
 pub(super) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// The connection window until the remote side has proved the network secret.
 const UNAUTHENTICATED_WINDOW_BYTES: u32 = 64 << 10;
-/// Twice the bandwidth-delay product of 100 Mbit/s at 80 ms.
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// Carries 52 Mbit/s at 80 ms, over twice a home uplink. A catch-up that is limited by its CPU or
+/// disk buffers one window for each of its 16 streams.
+const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 const MIN_STREAM_WINDOW_BYTES: u32 = 8 << 10;
 /// Under a download limit, a stream's window holds this fraction of a second.
 const STREAM_WINDOWS_PER_SECOND: u64 = 8;
