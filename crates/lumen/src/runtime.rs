@@ -23,6 +23,19 @@ fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
+/// Makes all threads share one heap. Call it before any thread starts.
+///
+/// Index leaves are reallocated on every insert, by whichever disk thread commits. With glibc's
+/// default of one arena per thread, the freed leaves of one arena cannot serve another, and a
+/// catch-up holds three times the memory that it uses. See journal/catch-up-memory.md.
+pub fn limit_allocator_arenas() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallopt` takes no pointers, and no other thread allocates yet.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 /// Builds the runtime that runs tasks and disk jobs.
 pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_multi_thread()

@@ -32,7 +32,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
-use crate::runtime::{build_runtime, listen_for_termination};
+use crate::runtime::{build_runtime, limit_allocator_arenas, listen_for_termination};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 
@@ -178,6 +178,9 @@ fn execute_command(command_line: CommandLine) -> anyhow::Result<Outcome> {
     initialize_logging()?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
+    if matches!(command_line.command, Command::Run(_)) {
+        limit_allocator_arenas();
+    }
     let runtime = build_runtime()?;
     let result = runtime.block_on(command_line.command.dispatch(&command_line.context));
     runtime.shutdown_background();
