@@ -17,6 +17,9 @@ use crate::{ByteStream, Connection, FrameReceiver, FrameSender, NetError, Networ
 const MAX_BUFFERED_BYTES_PER_CONNECTION: usize = 16 << 20;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const MAX_INCOMING_STREAMS: usize = 4096;
+/// A connection's incoming streams are limited to this fraction of the unused quota, so connections
+/// with many streams are refused long before those with few.
+const INCOMING_STREAM_SHARE_DIVISOR: usize = 16;
 
 /// A counter with an upper bound.
 #[derive(Default)]
@@ -24,7 +27,17 @@ pub(crate) struct Quota<const LIMIT: usize>(AtomicUsize);
 
 impl<const LIMIT: usize> Quota<LIMIT> {
     fn acquire(&self, amount: usize, resource: &'static str) -> Result<(), NetError> {
-        let add_amount = |used| Some(used + amount).filter(|&total| total <= LIMIT);
+        self.acquire_with_margin(amount, 0, resource)
+    }
+
+    /// Fails unless `margin` stays unused.
+    fn acquire_with_margin(
+        &self,
+        amount: usize,
+        margin: usize,
+        resource: &'static str,
+    ) -> Result<(), NetError> {
+        let add_amount = |used| Some(used + amount).filter(|&total| total + margin <= LIMIT);
         match self
             .0
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_amount)
@@ -54,6 +67,7 @@ pub(crate) struct Usage {
     is_local_authenticated: bool,
     has_drain_request: bool,
     pub lease_count: usize,
+    incoming_lease_count: usize,
     /// When a lease last ended, or else when the connection was established.
     pub last_used_at: Instant,
     /// Outgoing service streams that the remote side will see.
@@ -91,6 +105,7 @@ impl PooledConnection {
                 is_local_authenticated: false,
                 has_drain_request: false,
                 lease_count: 0,
+                incoming_lease_count: 0,
                 last_used_at: Instant::now(),
                 sent_stream_count: 0,
                 received_stream_count: 0,
@@ -158,10 +173,12 @@ impl PooledConnection {
         let role = match header.kind {
             StreamKind::Drain => StreamRole::Drain,
             StreamKind::Service(_) => {
-                let admission = self
-                    .network_quotas
-                    .incoming_streams
-                    .acquire(1, "incoming streams");
+                let margin = self.get_usage().incoming_lease_count * INCOMING_STREAM_SHARE_DIVISOR;
+                let admission = self.network_quotas.incoming_streams.acquire_with_margin(
+                    1,
+                    margin,
+                    "incoming streams",
+                );
                 admission.inspect_err(|_| self.usage.lock().received_stream_count += 1)?;
                 StreamRole::Incoming
             }
@@ -196,6 +213,7 @@ impl StreamLease {
     pub fn new(connection: &Arc<PooledConnection>, role: StreamRole) -> Self {
         let mut usage = connection.usage.lock();
         usage.lease_count += usize::from(role != StreamRole::Drain);
+        usage.incoming_lease_count += usize::from(role == StreamRole::Incoming);
         usage.received_stream_count += u64::from(role == StreamRole::Incoming);
         Self {
             connection: connection.clone(),
@@ -264,6 +282,7 @@ impl Drop for StreamLease {
         }
         let mut usage = self.connection.usage.lock();
         usage.lease_count -= 1;
+        usage.incoming_lease_count -= usize::from(self.role == StreamRole::Incoming);
         usage.last_used_at = Instant::now();
         if usage.lease_count == 0 {
             drop(usage);
