@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
+use super::is_future_record;
 use super::message::{Request, ScanRequest, ScanResponse, send_request};
 use super::scan::{compute_id_digest, get_last_address, get_last_id, scan_local_records};
 use crate::holder_selection::{rank_holders, report_failure};
@@ -84,7 +85,13 @@ pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> (Scan, bo
         ..request
     };
     let ((remote_scans, has_enough_answers), local_scan) = join(
-        compare_holders(node, &sources, comparison, &scan.records),
+        compare_holders(
+            node,
+            &sources,
+            comparison,
+            &scan.records,
+            has_complete_holder,
+        ),
         scan_own_store(node, comparison, &scan.records),
     )
     .await;
@@ -140,6 +147,7 @@ async fn compare_holders(
     sources: &[Arc<PeerRecord>],
     request: ScanRequest,
     known_records: &[VerifiedRecord],
+    has_complete_holder: bool,
 ) -> (Vec<Scan>, bool) {
     let mut requests = FuturesUnordered::new();
     for holder in sources {
@@ -165,6 +173,7 @@ async fn compare_holders(
         let Ok(Some((peer_id, scan))) = timeout(duration, requests.next()).await else {
             break;
         };
+        let scan = scan.filter(|scan| !(has_complete_holder && is_scan_truncated(scan, &request)));
         silent_holders.retain(|holder| scan.is_none() || holder.peer_id() != peer_id);
         scans.extend(scan);
     }
@@ -172,6 +181,14 @@ async fn compare_holders(
         report_failure(node, holder.peer_id(), &NetError::Timeout);
     }
     (scans, is_below_quorum(&silent_holders))
+}
+
+/// Whether `scan` adds no record and ends in the first half of a range that a complete holder covered
+/// under the same work limit. Merging it would let one holder shorten every step to one ID.
+fn is_scan_truncated(scan: &Scan, request: &ScanRequest) -> bool {
+    let [first, last, reached] =
+        [request.first_id, request.last_id, scan.last_id].map(|id| u128::from_be_bytes(id.0));
+    scan.records.is_empty() && reached < first.midpoint(last)
 }
 
 async fn scan_own_store(
@@ -203,7 +220,12 @@ async fn scan_holder(
             .ok()?,
         None => Vec::new(),
     };
-    verify_scan(node, request, last_id, encoded, known_records).await
+    let scan = verify_scan(node, request, last_id, encoded, known_records).await?;
+    let has_future_record = scan
+        .records
+        .iter()
+        .any(|record| is_future_record(node, record));
+    (!has_future_record).then_some(scan)
 }
 
 /// Verifies and returns the records that are not among `known_records`, which are in ID order.

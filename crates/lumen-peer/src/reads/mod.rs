@@ -10,7 +10,9 @@ mod record;
 mod scan;
 mod server;
 
-use lumen_core::{Address, AddressRange, IdPrefix, PublicKey, Timestamp, VerifiedRecord};
+use lumen_core::{
+    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp, VerifiedRecord,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -19,6 +21,7 @@ pub(crate) use self::listing::list_records;
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;
+use crate::node::Node;
 
 /// The most client reads in progress.
 const MAX_READ_COUNT: usize = 2048;
@@ -98,4 +101,11 @@ impl Default for Reads {
             response_budget: ByteBudget::default(),
         }
     }
+}
+
+/// Whether no honest holder can have admitted `record`. The margin beyond the admission limit allows
+/// for a holder whose network time is later than this peer's.
+fn is_future_record(node: &Node, record: &VerifiedRecord) -> bool {
+    let admission_limit = node.membership.get_admission_limit();
+    record.timestamp() > admission_limit.saturating_add(MAX_FUTURE_OFFSET)
 }

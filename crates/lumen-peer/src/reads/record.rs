@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::ReadError;
 use super::absence::AbsenceTally;
 use super::hedging::ask_hedged;
+use super::is_future_record;
 use super::message::{Absence, GetResponse, Request, send_request};
 use super::server::read_local_record;
 use crate::holder_selection::{rank_holders, report_failure};
@@ -138,7 +139,9 @@ async fn ask_holder(
     match send_request(node, holder, Request::Get(id)).await? {
         GetResponse::Absent(absence) => Some(Err(absence)),
         GetResponse::Found(bytes) => match VerifiedRecord::verify(bytes) {
-            Ok(record) if record.id() == id => Some(Ok(record.into_record())),
+            Ok(record) if record.id() == id && !is_future_record(node, &record) => {
+                Some(Ok(record.into_record()))
+            }
             _ => {
                 let error =
                     NetError::Protocol(format!("the response is not the valid record {id}"));
