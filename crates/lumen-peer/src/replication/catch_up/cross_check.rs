@@ -30,6 +30,8 @@ const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
 const DIAL_MARGIN: Duration = Duration::from_millis(300);
 /// How long a connected holder is awaited if it is not redundant.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a redundant holder that keeps sending frames is awaited while no new record arrives.
+const NEW_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ATTEMPT_COUNT: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -106,6 +108,7 @@ impl CrossCheck<'_> {
                 biased;
                 result = initiator.run_round(None) => result,
                 () = redundant_stall => break,
+                () = self.wait_for_new_record_timeout(&monitor) => break,
                 () = monitor.wait_for_stall(STALL_TIMEOUT) => break,
             };
             match result {
@@ -115,6 +118,23 @@ impl CrossCheck<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Offers and empty batches prevent a stall, but deliver nothing.
+    async fn wait_for_new_record_timeout(&self, monitor: &RoundMonitor) {
+        let count_new_records = || {
+            let status = self.node.replication.get_status();
+            status.records_received - status.duplicate_records_received
+        };
+        self.wait_until_redundant().await;
+        loop {
+            let previous_count = count_new_records();
+            sleep(NEW_RECORD_TIMEOUT).await;
+            monitor.wait_for_ingest().await;
+            if count_new_records() == previous_count {
+                return;
+            }
+        }
     }
 
     async fn wait_until_redundant(&self) {

@@ -1,7 +1,7 @@
 //! Selects the offered records that neither a push nor another round is about to deliver.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lumen_core::IdPrefix;
@@ -17,12 +17,15 @@ const PUSH_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 /// Past this number, records are requested without a claim and can arrive twice.
 const MAX_CLAIM_COUNT: usize = 1 << 16;
+/// Pruning visits every claim, so it runs at most once per this many offered IDs.
+const PRUNING_INTERVAL_ID_COUNT: usize = MAX_CLAIM_COUNT / 8;
 
 /// The records that some session has requested, each with that session's number.
 #[derive(Default)]
 pub(super) struct Claims {
     owners: watch::Sender<BTreeMap<IdPrefix, u64>>,
     next_owner: AtomicU64,
+    id_count_since_pruning: AtomicUsize,
 }
 
 /// Releases one session's claims when dropped.
@@ -47,7 +50,10 @@ impl<'a> ClaimOwner<'a> {
     ) -> BTreeSet<IdPrefix> {
         let mut foreign_ids = BTreeSet::new();
         self.claims.owners.send_if_modified(|owners| {
-            if owners.len() + ids.len() > MAX_CLAIM_COUNT {
+            let counter = &self.claims.id_count_since_pruning;
+            let id_count = counter.fetch_add(ids.len(), Ordering::Relaxed);
+            if owners.len() + ids.len() > MAX_CLAIM_COUNT && id_count >= PRUNING_INTERVAL_ID_COUNT {
+                counter.store(0, Ordering::Relaxed);
                 owners.retain(|id, _| !is_stored(id));
             }
             for id in ids {
