@@ -1,0 +1,321 @@
+//! A complete holder that misbehaves in one way: in its responses, which include those of a catch-up
+//! source, and in the rounds, writes and pushes that it keeps starting with every peer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::{IdPrefix, Record, Timestamp, VerifiedRecord};
+use lumen_net::{
+    FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream, encode_batch,
+};
+use lumen_peer::replication::frame::{Acceptance, Batch, Frame, Purpose, Request, Response};
+use lumen_sim::{Simulation, run_simulation};
+use lumen_sync::{Round, RoundInput};
+use parking_lot::Mutex;
+use rand::RngExt;
+use tokio::time::sleep;
+
+use crate::allocator::assert_peak_heap_below;
+use crate::mock_peer::{
+    MockPeer, create_complete_slice, create_round_input, discard_frames, get_address,
+};
+use crate::workload::{check_honest_peers, start_honest_peers};
+
+/// Shorter than every stall threshold.
+const FRAME_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+const PAYLOAD_BYTES: usize = 100;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    ForgedRecords,
+    FutureRecords,
+    DecompressionBombs,
+    Garbage,
+    Stall,
+    /// Reconciles records that do not exist, and announces them in empty batches. Its scans cover one ID.
+    EmptyBatches,
+    /// Offers IDs without end, and sends no record.
+    EndlessOffers,
+    /// Agrees with a joiner that there are no records.
+    EmptyStore,
+}
+
+struct MockHolder {
+    simulation: Simulation,
+    peer: MockPeer,
+    behavior: Behavior,
+    invalid_record: Record,
+    round_input: RoundInput,
+    requested_services: Mutex<BTreeSet<Service>>,
+    catch_up_request_count: Mutex<usize>,
+}
+
+fn create_random_ids(simulation: &Simulation, id_count: usize) -> Vec<IdPrefix> {
+    simulation.with_rng(|rng| (0..id_count).map(|_| IdPrefix(rng.random())).collect())
+}
+
+fn create_invalid_record(simulation: &Simulation, is_future: bool) -> Record {
+    let offset = Duration::from_secs(if is_future { 86_400 } else { 0 });
+    let timestamp = simulation.get_true_time().saturating_add(offset);
+    let record = VerifiedRecord::sign(&simulation.create_key(), timestamp, &[0; PAYLOAD_BYTES]);
+    let mut bytes = record.unwrap().bytes().to_vec();
+    bytes[50] ^= u8::from(!is_future);
+    Record::decode(bytes.into()).unwrap()
+}
+
+/// The batch of `record`, with a payload column of 32 KiB that expands to 1 GiB.
+fn create_decompression_bomb(record: &Record) -> Bytes {
+    const ZSTD_FORMAT: u8 = 1;
+    const ZSTD_HEADER: [u8; 6] = [0x28, 0xb5, 0x2f, 0xfd, 0, 0x38];
+    // Each run-length block holds 128 KiB of zeros.
+    const BLOCK: [u8; 4] = [2, 0, 0x10, 0];
+    const LAST_BLOCK: [u8; 4] = [3, 0, 0x10, 0];
+    let batch = encode_batch([record]);
+    let columns = &batch[1..batch.len() - PAYLOAD_BYTES];
+    [
+        &[ZSTD_FORMAT],
+        columns,
+        &ZSTD_HEADER,
+        &BLOCK.repeat(8191),
+        &LAST_BLOCK,
+    ]
+    .concat()
+    .into()
+}
+
+impl MockHolder {
+    async fn start(simulation: &Simulation, behavior: Behavior) -> Arc<Self> {
+        let ids = create_random_ids(
+            simulation,
+            if behavior == Behavior::EmptyStore {
+                0
+            } else {
+                1000
+            },
+        );
+        let holder = Arc::new(Self {
+            simulation: simulation.clone(),
+            peer: MockPeer::start(simulation),
+            behavior,
+            invalid_record: create_invalid_record(simulation, behavior == Behavior::FutureRecords),
+            round_input: create_round_input(ids.into_iter().map(|id| (id, Timestamp(0)))),
+            requested_services: Mutex::default(),
+            catch_up_request_count: Mutex::default(),
+        });
+        tokio::spawn(holder.clone().serve_streams());
+        for peer in simulation.get_peers() {
+            tokio::spawn(holder.clone().send_requests(get_address(&peer)));
+        }
+        sleep(Duration::from_secs(5)).await;
+        holder
+    }
+
+    fn create_batch(&self) -> Bytes {
+        match self.behavior {
+            Behavior::ForgedRecords | Behavior::FutureRecords => {
+                encode_batch([&self.invalid_record])
+            }
+            Behavior::DecompressionBombs => create_decompression_bomb(&self.invalid_record),
+            Behavior::Garbage => self.simulation.with_rng(|rng| {
+                (0..rng.random_range(0..200))
+                    .map(|_| rng.random::<u8>())
+                    .collect()
+            }),
+            _ => encode_batch([]),
+        }
+    }
+
+    async fn serve_streams(self: Arc<Self>) {
+        let membership = self.peer.join_ring(&self.simulation).await;
+        while let Some(stream) = self.peer.network.accept_stream().await {
+            self.requested_services.lock().insert(stream.service);
+            let (holder, membership) = (self.clone(), membership.clone());
+            tokio::spawn(async move {
+                match stream.service {
+                    Service::Membership => membership.handle_stream(stream).await,
+                    _ => holder.send_response(stream).await,
+                }
+            });
+        }
+    }
+
+    async fn send_response(&self, mut stream: Stream) -> Result<(), NetError> {
+        let request = stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
+        let purpose = postcard::from_bytes(&request).map(|request: Request| request.purpose);
+        if (stream.service, purpose.ok()) == (Service::Sync, Some(Purpose::CatchUp)) {
+            *self.catch_up_request_count.lock() += 1;
+        }
+        let sender = &mut stream.sender;
+        match (self.behavior, stream.service, &request[..]) {
+            (Behavior::Stall, ..) => std::future::pending().await,
+            (Behavior::Garbage, ..) => sender.send_frame(&self.create_batch()).await,
+            (_, Service::Read, [0, ..]) => {
+                sender
+                    .send_message(&(0u8, self.invalid_record.bytes()))
+                    .await
+            }
+            (Behavior::EmptyBatches, Service::Read, [_, scan @ ..]) => {
+                let first_id = IdPrefix(*scan.first_chunk().unwrap());
+                sender.send_message(&(first_id, None::<Bytes>)).await
+            }
+            (_, Service::Read, _) => {
+                sender
+                    .send_message(&(read_last_id(&request), Some(self.create_batch())))
+                    .await
+            }
+            (_, Service::Sync, _) => {
+                let request: Request = postcard::from_bytes(&request)?;
+                let step =
+                    Round::respond(self.round_input.clone()).handle_message(&request.message);
+                let acceptance = Acceptance {
+                    chunks: create_complete_slice().chunks().to_vec(),
+                    message: step.unwrap_or_default().message.unwrap_or_default().into(),
+                };
+                sender.send_message(&Response::Ok(acceptance)).await?;
+                self.continue_round(stream).await
+            }
+            // `Accepted`, repeated in place of an acknowledgement.
+            _ => loop {
+                sender.send_message(&0u8).await?;
+                sleep(FRAME_INTERVAL).await;
+            },
+        }
+    }
+
+    async fn send_requests(self: Arc<Self>, address: PeerAddress) {
+        // The encodings of `Targets::All` in a write, and of `Targets::Delegated` in a push.
+        let targets = [(0u8, "mock"), (1, "")].into_iter().cycle();
+        let purposes = [Purpose::Gossip, Purpose::Full, Purpose::Handoff]
+            .into_iter()
+            .cycle();
+        for (targets, purpose) in targets.zip(purposes) {
+            if let Ok(mut stream) = self
+                .peer
+                .network
+                .open_stream(&address, Service::Write)
+                .await
+            {
+                let _ = stream
+                    .sender
+                    .send_message(&(0u8, [0u8; 16], 1u32 << 20, targets))
+                    .await;
+                if self.behavior != Behavior::Stall {
+                    let _ = stream.sender.send_frame(&self.create_batch()).await;
+                }
+                discard_frames(&mut stream.receiver).await;
+            }
+            if let Ok(stream) = self
+                .peer
+                .start_round(&address, purpose, self.round_input.clone())
+                .await
+            {
+                let _ = self.continue_round(stream).await;
+            }
+            sleep(REQUEST_INTERVAL).await;
+        }
+    }
+
+    async fn continue_round(&self, mut stream: Stream) -> Result<(), NetError> {
+        tokio::select! {
+            () = discard_frames(&mut stream.receiver) => Ok(()),
+            result = self.send_round_frames(&mut stream.sender) => result,
+        }
+    }
+
+    async fn send_round_frames(&self, sender: &mut FrameSender) -> Result<(), NetError> {
+        loop {
+            match self.behavior {
+                Behavior::Stall | Behavior::EmptyStore => std::future::pending().await,
+                Behavior::Garbage => sender.send_frame(&self.create_batch()).await?,
+                Behavior::EndlessOffers => {
+                    sender
+                        .send_message(&Frame::Offer(create_random_ids(&self.simulation, 64)))
+                        .await?
+                }
+                behavior => {
+                    let record_count = u32::from(behavior != Behavior::EmptyBatches);
+                    let batch = Batch {
+                        record_count,
+                        record_bytes: record_count * self.invalid_record.bytes().len() as u32,
+                        remaining_count: u32::MAX,
+                        encoded_records: self.create_batch(),
+                    };
+                    sender.send_message(&Frame::Batch(batch)).await?;
+                }
+            }
+            sleep(FRAME_INTERVAL).await;
+        }
+    }
+}
+
+fn read_last_id(scan_request: &[u8]) -> IdPrefix {
+    let (_, _, last_id): (u8, IdPrefix, IdPrefix) = postcard::from_bytes(scan_request).unwrap();
+    last_id
+}
+
+fn check_behavior(behavior: Behavior) {
+    run_simulation(behavior as u64, async |simulation| {
+        let records = start_honest_peers(&simulation).await;
+        let holder = MockHolder::start(&simulation, behavior).await;
+        check_honest_peers(&simulation, records).await;
+        for peer in simulation.get_peers() {
+            assert!(
+                peer.peer()
+                    .read_record(holder.invalid_record.id())
+                    .await
+                    .is_err()
+            );
+        }
+        assert!(*holder.catch_up_request_count.lock() > 0);
+        assert!(
+            holder
+                .requested_services
+                .lock()
+                .is_superset(&[Service::Write, Service::Read].into())
+        );
+    });
+    assert_peak_heap_below(32);
+}
+
+#[test]
+fn forged_records_are_neither_stored_nor_returned() {
+    check_behavior(Behavior::ForgedRecords);
+}
+
+#[test]
+fn future_records_are_neither_stored_nor_returned() {
+    check_behavior(Behavior::FutureRecords);
+}
+
+#[test]
+fn decompression_bombs_are_not_expanded() {
+    check_behavior(Behavior::DecompressionBombs);
+}
+
+#[test]
+fn garbage_frames_block_nobody() {
+    check_behavior(Behavior::Garbage);
+}
+
+#[test]
+fn stalled_holder_blocks_nobody() {
+    check_behavior(Behavior::Stall);
+}
+
+#[test]
+fn records_that_are_announced_and_never_sent_block_nobody() {
+    check_behavior(Behavior::EmptyBatches);
+}
+
+#[test]
+fn endless_offers_block_nobody() {
+    check_behavior(Behavior::EndlessOffers);
+}
+
+#[test]
+fn source_that_claims_to_be_empty_hides_no_record() {
+    check_behavior(Behavior::EmptyStore);
+}

@@ -1,0 +1,11 @@
+//! Mock peers that violate the protocol, among real peers in the simulator. This is a separate
+//! binary because it replaces the allocator. Tuples stand for the private message types, whose
+//! encoding they share.
+
+mod allocator;
+mod behaviors;
+mod membership;
+mod mock_peer;
+mod raw_streams;
+mod reconciliation;
+mod workload;

@@ -1,0 +1,60 @@
+//! Peer records that their subject did not sign.
+
+use std::time::Duration;
+
+use lumen_core::{RING_LENGTH, SecretKey};
+use lumen_net::{PeerAddress, Service};
+use lumen_peer::membership::PeerRecord;
+use lumen_sim::run_simulation;
+use tokio::time::sleep;
+
+use crate::mock_peer::{MockPeer, create_complete_slice, get_address};
+use crate::workload::{check_honest_peers, start_honest_peers};
+
+#[test]
+fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
+    run_simulation(1, async |simulation| {
+        let records = start_honest_peers(&simulation).await;
+        let (peers, mock) = (simulation.get_peers(), MockPeer::start(&simulation));
+        let push_record = async |peer_id, signing_key: &SecretKey, has_departed: bool| {
+            let record = PeerRecord {
+                address: PeerAddress {
+                    peer_id,
+                    ..mock.network.transport().get_local_address()
+                },
+                machine_id: "mock".into(),
+                version: u64::MAX,
+                reach: RING_LENGTH,
+                slice: create_complete_slice(),
+            };
+            let message = postcard::to_vec(&(&record, has_departed)).unwrap();
+            let signature = signing_key.sign_message(b"lumen-peer-record-v1", &message);
+            let push = (3u8, vec![(record, has_departed, signature, false, 0u8)]);
+            let mut stream = mock
+                .network
+                .open_stream(&get_address(&peers[0]), Service::Membership)
+                .await
+                .unwrap();
+            stream.sender.send_message(&push).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+            peers[0].peer().get_neighbors()
+        };
+        sleep(Duration::from_secs(30)).await;
+        let (expected, new_key) = (peers[0].peer().get_neighbors(), simulation.create_key());
+        for peer_id in [peers[0].peer_id(), peers[1].peer_id(), new_key.peer_id()] {
+            for has_departed in [false, true] {
+                assert_eq!(
+                    push_record(peer_id, &mock.key, has_departed).await,
+                    expected
+                );
+            }
+        }
+        // The same message takes effect with the subject's signature.
+        assert_eq!(
+            push_record(new_key.peer_id(), &new_key, false).await.len(),
+            expected.len() + 1
+        );
+        mock.network.close().await;
+        check_honest_peers(&simulation, records).await;
+    });
+}

@@ -1,0 +1,187 @@
+//! Mocks that write bytes below the framing layer, on every service.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::RecordId;
+use lumen_net::{ByteStream, Connection, MAX_FRAME_BYTES, NetworkSecret, Service, Transport};
+use lumen_sim::{Simulation, run_simulation};
+use rand::RngExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
+
+use crate::allocator::assert_peak_heap_below;
+use crate::mock_peer::{SERVICES, get_address};
+use crate::workload::{check_honest_peers, start_honest_peers};
+
+/// A connection to the first peer.
+struct RawClient {
+    _transport: Arc<dyn Transport>,
+    connection: Arc<dyn Connection>,
+    proof: Option<blake3::Hash>,
+}
+
+impl RawClient {
+    async fn connect(simulation: &Simulation, secret: Option<NetworkSecret>) -> Self {
+        let (own_id, address) = (
+            simulation.create_key().peer_id(),
+            get_address(&simulation.get_peers()[0]),
+        );
+        let transport = simulation
+            .create_process("mock", simulation.allocate_machine())
+            .bind_transport(own_id);
+        let message = [
+            &b"lumen-network-proof-v1"[..],
+            &own_id.0,
+            &address.peer_id.0,
+        ]
+        .concat();
+        Self {
+            connection: transport.connect(&address).await.unwrap(),
+            proof: secret.map(|secret| blake3::keyed_hash(&secret.0, &message)),
+            _transport: transport,
+        }
+    }
+
+    /// Sends a stream header, a frame length of `declared_bytes`, and `content`.
+    async fn open_stream(
+        &self,
+        service: Service,
+        declared_bytes: usize,
+        content: &[u8],
+    ) -> ByteStream {
+        let mut bytes = match self.proof {
+            Some(proof) => [&[1, 0x80 | service as u8], &proof.as_bytes()[..]].concat(),
+            None => vec![1, service as u8],
+        };
+        postcard::to_extend(&declared_bytes, &mut bytes).unwrap();
+        bytes.extend(content);
+        let mut stream = self.connection.open_stream().await.unwrap();
+        let _ = stream.0.write_all(&bytes).await;
+        stream
+    }
+
+    async fn request_record(&self, id: RecordId) -> Vec<u8> {
+        let request = postcard::to_vec(&(0u8, id)).unwrap();
+        read_response(
+            self.open_stream(Service::Read, request.len(), &request)
+                .await,
+        )
+        .await
+    }
+}
+
+fn get_secret(simulation: &Simulation) -> Option<NetworkSecret> {
+    Some(simulation.get_peers()[0].peer().create_ticket().secret)
+}
+
+/// Reads until the peer ends the stream or the connection.
+async fn read_response((_writer, mut reader): ByteStream) -> Vec<u8> {
+    let mut response = Vec::new();
+    let _ = reader.read_to_end(&mut response).await;
+    response
+}
+
+#[test]
+fn peer_without_the_ticket_receives_no_byte() {
+    run_simulation(1, async |simulation| {
+        let records = start_honest_peers(&simulation).await;
+        let member = RawClient::connect(&simulation, get_secret(&simulation)).await;
+        assert!(
+            member
+                .request_record(records[0].id())
+                .await
+                .ends_with(records[0].bytes())
+        );
+        for (secret, replayed_proof) in [
+            (None, None),
+            (Some(NetworkSecret([0; 32])), None),
+            (None, member.proof),
+        ] {
+            let connect_client = async || {
+                let client = RawClient::connect(&simulation, secret).await;
+                RawClient {
+                    proof: client.proof.or(replayed_proof),
+                    ..client
+                }
+            };
+            assert!(
+                connect_client()
+                    .await
+                    .request_record(records[0].id())
+                    .await
+                    .is_empty()
+            );
+            for service in SERVICES {
+                let client = connect_client().await;
+                assert!(
+                    read_response(client.open_stream(service, 1, &[0]).await)
+                        .await
+                        .is_empty()
+                );
+                assert!(client.connection.accept_stream().await.is_err());
+            }
+        }
+        assert_eq!(simulation.get_peers()[0].peer().get_neighbors().len(), 5);
+    });
+}
+
+#[test]
+fn oversized_and_garbage_requests_are_refused_at_once() {
+    run_simulation(2, async |simulation| {
+        let records = start_honest_peers(&simulation).await;
+        let client = RawClient::connect(&simulation, get_secret(&simulation)).await;
+        for service in SERVICES {
+            for declared_bytes in [0, 1, 16, 200, MAX_FRAME_BYTES + 1, 255 << 20, usize::MAX] {
+                let content: [u8; 200] = simulation.with_rng(|rng| rng.random());
+                let stream = client.open_stream(service, declared_bytes, &content).await;
+                let result = timeout(Duration::from_secs(1), read_response(stream)).await;
+                assert!(
+                    result.is_ok(),
+                    "{service:?} waits for {declared_bytes} bytes"
+                );
+            }
+        }
+        check_honest_peers(&simulation, records).await;
+    });
+    assert_peak_heap_below(8);
+}
+
+#[test]
+fn flood_of_incomplete_requests_expires_and_blocks_nobody() {
+    run_simulation(3, async |simulation| {
+        let records = start_honest_peers(&simulation).await;
+        let connect_client = |_| RawClient::connect(&simulation, get_secret(&simulation));
+        let clients = join_all((0..80).map(connect_client)).await;
+        let send_flood = async |client: &RawClient| loop {
+            // QUIC allows 128 streams per connection.
+            let services = SERVICES.into_iter().cycle().take(128);
+            let streams =
+                join_all(services.map(|service| client.open_stream(service, 16, &[0]))).await;
+            let responses = join_all(streams.into_iter().map(read_response));
+            let (result, ()) = futures::future::join(
+                timeout(Duration::from_secs(30), responses),
+                sleep(Duration::from_secs(5)),
+            )
+            .await;
+            result.expect("every stream expires");
+        };
+        let check_peers = async {
+            sleep(Duration::from_secs(2)).await;
+            let member = RawClient::connect(&simulation, get_secret(&simulation)).await;
+            assert!(
+                member
+                    .request_record(records[0].id())
+                    .await
+                    .ends_with(records[0].bytes())
+            );
+            check_honest_peers(&simulation, records).await;
+        };
+        tokio::select! {
+            _ = join_all(clients.iter().map(send_flood)) => {}
+            () = check_peers => {}
+        }
+    });
+    assert_peak_heap_below(48);
+}
