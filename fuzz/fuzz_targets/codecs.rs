@@ -1,0 +1,101 @@
+//! Records, record streams, batches and tickets. The first input byte selects the parser.
+#![no_main]
+
+use bytes::Bytes;
+use data_encoding::BASE32_DNSSEC;
+use lumen_core::{
+    PeerId, Record, VerifiedRecord, append_to_record_stream, split_record_stream, verify_batch,
+};
+use lumen_fuzz::{create_records, write_seeds};
+use lumen_net::{MAX_BATCH_BYTES, NetworkSecret, PeerAddress, Ticket, decode_batch, encode_batch};
+
+const TICKET_PREFIX: &str = "lumen1";
+const TICKET_CHECKSUM_BYTES: usize = 4;
+
+libfuzzer_sys::fuzz_target!(init: write_seeds("codecs", create_seeds()), |input: &[u8]| {
+    match input {
+        [0, stream @ ..] => check_record_stream(stream),
+        [1, batch @ ..] => check_batch(batch),
+        [2, text @ ..] => check_ticket(&String::from_utf8_lossy(text)),
+        [3, body @ ..] => check_ticket(&encode_ticket_body(body)),
+        _ => {}
+    }
+});
+
+fn check_record_stream(stream: &[u8]) {
+    let Ok(records) = split_record_stream(Bytes::copy_from_slice(stream)) else {
+        return;
+    };
+    let mut encoded = Vec::new();
+    records
+        .iter()
+        .for_each(|record| append_to_record_stream(&mut encoded, record));
+    assert_eq!(encoded, stream);
+    let expected: Vec<_> = records
+        .iter()
+        .cloned()
+        .map(VerifiedRecord::verify)
+        .collect();
+    assert_eq!(verify_batch(records), expected);
+}
+
+fn check_batch(batch: &[u8]) {
+    let Ok(decoded) = decode_batch(batch) else {
+        return;
+    };
+    assert!(decoded.iter().map(Bytes::len).sum::<usize>() <= MAX_BATCH_BYTES);
+    let records: Result<Vec<_>, _> = decoded.iter().cloned().map(Record::decode).collect();
+    assert_eq!(
+        decode_batch(&encode_batch(&records.unwrap())).unwrap(),
+        decoded
+    );
+}
+
+fn check_ticket(text: &str) {
+    if let Ok(ticket) = text.parse::<Ticket>() {
+        assert_eq!(ticket.to_string().parse(), Ok(ticket));
+    }
+}
+
+fn encode_ticket_body(body: &[u8]) -> String {
+    let bytes = [
+        body,
+        &blake3::hash(body).as_bytes()[..TICKET_CHECKSUM_BYTES],
+    ]
+    .concat();
+    format!("{TICKET_PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+}
+
+fn create_seeds() -> Vec<Vec<u8>> {
+    let ticket = Ticket {
+        secret: NetworkSecret([1; 32]),
+        replication: 5,
+        contacts: vec![PeerAddress {
+            peer_id: PeerId([2; 32]),
+            socket_addresses: vec!["127.0.0.1:1".parse().unwrap(), "[::1]:2".parse().unwrap()],
+            relay_urls: vec!["https://relay.invalid".into()],
+        }],
+        relay_urls: Vec::new(),
+    }
+    .to_string()
+    .into_bytes();
+    let mut body = BASE32_DNSSEC
+        .decode(&ticket[TICKET_PREFIX.len()..])
+        .unwrap();
+    body.truncate(body.len() - TICKET_CHECKSUM_BYTES);
+    assert_eq!(encode_ticket_body(&body).as_bytes(), ticket);
+    let mut seeds = vec![[vec![2], ticket].concat(), [vec![3], body].concat()];
+    for records in [
+        create_records(1, 0),
+        create_records(3, 10),
+        create_records(3, 500),
+    ] {
+        let mut stream = vec![0];
+        records
+            .iter()
+            .for_each(|record| append_to_record_stream(&mut stream, record.bytes()));
+        let batch = encode_batch(records.iter().map(|record| &**record));
+        seeds.extend([stream, [&[1], &batch[..]].concat()]);
+    }
+    seeds
+}
