@@ -100,10 +100,19 @@ pub(super) async fn shrink_all_holders(cluster: &Cluster<'_>) {
     let address = cluster.draw_number(0..=u32::MAX);
     let mut holders = cluster.simulation.get_online_peers();
     holders.retain(|peer| peer.peer().get_status().slice.contains(address));
-    join_all(
-        holders
-            .iter()
-            .map(|peer| cluster.leave_network(peer, LEAVE_TIMEOUT)),
-    )
+    let is_leaving = cluster.draw_bool(0.5);
+    join_all(holders.iter().map(async |peer| {
+        if is_leaving {
+            cluster.leave_network(peer, LEAVE_TIMEOUT).await;
+        } else {
+            // A store above its quota refuses records like a full disk.
+            cluster.mark_disk_impaired(peer);
+            cluster.set_quota(
+                peer,
+                peer.disk().get_used_bytes() * cluster.draw_number(30..100) / 100,
+            );
+            cluster.start_peer(peer).await;
+        }
+    }))
     .await;
 }

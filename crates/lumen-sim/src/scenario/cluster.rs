@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_peer::slice::LeaveProgress;
+use lumen_store::StoreOptions;
 use rand::RngExt;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -227,6 +228,18 @@ impl<'a> Cluster<'a> {
         self.simulation.get_clock(machine).set_offset_us(offset_us);
     }
 
+    /// Kills `peer` if its quota changes, because only a start applies it.
+    pub fn set_quota(&self, peer: &SimulatedPeer, quota_bytes: u64) {
+        let mut old_quota_bytes = quota_bytes;
+        peer.configure(|config| {
+            std::mem::swap(&mut config.store.quota_bytes, &mut old_quota_bytes)
+        });
+        if old_quota_bytes != quota_bytes {
+            tracing::info!(peer = peer.index(), quota_bytes, "new quota");
+            peer.kill();
+        }
+    }
+
     pub fn mark_disk_impaired(&self, peer: &SimulatedPeer) {
         self.impaired_peers.borrow_mut().insert(peer.index());
         self.simulation
@@ -238,6 +251,7 @@ impl<'a> Cluster<'a> {
 
     pub fn repair_disk(&self, peer: &SimulatedPeer) {
         if self.impaired_peers.borrow_mut().remove(&peer.index()) {
+            self.set_quota(peer, StoreOptions::default().quota_bytes);
             peer.disk().set_capacity(None);
             peer.disk().fail_syncs(0, 0);
             peer.process().set_disk_latency(DEFAULT_DISK_LATENCY);

@@ -4,9 +4,11 @@ use lumen_sim::checker::check_history;
 use lumen_sim::scenario::{Fault, Scenario};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
-fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) {
-    seeds.par_bridge().for_each(|seed| {
-        let scenario = Scenario::from_seed(seed);
+/// Bounds the time of the slowest seed.
+const MAX_PEER_COUNT: usize = 40;
+
+fn assert_scenarios_pass(scenarios: impl Iterator<Item = Scenario> + Send) {
+    scenarios.par_bridge().for_each(|scenario| {
         assert_eq!(
             check_history(&scenario.record_history()).violations,
             [],
@@ -17,7 +19,12 @@ fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) {
 
 #[test]
 fn every_fault_passes_alone_and_combined() {
-    assert_seeds_pass(0..2 * Fault::ALL.len() as u64);
+    let seeds = 0..2 * Fault::ALL.len() as u64;
+    assert_scenarios_pass(seeds.map(Scenario::from_seed).map(|scenario| Scenario {
+        peer_count: scenario.peer_count.min(MAX_PEER_COUNT),
+        machine_count: scenario.machine_count.min(MAX_PEER_COUNT),
+        ..scenario
+    }));
 }
 
 #[test]
@@ -25,10 +32,10 @@ fn every_seed_that_once_failed_passes() {
     let lines = include_str!("../../regression_seeds.txt")
         .lines()
         .filter(|line| !line.starts_with('#'));
-    assert_seeds_pass(
+    assert_scenarios_pass(
         lines
             .flat_map(str::split_whitespace)
-            .map(|seed| seed.parse().unwrap()),
+            .map(|seed| Scenario::from_seed(seed.parse().unwrap())),
     );
 }
 
