@@ -48,6 +48,8 @@ pub(super) struct SliceState {
     pub range: AddressRange,
     pub is_sized: bool,
     pub reach: u64,
+    /// When the reach last fell, or was first advertised in this epoch.
+    pub reach_reduced_at: Instant,
     pub chunks: ChunkTable,
     pub is_leaving: bool,
     /// Set while handed-off records are deleted. Growth waits, or it could count them as present.
@@ -95,6 +97,7 @@ impl SliceManager {
             range: AddressRange::EMPTY,
             is_sized: false,
             reach: 0,
+            reach_reduced_at: Instant::now(),
             chunks: ChunkTable::default(),
             is_leaving: false,
             is_deleting: false,

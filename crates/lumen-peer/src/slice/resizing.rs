@@ -27,6 +27,9 @@ const MIN_RESIZE_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval while the slice has yet to reach its required or target length.
 const UNSETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
 const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
+/// How long after a reach falls no history is withdrawn. Peers whose reaches fall at the same time
+/// learn of each other within it.
+const REACH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
 const MIN_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the progress of the sizing timers that a crash loses.
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(600);
@@ -41,6 +44,9 @@ pub(super) async fn run_resizing_loop(node: Arc<Node>) {
         let neighborhood = node.membership.get_neighborhood();
         let mut interval = SETTLED_RESIZE_INTERVAL;
         if neighborhood.is_known {
+            if resized_at.is_none() {
+                node.slice.lock_state().reach_reduced_at = Instant::now();
+            }
             let elapsed = resized_at
                 .replace(Instant::now())
                 .map_or(Duration::ZERO, |time| time.elapsed());
@@ -149,6 +155,9 @@ fn update_reach(node: &Node) {
             state.persisted.bytes_per_address,
         )
     };
+    if reach < state.reach {
+        state.reach_reduced_at = Instant::now();
+    }
     // Ignoring small increases keeps sampling noise from moving the end of the slice back and forth.
     if reach < state.reach || reach > state.reach + state.reach / 8 {
         state.reach = reach;
@@ -248,8 +257,9 @@ fn can_withdraw(
         let complete_ranges = others
             .iter()
             .flat_map(|peer| iter_complete_ranges(&peer.slice));
-        split_at_boundaries(held, complete_ranges)
-            .into_iter()
-            .all(is_held_by_others)
+        state.reach_reduced_at.elapsed() >= REACH_PROPAGATION_DELAY
+            && split_at_boundaries(held, complete_ranges)
+                .into_iter()
+                .all(is_held_by_others)
     })
 }

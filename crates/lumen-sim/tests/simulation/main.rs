@@ -9,4 +9,5 @@ mod mock_holders;
 mod reads;
 mod sync_stream;
 mod transport;
+mod withdrawal;
 mod writes;
