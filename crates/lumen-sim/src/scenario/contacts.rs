@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use lumen_core::PeerId;
 use lumen_peer::NetworkChoice;
+use lumen_store::{StateFiles, StoreError};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
@@ -28,17 +29,11 @@ impl ContactGraph {
             .0
             .get(&peer.peer_id())
             .and_then(|contacts| contacts.get(&(contact.address(), contact_id)));
-        let is_stored = || {
-            peer.disk().read_files().iter().any(|(name, content)| {
-                name.starts_with("contacts")
-                    && content.array_windows().any(|bytes| *bytes == contact_id.0)
-            })
-        };
         seen_at.is_some_and(|seen_at| {
             [peer, contact]
                 .iter()
                 .all(|side| side.process().started_at <= *seen_at)
-                || is_stored()
+                || is_contact_stored(peer, contact_id)
         })
     }
 
@@ -58,6 +53,17 @@ impl ContactGraph {
         components.sort_by_key(|component| std::cmp::Reverse(component.len()));
         components
     }
+}
+
+/// Whether the contacts file of `peer` has an intact copy and names `contact_id`.
+fn is_contact_stored(peer: &SimulatedPeer, contact_id: PeerId) -> bool {
+    let image = peer.disk().clone_image();
+    // An intact copy gives a version error, because no format has version 0.
+    let result = StateFiles::new(image.mount()).read_value::<()>("contacts", 0);
+    matches!(result, Err(StoreError::UnsupportedVersion { .. }))
+        && image.read_files()["contacts.state"]
+            .array_windows()
+            .any(|bytes| *bytes == contact_id.0)
 }
 
 pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {

@@ -27,8 +27,7 @@ pub(super) async fn erase_disks(cluster: &Cluster<'_>) {
     cluster.repeat_on_random_peers(1, erase_disk).await;
 }
 
-/// Damages each peer at most once, and only one file other than its largest, so that no value loses
-/// both of its copies.
+/// Damages each peer at most once: one bit of any file, or up to 4 bytes of the largest.
 pub(super) async fn flip_bits(cluster: &Cluster<'_>) {
     for peer in cluster.choose_items(cluster.simulation.get_online_peers(), usize::MAX) {
         cluster.sleep_randomly(1.0..20.0).await;
