@@ -40,9 +40,15 @@ not saved in 600 s.
 | Largest window 4 MiB instead of 8 (eef1461) | Every accepted write is saved within 30 s. |
 
 In the overload case, saves ran at 2.2 MB/s for 10 s and then at about 1 MB/s, while a gossip round was open: gossip
-fetches pending records from the author, over the same uplink. The simulated link is one queue without priorities, so at
-30 kB/s those rounds can delay every write beyond its timeout. With the same rate set as the peer's upload limit the
-outbox drains, and the test now uses that.
+fetched pending records from the author, over the same uplink. The simulated link is one queue without priorities, so at
+30 kB/s those rounds delayed every write beyond its timeout. For a while the test used the peer's upload limit instead,
+which hid the fault. Since 41d8ad1 rounds withhold pending writes, and both cases are tests. Simulated time to save 3 MB,
+one seed; the link alone needs 104 s by arithmetic:
+
+| 30 kB/s as | Gossip fetches the outbox | Pending writes withheld |
+|---|---|---|
+| The author's link | Over 600 s | 118 s |
+| Every peer's upload limit, coordinators included | 317 s | 276 s |
 
 ## Batching delay
 

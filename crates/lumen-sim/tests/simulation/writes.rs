@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{RecordError, VerifiedRecord};
 use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, WRITE_TIMEOUT, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use lumen_store::{Store, StoreOptions, WriteState};
 use tokio::time::{Instant, sleep};
 
@@ -310,7 +310,7 @@ fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
             .iter()
             .for_each(|holder| holder.restore_disk(images[holder.index()].clone()));
         join_all(holders.iter().map(|holder| holder.start())).await;
-        sleep(Duration::from_secs(30)).await;
+        simulation.wait_until_complete().await;
         let count_copies = || {
             holders
                 .iter()
@@ -326,6 +326,7 @@ fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
                 || count_copies() >= 5,
             )
             .await;
+        simulation.wait_until_complete().await;
     });
 }
 
@@ -372,22 +373,40 @@ fn overload_is_refused_and_accepted_writes_are_saved() {
     });
 }
 
+async fn save_large_outbox(simulation: &Simulation, author: &SimulatedPeer) {
+    let records = simulation.create_records(1000, 3000);
+    write_records(author, encode_records(&records))
+        .await
+        .unwrap();
+    let duration = simulation
+        .wait_until("the outbox is empty", Duration::from_secs(600), || {
+            is_outbox_empty(author)
+        })
+        .await;
+    println!("the outbox drained in {:?}", WRITE_TIMEOUT + duration);
+}
+
 #[test]
-fn large_outbox_is_saved_over_a_slow_uplink() {
+fn large_outbox_is_saved_under_an_upload_limit() {
     run_simulation(12, async |simulation| {
         let peers = simulation
             .add_configured_peers(5, |config| {
                 config.limits.upload_bytes_per_second = Some(30_000)
             })
             .await;
-        let records = simulation.create_records(1000, 3000);
-        write_records(&peers[4], encode_records(&records))
-            .await
-            .unwrap();
-        simulation
-            .wait_until("the outbox is empty", Duration::from_secs(600), || {
-                is_outbox_empty(&peers[4])
-            })
-            .await;
+        save_large_outbox(&simulation, &peers[4]).await;
+    });
+}
+
+#[test]
+fn large_outbox_is_saved_over_a_slow_uplink() {
+    run_simulation(12, async |simulation| {
+        let profile = LinkProfile {
+            upload_bytes_per_second: Some(30_000),
+            ..LinkProfile::HOME
+        };
+        simulation.network().set_link_profile(4, profile);
+        let peers = simulation.add_peers(5).await;
+        save_large_outbox(&simulation, &peers[4]).await;
     });
 }
