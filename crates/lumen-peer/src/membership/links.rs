@@ -134,9 +134,12 @@ impl Links {
         let mut covered_extent = u32::MAX;
         for (rank, member) in (1..).zip(online_members) {
             let distance = side.get_distance(own_position, member.position);
-            let is_last = rank == online_members.len() || distance >= extent;
-            let is_needed = rank > LINK_RANKS[LINK_RANKS.len() - 1]
-                && covered_extent < if is_last { extent } else { distance };
+            // The last covered peer is chosen, so that another link reports its own failure.
+            let next_distance = online_members.get(rank).map_or(extent, |next| {
+                side.get_distance(own_position, next.position).min(extent)
+            });
+            let is_needed =
+                rank > LINK_RANKS[LINK_RANKS.len() - 1] && covered_extent < next_distance;
             if is_needed || LINK_RANKS.contains(&rank) {
                 // Further links wait until this one has reported its range.
                 let remote_range = self.select_link(member, SHORTCUT_INTERVAL).known_range;
