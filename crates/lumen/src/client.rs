@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 
 use crate::api::{
     Coverage, ErrorDetail, ErrorResponse, Invite, LeaveResult, ListParameters, NEXT_CURSOR_HEADER,
-    PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, UNCOVERED_RANGES_HEADER,
+    PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, UNCOVERED_RANGES_HEADER,
     WriteListParameters, WriteResult, WriteSession,
 };
 use crate::data_directory;
@@ -140,6 +140,12 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<WriteResult>, ClientError> {
         self.write_session_records(None, records, timeout).await
+    }
+
+    /// Creates a single-use login code for the web page.
+    pub async fn create_page_code(&self) -> Result<PageCode, ClientError> {
+        self.request_json(Method::POST, "/v1/page-codes", Bytes::new())
+            .await
     }
 
     /// Starts a write session. Afterward, the peer stores no batch of an earlier one.

@@ -6,7 +6,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use rustix::process::Pid;
@@ -15,6 +15,7 @@ const API_ADDRESS_FILE: &str = "api-address";
 const API_TOKEN_FILE: &str = "api-token";
 const IMPORTED_KEY_FILE: &str = "author-key-imported";
 const PID_FILE: &str = "pid";
+const REDIRECT_FILE: &str = "open-page.html";
 const TOKEN_BYTES: usize = 32;
 
 /// Keeps a published value valid until it is dropped or the process ends.
@@ -73,6 +74,13 @@ pub(crate) fn mark_author_key_imported(directory: &Path) -> io::Result<()> {
 /// Whether [`mark_author_key_imported`] was called for `directory`.
 pub(crate) fn is_author_key_imported(directory: &Path) -> io::Result<bool> {
     directory.join(IMPORTED_KEY_FILE).try_exists()
+}
+
+/// Writes an HTML file that redirects to `url` and that only its owner can read. Returns its path.
+pub(crate) fn write_redirect_file(directory: &Path, url: &str) -> io::Result<PathBuf> {
+    let html = format!(r#"<!doctype html><meta http-equiv="refresh" content="0; url={url}">"#);
+    drop(publish_value(directory, REDIRECT_FILE, &html)?);
+    std::path::absolute(directory.join(REDIRECT_FILE))
 }
 
 /// Replaces a file atomically with a locked one that only its owner can read.

@@ -12,16 +12,39 @@ use subtle::ConstantTimeEq;
 use super::SharedState;
 use super::error::ApiError;
 
-/// Passes on a request that has the token, unless too many are in progress.
+/// Passes on a request that has the API token.
 pub(super) async fn admit_request(
     state: SharedState,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let token = get_bearer_token(request.headers()).ok_or(ApiError::Unauthorized)?;
+    let token = get_bearer_token(request.headers())?;
     if !bool::from(token.as_bytes().ct_eq(state.token.as_bytes())) {
         return Err(ApiError::Unauthorized);
     }
+    run_request(state, request, next).await
+}
+
+/// Passes on a request that has the token of a page session, or the API token.
+pub(super) async fn admit_page_request(
+    state: SharedState,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let token = get_bearer_token(request.headers())?;
+    if state.page_sessions.renew_session(token) {
+        run_request(state, request, next).await
+    } else {
+        admit_request(state, request, next).await
+    }
+}
+
+/// Runs an authenticated request, unless too many are in progress.
+async fn run_request(
+    state: SharedState,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
     let _permit = state
         .request_permits
         .try_acquire()
@@ -29,15 +52,13 @@ pub(super) async fn admit_request(
     Ok(next.run(request).await)
 }
 
-fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers
-        .get(header::AUTHORIZATION)?
-        .to_str()
-        .ok()?
-        .split_once(' ')?;
-    scheme
-        .eq_ignore_ascii_case("bearer")
-        .then_some(token.trim())
+pub(super) fn get_bearer_token(headers: &HeaderMap) -> Result<&str, ApiError> {
+    headers
+        .get(header::AUTHORIZATION)
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, token)| token.trim())
+        .ok_or(ApiError::Unauthorized)
 }
 
 /// Refuses requests that a browser makes for another site, or under a DNS name that another site

@@ -35,6 +35,8 @@ pub(super) enum ApiError {
     Overloaded,
     #[error("{0}")]
     Unavailable(String),
+    #[error("cannot write a temporary file in the peer's TMPDIR: {0}")]
+    TemporaryFile(std::io::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -53,7 +55,9 @@ impl IntoResponse for ApiError {
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::Store(StoreError::Full) => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
-            Self::Store(_) => (StatusCode::INTERNAL_SERVER_ERROR, "storage_error"),
+            Self::Store(_) | Self::TemporaryFile(_) => {
+                (StatusCode::INTERNAL_SERVER_ERROR, "storage_error")
+            }
         };
         let extra_header = match self {
             Self::Unauthorized => Some((header::WWW_AUTHENTICATE, "Bearer")),

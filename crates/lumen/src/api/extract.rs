@@ -37,9 +37,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
 }
 
 /// The `{id}` segment of the path.
-pub(super) struct IdSegment(pub RecordId);
+pub(super) struct IdSegment<T = RecordId>(pub T);
 
-impl<S: Send + Sync> FromRequestParts<S> for IdSegment {
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for IdSegment<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {

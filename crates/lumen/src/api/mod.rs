@@ -7,11 +7,16 @@ mod extract;
 mod local_ids;
 mod metrics;
 mod own_records;
+mod page;
+mod page_sessions;
 mod reads;
+mod regions;
 mod server;
 mod types;
+mod uploads;
 mod writes;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::routing::get;
@@ -38,7 +43,12 @@ const MAX_BUFFERED_BODY_BYTES: usize = 4 * MAX_BATCH_BODY_BYTES;
 pub(crate) struct ApiState {
     peer: Peer,
     executor: Arc<dyn Executor>,
+    data_directory: PathBuf,
     token: String,
+    page_sessions: page_sessions::PageSessions,
+    uploads: uploads::UploadSlot,
+    /// Limits the scans for region maps to one compute thread.
+    region_scan_lock: Arc<tokio::sync::Mutex<()>>,
     /// Cancelled to end the process.
     shutdown: CancellationToken,
     request_permits: Semaphore,
@@ -58,30 +68,43 @@ fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
     OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(writes::write_payload, reads::list_records))
         .routes(routes!(writes::write_batch))
-        .routes(routes!(writes::get_write_result))
         .routes(routes!(own_records::list_writes))
         .routes(routes!(own_records::start_write_session))
-        .routes(routes!(reads::read_record))
         .routes(routes!(local_ids::list_local_ids))
-        .routes(routes!(control::get_status))
         .routes(routes!(control::create_invite))
-        .routes(routes!(control::list_peers))
-        .routes(routes!(control::measure_coverage))
         .routes(routes!(control::sync_with_peer))
         .routes(routes!(control::scrub_store))
         .routes(routes!(control::pause_traffic))
         .routes(routes!(control::resume_traffic))
         .routes(routes!(control::leave_network))
         .routes(routes!(metrics::get_metrics))
+        .routes(routes!(page_sessions::create_page_code))
+}
+
+/// The routes that a page session may use too.
+fn build_page_routes() -> OpenApiRouter<Arc<ApiState>> {
+    OpenApiRouter::new()
+        .routes(routes!(writes::get_write_result))
+        .routes(routes!(reads::read_record))
+        .routes(routes!(control::get_status))
+        .routes(routes!(control::list_peers))
+        .routes(routes!(control::measure_coverage))
+        .routes(routes!(regions::get_region_map))
+        .routes(routes!(uploads::create_upload))
+        .routes(routes!(uploads::get_upload))
+        .routes(routes!(uploads::start_import))
 }
 
 fn build_public_routes() -> OpenApiRouter<Arc<ApiState>> {
-    OpenApiRouter::new().routes(routes!(control::check_health))
+    OpenApiRouter::new()
+        .routes(routes!(control::check_health))
+        .routes(routes!(page_sessions::start_page_session))
 }
 
 /// Builds the description on request, so that an idle peer does not keep it in memory.
 async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
     let mut description = build_described_routes()
+        .merge(build_page_routes())
         .merge(build_public_routes())
         .into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
@@ -96,26 +119,34 @@ async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
 pub(crate) fn build_router(
     peer: Peer,
     executor: Arc<dyn Executor>,
+    data_directory: PathBuf,
     token: String,
     shutdown: CancellationToken,
 ) -> Router {
     let state = Arc::new(ApiState {
         peer,
         executor,
+        data_directory,
         token,
+        page_sessions: Default::default(),
+        uploads: Default::default(),
+        region_scan_lock: Default::default(),
         shutdown,
         request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
         body_byte_permits: Semaphore::new(MAX_BUFFERED_BODY_BYTES),
         write_session: Default::default(),
         id_listing_permits: Arc::new(Semaphore::new(local_ids::MAX_CONCURRENT_LISTINGS)),
     });
+    let page_access = middleware::from_fn_with_state(state.clone(), access::admit_page_request);
     Router::from(build_described_routes())
         .route("/openapi.json", get(describe_api))
         .route_layer(middleware::from_fn_with_state(
             state.clone(),
             access::admit_request,
         ))
+        .merge(build_page_routes().route_layer(page_access))
         .merge(build_public_routes())
+        .merge(page::build_page_file_routes())
         .fallback(async || ApiError::NotFound("the API has no such path".into()))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)
         .layer(middleware::from_fn(access::refuse_other_sites))

@@ -174,6 +174,20 @@ pub struct Invite {
     pub ticket: String,
 }
 
+/// The response of `POST /v1/page-codes`.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct PageCode {
+    /// Logs in one browser tab, at `/#code=CODE`.
+    pub code: String,
+}
+
+/// The response of `POST /v1/page-sessions`.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct PageSession {
+    /// The bearer token for the web page's requests.
+    pub token: String,
+}
+
 /// An online neighbor.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Neighbor {

@@ -12,6 +12,7 @@ mod input;
 mod invite;
 mod key;
 mod leave;
+mod open;
 mod pause;
 mod peers;
 mod put;
@@ -64,6 +65,8 @@ enum Command {
     Export(export::Arguments),
     /// Show this peer's state and problems
     Status,
+    /// Open this peer's web page in a browser
+    Open(open::Arguments),
     /// List this peer's online neighbors
     Peers,
     /// Count the replicas around the whole ring
@@ -101,6 +104,7 @@ impl Command {
             Self::Import(arguments) => import::run_command(context, arguments).await,
             Self::Export(arguments) => export::run_command(context, arguments).await,
             Self::Status => status::run_command(context).await,
+            Self::Open(arguments) => open::run_command(context, arguments).await,
             Self::Peers => peers::run_command(context).await,
             Self::Coverage => coverage::run_command(context).await,
             Self::Sync(arguments) => sync::run_command(context, arguments).await,

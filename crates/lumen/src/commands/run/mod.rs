@@ -59,7 +59,13 @@ pub(super) async fn run_command(
     let address = transport.get_local_address();
     let peer = Peer::start(config, environment, identity, transport).await?;
 
-    let router = api::build_router(peer.clone(), executor, token, shutdown.clone());
+    let router = api::build_router(
+        peer.clone(),
+        executor,
+        directory.clone(),
+        token,
+        shutdown.clone(),
+    );
     let api_publication = data_directory::publish_api_address(&directory, api_address)?;
     tracing::info!(
         peer_id = %address.peer_id,

@@ -1,0 +1,91 @@
+"""What the page shows about real peers."""
+
+import secrets
+
+from playwright.sync_api import expect
+
+from peers import MARKUP, get_status, open_page, run_lumen, start_cluster, start_peer
+
+
+def look_up_record(page, record_id):
+    page.get_by_label("Record ID").fill(record_id)
+    page.keyboard.press("Enter")
+    return page.locator("#lookup-result")
+
+
+def test_ring_and_coverage_show_the_cluster(page, data_directories):
+    open_page(page, data_directories[0])
+    expect(page.locator("#ring .own path.complete")).to_have_count(1)
+    expect(page.locator("#ring .neighbor")).to_have_count(4)
+    expect(page.locator("#neighbors tr")).to_have_count(4)
+    expect(page.locator("#coverage-detail")).to_contain_text("at least 5 machines")
+    expect(page.locator("#traffic polyline")).to_have_count(2)
+    expect(page.locator("#problems")).to_be_hidden()
+    page.set_viewport_size({"width": 375, "height": 700})
+    assert page.evaluate("() => document.documentElement.scrollWidth") <= 375
+
+
+def test_lookup_shows_payloads_as_text(page, data_directories):
+    text_id = run_lumen(data_directories[1], "put", input=MARKUP.encode())
+    binary_id = run_lumen(data_directories[1], "put", input=b"\xff\x00")
+    open_page(page, data_directories[0])
+    result = look_up_record(page, f" {text_id.upper()} ")
+    expect(result.locator("pre")).to_have_text(MARKUP)
+    expect(result).to_contain_text(get_status(data_directories[1])["author"])
+    expect(look_up_record(page, binary_id).locator("pre")).to_have_text("/wA=")
+    expect(look_up_record(page, "0" * 64)).to_have_text("No record has this ID.")
+    expect(look_up_record(page, "../status")).to_contain_text("64 hexadecimal digits")
+
+
+def test_isolated_peer_shows_problems_and_pending_writes(page, tmp_path):
+    with start_cluster(tmp_path / "cluster", 1) as [directory]:
+        open_page(page, directory)
+        expect(page.locator("#problems")).to_contain_text("No other peer is reachable")
+        expect(page.locator("#coverage-detail")).to_contain_text("fewer than 4 machines")
+        record_id = run_lumen(directory, "put", "--timeout-ms=1", input=b"heron", check=False)
+        expect(page.locator("#pending-count")).to_have_text("1")
+        expect(look_up_record(page, record_id)).to_contain_text("pending")
+        ticket = run_lumen(directory, "invite")
+        with start_peer(tmp_path / "joiner", "--join", ticket, "--machine-id", MARKUP):
+            expect(page.locator("#neighbors")).to_contain_text(MARKUP)
+    expect(page.get_by_role("alert")).to_contain_text("does not answer")
+    expect(page.locator("#state")).to_be_hidden()
+
+
+def test_region_map_fills_in_during_catch_up(page, tmp_path):
+    rows = "".join(f"{secrets.token_hex(200)},1950-06-01\n" for _ in range(4000))
+    (tmp_path / "rows.csv").write_text("note,date\n" + rows)
+    with start_cluster(tmp_path / "cluster", 5) as directories:
+        author, receiver = directories[0], directories[4]
+        run_lumen(receiver, "put", input=b"stored before the restart")
+        run_lumen(tmp_path / "cluster", "cluster", "stop", "4")
+        (receiver / "config.toml").write_text('download_limit = "150kB"')
+        run_lumen(tmp_path / "cluster", "cluster", "start", "4")
+        run_lumen(receiver, "pause")
+        run_lumen(author, "import", tmp_path / "rows.csv", "--timestamp-column=date")
+
+        responses = []
+        page.on("response", lambda response: responses.append(response))
+        open_page(page, receiver)
+        expect(page.locator("#state")).to_contain_text("Paused")
+        expect(page.locator("#regions .stored")).to_have_count(1)
+        expect(page.locator("#regions .fetched")).to_have_count(0)
+        with page.expect_response(lambda response: count_fetched_records(response) == 4000) as last:
+            run_lumen(receiver, "resume")
+        expect(page.locator("#regions .fetched")).to_have_count(32)
+        expect(page.locator("#regions .stored")).to_have_count(1)
+        expect(page.locator("#record-count")).to_have_text("4,001")
+        assert any(0 < count_fetched_records(response) < 4000 for response in responses)
+
+        page.locator("#regions").focus()
+        for key in ["ArrowRight"] * 2 + ["ArrowDown"] * 25:
+            page.keyboard.press(key)
+        count = last.value.json()["segments"][1]["stored_counts"][-1]
+        expected = f"over 9 years old: {count} records stored, {count} fetched"
+        expect(page.locator("#region-detail")).to_contain_text(expected)
+
+
+def count_fetched_records(response):
+    if not response.url.endswith("/v1/regions"):
+        return 0
+    return sum(sum(segment["fetched_counts"]) for segment in response.json()["segments"])

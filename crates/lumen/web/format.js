@@ -1,0 +1,35 @@
+// Text forms of numbers, addresses and times.
+
+export const RING_LENGTH = 2 ** 32;
+
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+const AGE_UNITS = [["year", 31_557_600], ["month", 2_629_800], ["day", 86_400], ["hour", 3600], ["minute", 60]];
+
+export const formatCount = (count) => count.toLocaleString("en");
+
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+export const formatAddress = (address) => (address % RING_LENGTH).toString(16).padStart(8, "0");
+
+export const formatRingShare = (length) => `${Number(((100 * length) / RING_LENGTH).toPrecision(3))}%`;
+
+export function formatRange({ start, length }) {
+  return length === 0 ? "no addresses" : `${formatAddress(start)} to ${formatAddress(start + length - 1)}`;
+}
+
+export function formatBytes(byteCount) {
+  const rounded = Number(Math.round(byteCount).toPrecision(3));
+  const exponent = Math.max(0, BYTE_UNITS.findLastIndex((_, index) => rounded >= 1000 ** index));
+  return `${rounded / 1000 ** exponent} ${BYTE_UNITS[exponent]}`;
+}
+
+export function formatAge(seconds) {
+  const [unit, unitSeconds] = AGE_UNITS.find(([, length]) => seconds >= length) ?? ["second", 1];
+  return formatQuantity(Math.round(seconds / unitSeconds), unit);
+}
+
+/** A record's timestamp can lie outside the range of `Date`. */
+export function formatTimestamp(microseconds) {
+  const date = new Date(Math.floor(microseconds / 1000));
+  return date.toJSON() ?? `about ${microseconds.toExponential(3)} µs from 1970`;
+}
