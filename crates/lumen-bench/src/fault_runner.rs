@@ -226,8 +226,10 @@ impl Runner<'_> {
             .create(true)
             .append(true)
             .open(directory.with_extension("log"))?;
-        // On average, each peer has one fault and half a departure during the load.
+        // On average, each peer has one fault during the load, and half a departure in the whole run.
         let fault_percent = 100.0 * 3600.0 / f64::from(arguments.load_seconds);
+        let churn_percent =
+            50.0 * 3600.0 / f64::from(arguments.load_seconds + arguments.convergence_seconds);
         let mut command = Command::new(std::env::current_exe()?);
         command
             .arg("machine")
@@ -246,7 +248,7 @@ impl Runner<'_> {
                     arguments.write_rate.div_ceil(arguments.machine_count)
                 ),
                 format!("--fault-percent={fault_percent}"),
-                format!("--churn-percent={}", fault_percent / 2.0),
+                format!("--churn-percent={churn_percent}"),
                 format!("--max-downtime-seconds={}", arguments.load_seconds / 5),
             ])
             .arg("--binary")

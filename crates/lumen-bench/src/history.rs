@@ -158,3 +158,20 @@ fn read_frame(reader: &mut impl Read) -> io::Result<Option<Vec<u8>>> {
     reader.take(length.into()).read_to_end(&mut frame)?;
     Ok((length > 0 && frame.len() == length as usize).then_some(frame))
 }
+
+#[test]
+fn history_continues_after_a_torn_entry() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    for (time, torn_bytes) in [(1, &[0, 0][..]), (2, &[0, 0, 0, 9, 1]), (3, &[0; 16])] {
+        let history = History::open(directory.path(), |_, _| Ok(()))?;
+        history.append_entry(Timestamp(time), &Entry::Heartbeat)?;
+        (&history.0).write_all(torn_bytes)?;
+    }
+    let mut times = Vec::new();
+    History::open(directory.path(), |time, _| {
+        times.push(time.0);
+        Ok(())
+    })?;
+    assert_eq!(times, [1, 2, 3]);
+    Ok(())
+}

@@ -87,7 +87,7 @@ impl Inspection {
         }
     }
 
-    fn add_inventory(&mut self, inventory: Inventory, table: &RecordTable) {
+    pub fn add_inventory(&mut self, inventory: Inventory, table: &RecordTable) {
         self.forged_ids = inventory.forged_ids;
         for id in inventory.valid_ids {
             let Ok(rank) = table.sorted_ids.binary_search(&id).map(|rank| rank as u32) else {

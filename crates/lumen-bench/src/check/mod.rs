@@ -5,6 +5,8 @@ mod report;
 mod requests;
 mod run;
 mod shards;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::fs::File;
