@@ -13,6 +13,7 @@ mod header;
 mod network;
 mod pool;
 mod pooled_connection;
+mod queuing_delay;
 mod rate_limit;
 mod stream;
 mod ticket;

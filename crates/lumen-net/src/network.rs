@@ -15,6 +15,7 @@ use crate::connection_task::{drain_connection, serve_connection};
 use crate::header::StreamKind;
 use crate::pool::{DialFailure, Pool};
 use crate::pooled_connection::{NetworkQuotas, PooledConnection, StreamLease, StreamRole};
+use crate::queuing_delay::QueuingDelayEstimator;
 use crate::rate_limit::RateLimits;
 use crate::{
     Connection, Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream,
@@ -59,6 +60,7 @@ impl Network {
             secret,
             quotas: Arc::default(),
             pool: Mutex::default(),
+            queuing_delay: Mutex::default(),
             incoming_sender: Mutex::new(Some(incoming_sender)),
         });
         state.executor.spawn_detached(state.clone().maintain_pool());
@@ -136,6 +138,22 @@ impl Network {
         Some(connection.transport.get_round_trip_time())
     }
 
+    /// Reports the duration of a small request that its receiver answers from memory.
+    pub fn record_response_time(&self, response_time: Duration) {
+        self.state.queuing_delay.lock().add_sample(response_time);
+    }
+
+    /// How much longer than usual a round trip takes; zero unless [`Network::is_saturated`].
+    pub fn get_queuing_delay(&self) -> Duration {
+        self.state.queuing_delay.lock().get_queuing_delay()
+    }
+
+    /// Whether most responses are late. Then few dials run at once, further ones fail with
+    /// `Overloaded`, and callers should omit optional traffic.
+    pub fn is_saturated(&self) -> bool {
+        !self.get_queuing_delay().is_zero()
+    }
+
     /// Closes the connections to a peer that timed out or misbehaved, so that the next stream dials.
     /// This fails every stream on them. A connection that has just replaced an older one stays
     /// open, because a timeout then belongs to the peer's previous process.
@@ -184,6 +202,7 @@ pub(crate) struct NetworkState {
     quotas: Arc<NetworkQuotas>,
     pub rate_limits: RateLimits,
     pub pool: Mutex<Pool>,
+    queuing_delay: Mutex<QueuingDelayEstimator>,
     /// `None` once the network is closed. Boxing keeps the empty queue small.
     pub incoming_sender: Mutex<Option<mpsc::Sender<Box<Stream>>>>,
 }
@@ -246,6 +265,7 @@ impl NetworkState {
     ) -> Result<(StreamLease, TrafficMeter), NetError> {
         let mut has_dialed = false;
         loop {
+            let queuing_delay = self.queuing_delay.lock().get_queuing_delay();
             let (failure, is_new_dial) = {
                 let mut pool = self.pool.lock();
                 pool.check_running()?;
@@ -261,7 +281,7 @@ impl NetworkState {
                 }
                 match pool.find_dial(address) {
                     Some(failure) => (failure, false),
-                    None => (pool.insert_dial(address)?, true),
+                    None => (pool.insert_dial(address, queuing_delay)?, true),
                 }
             };
             if is_new_dial {

@@ -29,6 +29,8 @@ const UNUSED_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A draining connection is closed after this long without a stream, even if the exchange stalls.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_DIALS: usize = 1024;
+/// Bounds the running dials times the queuing delay: 5 dials at 250 ms, and one beyond a second.
+const DIAL_DELAY_BUDGET: Duration = Duration::from_secs(1);
 /// An older dial has backed off its retransmissions, so a new caller starts another.
 const DIAL_SHARING_PERIOD: Duration = Duration::from_secs(3);
 /// Streams on a dead connection fail within the transport's idle timeout, which is below this.
@@ -124,8 +126,14 @@ impl Pool {
         (dial.started_at.elapsed() < DIAL_SHARING_PERIOD).then(|| dial.failure.clone())
     }
 
-    pub fn insert_dial(&mut self, address: &PeerAddress) -> Result<DialFailure, NetError> {
-        if self.dials.len() >= MAX_DIALS {
+    pub fn insert_dial(
+        &mut self,
+        address: &PeerAddress,
+        queuing_delay: Duration,
+    ) -> Result<DialFailure, NetError> {
+        if self.dials.len() >= MAX_DIALS
+            || queuing_delay * self.dials.len() as u32 > DIAL_DELAY_BUDGET
+        {
             return Err(NetError::Overloaded("concurrent dials"));
         }
         let (failure_sender, failure) = oneshot::channel();

@@ -31,6 +31,12 @@ pub(crate) fn rank_holders(node: &Node, holders: &Holders) -> Vec<Arc<PeerRecord
 pub(crate) fn get_hedge_delay(node: &Node, peer_id: PeerId) -> Duration {
     let round_trip_time = node.network.get_round_trip_time(&peer_id);
     round_trip_time.map_or(DIAL_HEDGE_DELAY, |time| 2 * time + HEDGE_MARGIN)
+        + get_saturation_margin(node)
+}
+
+/// Added to hedge delays, because a hedge that saturation causes adds to the saturation.
+pub(crate) fn get_saturation_margin(node: &Node) -> Duration {
+    5 * node.network.get_queuing_delay()
 }
 
 /// Logs a failed request, and tells membership if the peer may be offline.

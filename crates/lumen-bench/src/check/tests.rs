@@ -16,6 +16,8 @@ const MACHINE_COUNT: u32 = 16;
 const PEER_COUNT: u32 = 1024;
 const HOLDER_COUNT: u32 = 6;
 const PEER_DISTANCE: u32 = (RING_LENGTH / PEER_COUNT as u64) as u32;
+/// The author is this many peers before the first holder: in another shard, and on another machine.
+const AUTHOR_DISTANCE: u32 = PEER_COUNT / 2 + HOLDER_COUNT;
 const LOAD: &str = "10@40";
 /// The index of the record that the tests lose.
 const RECORD_INDEX: u64 = 100;
@@ -79,7 +81,10 @@ impl IdealNetwork {
 
     fn write_record(&mut self, generator: &RecordGenerator, record_index: u64) {
         let (author_index, time) = (
-            record_index as u32 % PEER_COUNT,
+            get_holder_index(
+                generator.generate_id(record_index).address(),
+                AUTHOR_DISTANCE,
+            ),
             self.plan.get_submission_time(record_index),
         );
         let admission_limit = time.saturating_add(lumen_core::MAX_FUTURE_OFFSET);

@@ -29,7 +29,8 @@ impl Membership {
                 .await?;
             self.exchange_messages(stream, address, request).await
         });
-        let result = timeout(time_limit, exchange)
+        // Saturation must not look like the failure of the remote peer.
+        let result = timeout(time_limit + 4 * self.network.get_queuing_delay(), exchange)
             .await
             .unwrap_or(Err(NetError::Timeout));
         if is_remote_failure(&result) {
@@ -66,6 +67,7 @@ impl Membership {
             }
             state.last_message_at = state.now;
         });
+        self.network.record_response_time(sent_at.elapsed());
         let mut average = self.round_trip_time.lock();
         *average = (*average * 7 + sent_at.elapsed()) / 8;
         Ok(response)

@@ -83,6 +83,8 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
     let holders = find_ranked_holders(node, id, Freshness::Fresh)
         .await
         .ok_or(ReadError::Unavailable)?;
+    // A saturated peer refuses most dials, so it does not ask every holder.
+    let is_saturated = node.network.is_saturated();
     let mut tally = AbsenceTally::default();
     if node.slice.get_slice().range().contains(id.address()) {
         let absence = match read_local_record(node, id).await {
@@ -102,7 +104,9 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
     }
     let is_not_found = |tally: &AbsenceTally| {
         let neighborhood = node.membership.get_neighborhood();
-        initial_neighborhood.is_known
+        !is_saturated
+            && !node.network.is_saturated()
+            && initial_neighborhood.is_known
             && neighborhood.is_known
             && neighborhood.epoch == initial_neighborhood.epoch
             && !neighborhood.is_partition_suspected

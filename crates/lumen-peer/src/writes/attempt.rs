@@ -19,7 +19,9 @@ use super::TARGET_MACHINE_COUNT;
 use super::forwarding::can_acknowledge;
 use super::message::{Acknowledgement, Batch, Nonce, Response, Targets, send_request};
 use super::tally::{Receipt, Tally};
-use crate::holder_selection::{get_hedge_delay, rank_holders, report_failure};
+use crate::holder_selection::{
+    get_hedge_delay, get_saturation_margin, rank_holders, report_failure,
+};
 use crate::membership::{Holders, PeerRecord};
 use crate::node::Node;
 
@@ -154,7 +156,7 @@ impl BatchSender {
         } else {
             (
                 accept_delay + queuing_delay,
-                QUORUM_HEDGE_DELAY + queuing_delay,
+                QUORUM_HEDGE_DELAY + queuing_delay + get_saturation_margin(node),
             )
         };
         // The channel closes when the request ends, which ends both waits of the hedge.

@@ -197,7 +197,8 @@ fn select_forwards(
         targets: targets.take(MAX_TARGET_COUNT).cloned().collect(),
         connected: BTreeSet::from_iter(node.network.get_connected_peers()),
         author_machine_id,
-        is_push_enabled: node.config.is_push_enabled,
+        // Gossip delivers the omitted copies in batches, which costs far fewer packets.
+        is_push_enabled: node.config.is_push_enabled && !node.network.is_saturated(),
     })
 }
 

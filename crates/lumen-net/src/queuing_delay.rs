@@ -1,0 +1,86 @@
+//! Detects saturation of this peer's CPU or link, or of most of its contacts', from response times.
+//!
+//! Saturation makes requests time out, and their hedges and retries add dials, which cost far more
+//! than the requests. An offline peer yields no response time, so mass failure is not saturation.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The median of this many response times ignores a few slow peers and lost packets.
+const SAMPLE_COUNT: usize = 9;
+/// A smaller excess over the baseline can come from the distances of the contacts alone.
+const MIN_QUEUING_DELAY: Duration = Duration::from_millis(250);
+/// High enough that a satellite link does not start as saturated.
+const INITIAL_BASELINE: Duration = Duration::from_millis(500);
+/// Lets the baseline follow a move to a slower link.
+const BASELINE_GROWTH_PER_SAMPLE: Duration = Duration::from_micros(500);
+const ESTIMATE_LIFETIME: Duration = Duration::from_secs(15);
+
+pub(crate) struct QueuingDelayEstimator {
+    samples: VecDeque<Duration>,
+    /// The lowest median so far.
+    baseline: Duration,
+    excess: Duration,
+    updated_at: Instant,
+}
+
+impl Default for QueuingDelayEstimator {
+    fn default() -> Self {
+        Self {
+            samples: VecDeque::new(),
+            baseline: INITIAL_BASELINE,
+            excess: Duration::ZERO,
+            updated_at: Instant::now(),
+        }
+    }
+}
+
+impl QueuingDelayEstimator {
+    pub fn add_sample(&mut self, response_time: Duration) {
+        self.samples.truncate(SAMPLE_COUNT - 1);
+        self.samples.push_front(response_time);
+        if self.samples.len() == SAMPLE_COUNT {
+            let mut samples = Vec::from(self.samples.clone());
+            let median = *samples.select_nth_unstable(SAMPLE_COUNT / 2).1;
+            self.baseline = median.min(self.baseline + BASELINE_GROWTH_PER_SAMPLE);
+            (self.excess, self.updated_at) = (median - self.baseline, Instant::now());
+        }
+    }
+
+    pub fn get_queuing_delay(&self) -> Duration {
+        if self.excess >= MIN_QUEUING_DELAY && self.updated_at.elapsed() < ESTIMATE_LIFETIME {
+            self.excess
+        } else {
+            Duration::ZERO
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step is a response time in milliseconds and its number of samples.
+    fn estimate_delay_ms(steps: &[(u64, usize)]) -> u128 {
+        let mut estimator = QueuingDelayEstimator::default();
+        for &(time_ms, sample_count) in steps {
+            (0..sample_count).for_each(|_| estimator.add_sample(Duration::from_millis(time_ms)));
+        }
+        estimator.get_queuing_delay().as_millis()
+    }
+
+    #[test]
+    fn delay_follows_the_majority_of_responses() {
+        assert_eq!(estimate_delay_ms(&[(80, 9), (3000, 4)]), 0);
+        assert_eq!(estimate_delay_ms(&[(80, 9), (1081, 5)]), 1000);
+        assert_eq!(estimate_delay_ms(&[(80, 9), (1081, 50), (80, 5)]), 0);
+    }
+
+    #[test]
+    fn constant_high_latency_is_not_saturation() {
+        assert_eq!(estimate_delay_ms(&[(700, 9)]), 0);
+        assert_eq!(estimate_delay_ms(&[(20, 9), (700, 1000)]), 0);
+    }
+}
