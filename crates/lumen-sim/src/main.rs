@@ -35,6 +35,8 @@ enum Command {
     /// Run an experiment on membership, routing or slices in a large network.
     #[command(subcommand)]
     Scale(lumen_sim::scale::Experiment),
+    /// Run and check a large network under load, churn, clock skew and one partition.
+    Load(lumen_sim::scenario::LoadTest),
     /// Print the history of one seed as JSON Lines.
     History { seed: u64 },
     /// Check one run's history, given as one or more JSON Lines files, and print the report.
@@ -71,6 +73,7 @@ fn main() -> anyhow::Result<ExitCode> {
             experiment.run();
             true
         }
+        Command::Load(load_test) => load_test.run_and_check().violations.is_empty(),
         Command::Check { files } => check_files(&files)?,
     };
     Ok(if has_passed {

@@ -202,6 +202,7 @@ impl SimulatedPeer {
             "starting"
         );
         self.0.state.lock().peer_id = Some(peer_id);
+        self.0.simulation.register_peer_id(peer_id, self.0.index);
         let transport = process.bind_transport_at(peer_id, address);
         let peer = Peer::start(config, environment, identity, transport).await?;
         self.record_transition(|| {

@@ -40,6 +40,7 @@ pub struct Simulation {
 struct SimulationState {
     clocks: BTreeMap<MachineIndex, Arc<SimulatedClock>>,
     peers: Vec<SimulatedPeer>,
+    peer_indexes: BTreeMap<PeerId, usize>,
     replication: u8,
     latest_ticket: Option<Ticket>,
 }
@@ -55,6 +56,7 @@ impl Simulation {
             state: Arc::new(Mutex::new(SimulationState {
                 clocks: BTreeMap::new(),
                 peers: Vec::new(),
+                peer_indexes: BTreeMap::new(),
                 replication: NetworkChoice::DEFAULT_REPLICATION,
                 latest_ticket: None,
             })),
@@ -220,12 +222,13 @@ impl Simulation {
 
     /// The peer that last started as `peer_id`.
     pub fn find_peer(&self, peer_id: PeerId) -> Option<SimulatedPeer> {
-        self.state
-            .lock()
-            .peers
-            .iter()
-            .find(|peer| peer.get_last_peer_id() == Some(peer_id))
-            .cloned()
+        let state = self.state.lock();
+        let peer = &state.peers[*state.peer_indexes.get(&peer_id)?];
+        (peer.get_last_peer_id() == Some(peer_id)).then(|| peer.clone())
+    }
+
+    pub(crate) fn register_peer_id(&self, peer_id: PeerId, peer_index: usize) {
+        self.state.lock().peer_indexes.insert(peer_id, peer_index);
     }
 
     /// The peers on `machine`, online or not.

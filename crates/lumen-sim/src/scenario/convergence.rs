@@ -82,7 +82,7 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
             .into_iter()
             .map(add_status)
             .collect();
-        let mut is_settled = pending_count == 0 && is_ring_covered(&peers);
+        let mut is_settled = pending_count == 0;
         for (peer, status) in &peers {
             let was_converged = converged_ids.contains(&status.peer_id);
             if was_converged && !is_settled {
@@ -112,7 +112,7 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
                 }
             }
         }
-        if is_settled {
+        if is_settled && is_ring_covered(&peers) {
             return;
         }
         sleep(POLL_INTERVAL).await;

@@ -112,6 +112,11 @@ pub(super) async fn read_random_record(cluster: &Cluster<'_>, peer: &SimulatedPe
         Some((id, _)) => id,
         None => RecordId(cluster.simulation.with_rng(|rng| rng.random())),
     };
+    read_record(cluster, peer, id).await;
+}
+
+/// Reads `id` through `peer`. Returns whether the result is a record or a confirmed absence.
+pub(super) async fn read_record(cluster: &Cluster<'_>, peer: &SimulatedPeer, id: RecordId) -> bool {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     let outcome = match peer
         .call_peer(async move |peer| peer.read_record(id).await)
@@ -121,12 +126,14 @@ pub(super) async fn read_random_record(cluster: &Cluster<'_>, peer: &SimulatedPe
         Some(Err(ReadError::NotFound)) => ReadOutcome::NotFound,
         _ => ReadOutcome::Unavailable,
     };
+    let is_available = outcome != ReadOutcome::Unavailable;
     cluster.simulation.record_observation(Observation::Read {
         peer_id,
         started_at,
         id,
         outcome,
     });
+    is_available
 }
 
 /// Asks the online authors about their unresolved writes. Returns how many are still pending.
@@ -256,7 +263,7 @@ fn is_admissible(record: &Bytes, true_time: Timestamp) -> bool {
         .is_ok_and(|record| record.timestamp() <= true_time.saturating_add(MAX_FUTURE_OFFSET))
 }
 
-fn draw_zipf_index(cluster: &Cluster<'_>, item_count: usize) -> usize {
+pub(super) fn draw_zipf_index(cluster: &Cluster<'_>, item_count: usize) -> usize {
     ((item_count + 1) as f64).powf(cluster.draw_number(0.0..1.0)) as usize - 1
 }
 

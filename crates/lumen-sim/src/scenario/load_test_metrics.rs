@@ -1,0 +1,194 @@
+//! The timeline and the per-phase measures of a load test.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::{ChunkState, RING_LENGTH};
+use lumen_peer::PeerStatus;
+use tokio::time::{Instant, sleep};
+
+use crate::Simulation;
+
+const ROW_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The latencies of successful operations, and the number of the others.
+#[derive(Default)]
+pub(super) struct Latencies {
+    samples: Vec<Duration>,
+    failure_count: usize,
+}
+
+impl Latencies {
+    pub fn add_sample(&mut self, latency: Option<Duration>) {
+        self.samples.extend(latency);
+        self.failure_count += usize::from(latency.is_none());
+    }
+
+    /// Returns p50, p99 and the maximum in seconds, or NaN without samples.
+    fn get_percentiles(&mut self) -> [f64; 3] {
+        self.samples.sort_unstable();
+        [50, 99, 100].map(|percent| {
+            let index = (self.samples.len() * percent)
+                .div_ceil(100)
+                .saturating_sub(1);
+            self.samples
+                .get(index)
+                .map_or(f64::NAN, Duration::as_secs_f64)
+        })
+    }
+
+    pub fn format_summary(&mut self) -> String {
+        let [p50, p99, maximum] = self.get_percentiles();
+        let (success_count, failure_count) = (self.samples.len(), self.failure_count);
+        format!(
+            "{success_count} succeeded, {failure_count} failed, p50 {p50:.2} s, p99 {p99:.2} s, max {maximum:.2} s"
+        )
+    }
+
+    fn format_columns(&mut self) -> String {
+        let [p50, p99, _] = self.get_percentiles();
+        format!(
+            "{:7} {:7} {p50:6.2} {p99:6.2}",
+            self.samples.len(),
+            self.failure_count
+        )
+    }
+}
+
+#[derive(Default)]
+struct Requests {
+    writes: Latencies,
+    reads: Latencies,
+}
+
+/// The counters at the start of a phase.
+#[derive(Default)]
+struct Baseline {
+    time: Duration,
+    handshake_count: u64,
+    event_count: u64,
+    /// By peer index and process start.
+    sent_bytes: BTreeMap<(usize, Instant), u64>,
+}
+
+pub(super) struct Metrics<'a> {
+    simulation: &'a Simulation,
+    row_requests: RefCell<Requests>,
+    phase_requests: RefCell<Requests>,
+    baseline: RefCell<Baseline>,
+}
+
+impl<'a> Metrics<'a> {
+    pub fn new(simulation: &'a Simulation) -> Self {
+        Self {
+            simulation,
+            row_requests: RefCell::default(),
+            phase_requests: RefCell::default(),
+            baseline: RefCell::default(),
+        }
+    }
+
+    pub fn add_write(&self, latency: Option<Duration>) {
+        self.row_requests.borrow_mut().writes.add_sample(latency);
+        self.phase_requests.borrow_mut().writes.add_sample(latency);
+    }
+
+    pub fn add_read(&self, latency: Option<Duration>) {
+        self.row_requests.borrow_mut().reads.add_sample(latency);
+        self.phase_requests.borrow_mut().reads.add_sample(latency);
+    }
+
+    /// Prints the measures since the previous call. Bytes of processes that ended are left out.
+    pub fn finish_phase(&self, name: &str) {
+        let peers = self.simulation.get_online_peers();
+        let current = Baseline {
+            time: self.simulation.get_elapsed_time(),
+            handshake_count: self.simulation.network().get_handshake_count(),
+            event_count: self.simulation.network().get_event_count(),
+            sent_bytes: BTreeMap::from_iter(peers.iter().map(|peer| {
+                (
+                    (peer.index(), peer.process().started_at),
+                    peer.peer().get_status().bytes_sent,
+                )
+            })),
+        };
+        let previous = self.baseline.take();
+        let sent_bytes = current.sent_bytes.iter().map(|(process, byte_count)| {
+            byte_count.saturating_sub(previous.sent_bytes.get(process).copied().unwrap_or(0))
+        });
+        let seconds = (current.time - previous.time).as_secs_f64();
+        let [bytes, handshakes, events] = [
+            sent_bytes.sum(),
+            current.handshake_count - previous.handshake_count,
+            current.event_count - previous.event_count,
+        ]
+        .map(|total| total as f64 / seconds / peers.len() as f64);
+        println!(
+            "# {name}: {seconds:.0} s; per peer and second {bytes:.0} B sent, {handshakes:.3} handshakes, {events:.1} frames"
+        );
+        self.baseline.replace(current);
+        let Requests {
+            mut writes,
+            mut reads,
+        } = self.phase_requests.take();
+        if !writes.samples.is_empty() {
+            println!("# {name} writes: {}", writes.format_summary());
+            println!("# {name} reads: {}", reads.format_summary());
+        }
+    }
+
+    /// Prints a row every 10 s. The first 12 columns are those of `lumen-bench check`.
+    pub async fn print_timeline(&self) {
+        println!(
+            "# time_s peers min_coverage mean_coverage saved unsaved p50_s p99_s answered unavailable p50_s p99_s wall_s"
+        );
+        let started_at = std::time::Instant::now();
+        loop {
+            sleep(ROW_INTERVAL).await;
+            let peers = self.simulation.get_online_peers();
+            let (min_coverage, mean_coverage) =
+                measure_coverage(peers.iter().map(|peer| peer.peer().get_status()));
+            let Requests {
+                mut writes,
+                mut reads,
+            } = self.row_requests.take();
+            println!(
+                "{:6} {:6} {min_coverage:3} {mean_coverage:5.1} {} {} {:6}",
+                self.simulation.get_elapsed_time().as_secs(),
+                peers.len(),
+                writes.format_columns(),
+                reads.format_columns(),
+                started_at.elapsed().as_secs()
+            );
+        }
+    }
+}
+
+/// Returns the minimum and the mean, over all addresses, of the number of complete holders.
+fn measure_coverage(statuses: impl Iterator<Item = PeerStatus>) -> (i64, f64) {
+    let (mut deltas, mut total_length) = (BTreeMap::from([(0, 0)]), 0);
+    for chunk in statuses
+        .flat_map(|status| status.chunks)
+        .filter(|chunk| chunk.state == ChunkState::Complete)
+    {
+        let start = u64::from(chunk.range.start());
+        let end = start + chunk.range.length();
+        total_length += chunk.range.length();
+        for (address, delta) in [
+            (start, 1),
+            (end % RING_LENGTH, -1),
+            (0, i64::from(end >= RING_LENGTH)),
+        ] {
+            *deltas.entry(address).or_default() += delta;
+        }
+    }
+    let holder_counts = deltas.values().scan(0, |holder_count, delta| {
+        *holder_count += delta;
+        Some(*holder_count)
+    });
+    (
+        holder_counts.min().unwrap_or(0),
+        total_length as f64 / RING_LENGTH as f64,
+    )
+}
