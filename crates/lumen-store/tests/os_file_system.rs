@@ -135,3 +135,18 @@ fn readers_of_an_old_snapshot_miss_nothing_during_compaction() {
     check_records(&store);
     assert_eq!(store.get_index().len(), retained.len());
 }
+
+#[test]
+fn snapshot_with_a_valid_checksum_and_an_impossible_length_is_discarded() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index.snapshot");
+    let mut snapshot = [&1u16.to_le_bytes()[..], &(1u64 << 60).to_le_bytes()].concat();
+    snapshot.extend(crc32fast::hash(&snapshot).to_le_bytes());
+    std::fs::write(&path, snapshot).unwrap();
+    Store::open(
+        OsFileSystem::open(directory.path()).unwrap(),
+        StoreOptions::default(),
+    )
+    .unwrap();
+    assert!(!path.exists());
+}

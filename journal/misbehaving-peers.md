@@ -1,0 +1,53 @@
+# Misbehaving peers and invalid input
+
+A peer that holds the ticket may send anything. It must cost bounded time and memory, and must not keep honest peers from
+saving, catching up or converging. Size limits and signature checks held from the start. The faults were well-formed
+messages that made no progress, and checks that one path had and another lacked.
+
+## Mock peers
+
+`cargo test -p lumen-sim --test misbehaving_peers -- --show-output`, at 8fe485d: simulated, one seed per row, 7 peers on home
+links, 410 records. Catch-up is the time until a returning peer and a joiner are both complete. Convergence is the time until
+10 records that were never pushed are on every peer. The heap includes all peers, mocks, disks and packets.
+
+| Mock | Catch-up | Convergence | Peak heap |
+|---|---|---|---|
+| Forged records | 2.9 s | 24 s | 2.8 MiB |
+| Future records | 2.9 s | 30 s | 2.8 MiB |
+| Batches that expand to 1 GiB | 0.8 s | 25 s | 2.9 MiB |
+| Garbage frames | 0.7 s | 33 s | 2.7 MiB |
+| Stalls | 1.3 s | 26 s | 3.0 MiB |
+| Claims to be complete and empty | 1.4 s | 29 s | 2.8 MiB |
+| Announces records in empty batches | 19.2 s | 39 s | 2.9 MiB |
+| Offers without end | 10.6 s | 40 s | 13.5 MiB |
+| 80 identities with 128 incomplete requests each | 0.7 s | 14 s | 20.5 MiB |
+
+## Faults found
+
+| Fault | Before | Fix |
+|---|---|---|
+| Frames without records prevented a stall, and offers extended the deadline, so the cross-check kept waiting. | Catch-up took over 600 s with offers, 54 s with empty batches. | 2f6e78d: a redundant holder is skipped after 10 s without a new record. |
+| Each offer scanned a full table of 65,536 claims. | The 600 simulated seconds above did not finish in 300 s of real time. | 2f6e78d: one scan per 8,192 IDs; by itself, 8.6 s. Both on a loaded machine. |
+| A listing step ended at the lowest ID that any holder reached. | One holder could shorten every step to one ID. | 4845419: a holder that stops early and adds nothing counts as silent. |
+| Only storing checked timestamps. | Reads and listings returned a record dated a day ahead. | 4845419: such a response is discarded. |
+| The 4,096 incoming streams were granted in order of arrival. | A flood made the peer refuse an honest read. | 833b134: a connection gets at most 1/16 of the unused streams. |
+| The snapshot reader trusted a length under a valid checksum. Found by fuzzing within 15 s. | The process aborted at start. | 6d36a5f: lengths, counters and ID order are checked; the index is rebuilt. |
+
+Options rejected without being built:
+
+- Not counting offers as progress. An honest round whose records other rounds fetch sends only offers.
+- Dropping only the future record from a scan. A reader with a wrong network time would then omit saved records silently;
+  discarding the responses of 3 machines names the range as uncovered.
+- A fixed stream limit per connection. QUIC already has one of 128, and by arithmetic 32 connections still take all streams.
+
+The first slow-link test set the link profile after the peers had started, where it has no effect, and passed although the
+fault was present. Its printed time, at most 30 s for 100 s of data, revealed that.
+
+## Remaining limits
+
+These follow from the code; only the first was measured.
+
+- A peer that offers real IDs and withholds the records delays their convergence, to 92 s in the test.
+- A holder that keeps sending newly signed records, or 3 that keep offering, can hold catch-up for a round's 30 minutes.
+- About 110 connections that open their streams one after another exhaust the stream quota until those streams expire.
+- Identities and machine IDs are free, so one ticket holder can pose as a whole write quorum.
