@@ -79,7 +79,7 @@ fn get_link_address(state: &State, peer_id: PeerId) -> PeerAddress {
 
 pub(super) fn compute_digest(state: &State, remote_range: AddressRange) -> Fingerprint {
     let shared = state.iter_shared(remote_range);
-    shared.fold(0, |digest, member| digest ^ member.signed.fingerprint())
+    shared.fold(0, |digest, member| digest ^ member.fingerprint())
 }
 
 /// Sends a heartbeat, and suspects the peer if it fails.
@@ -144,7 +144,7 @@ async fn compare_views(
         known_range: state.view.known_range(),
         fingerprints: state
             .iter_shared(remote_range)
-            .map(|member| member.signed.fingerprint())
+            .map(|member| member.fingerprint())
             .collect(),
     });
     let response = membership
@@ -161,7 +161,7 @@ async fn compare_views(
         state.apply_entries(entries, Source::Peer(address.peer_id))?;
         let unknown_ids: Vec<_> = state
             .iter_shared(remote_range)
-            .filter(|member| unknown_fingerprints.contains(&member.signed.fingerprint()))
+            .filter(|member| unknown_fingerprints.contains(&member.fingerprint()))
             .map(|member| member.peer_id())
             .collect();
         for subject_id in unknown_ids {

@@ -145,7 +145,12 @@ impl Links {
                 let remote_range = self.select_link(member, SHORTCUT_INTERVAL).known_range;
                 let remote_extent =
                     remote_range.map_or(u32::MAX, |range| side.get_extent(member.position, range));
-                covered_extent = distance.saturating_add(remote_extent);
+                // A suspected link is kept, so that it learns of the suspicion, but not relied on.
+                covered_extent = if member.has_failed() {
+                    0
+                } else {
+                    distance.saturating_add(remote_extent)
+                };
             }
         }
     }

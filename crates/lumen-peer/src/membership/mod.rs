@@ -295,7 +295,7 @@ impl Membership {
             .saturating_add(lumen_core::MAX_FUTURE_OFFSET)
     }
 
-    /// A ticket that lists this peer and a few random neighbors.
+    /// A ticket that lists this peer and a few random neighbors, or else stored contacts.
     pub fn create_ticket(&self) -> Ticket {
         let own_address = record::truncate_address(self.network.transport().get_local_address());
         self.update_state(|state| {
@@ -305,6 +305,9 @@ impl Membership {
             let addresses = neighbors
                 .into_iter()
                 .map(|member| member.signed.record.address.clone());
+            let mut stored = state.contacts.list_seeds();
+            stored.retain(|address| !state.view.is_online(address.peer_id));
+            let addresses = addresses.chain(stored).take(TICKET_CONTACT_COUNT);
             state.contacts.prefer_relays(&own_address.relay_urls);
             Ticket {
                 secret: self.config.secret,

@@ -13,6 +13,7 @@ use super::view::MAX_MEMBERS;
 pub(super) const LOSS_WINDOW: Duration = Duration::from_secs(300);
 const MIN_LOST_MACHINES: usize = 4;
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(3600);
+const RECENT_MERGE_PERIOD: Duration = Duration::from_secs(600);
 const MERGE_WINDOW: Duration = Duration::from_secs(60);
 /// A ring of fewer machines cannot have acknowledged a saved write.
 const MIN_MERGED_MACHINES: usize = 3;
@@ -163,6 +164,11 @@ pub(super) struct MergeDetector {
 }
 
 impl MergeDetector {
+    pub fn has_merged_recently(&self, now: Instant) -> bool {
+        self.merged_at
+            .is_some_and(|merged_at| now - merged_at < RECENT_MERGE_PERIOD)
+    }
+
     /// Records a machine that was online in another ring. Returns whether it reveals a new merge.
     pub fn record_arrival(&mut self, machine: MachineHash, now: Instant) -> bool {
         if self

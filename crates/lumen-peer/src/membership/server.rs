@@ -61,7 +61,7 @@ fn compute_difference(
 ) -> Reply {
     let entries = state
         .iter_shared(remote_range)
-        .filter(|member| !fingerprints.remove(&member.signed.fingerprint()))
+        .filter(|member| !fingerprints.remove(&member.fingerprint()))
         .map(|member| member.to_entry(state.now))
         .collect();
     Reply::Difference {

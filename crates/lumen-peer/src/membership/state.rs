@@ -20,6 +20,9 @@ use super::{Neighborhood, PeerRecord, extent};
 const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
 /// A peer that returns within this time was suspected wrongly; it does not indicate another ring.
 const MIN_SEPARATION: Duration = Duration::from_secs(60);
+/// The same soon after a merge. Sync repairs what a shorter separation hid, within the 10 minutes
+/// for which a read may miss a record.
+const MIN_REPEATED_SEPARATION: Duration = Duration::from_secs(300);
 /// The time for the records of another ring to arrive, during which the neighborhood is unknown.
 const MERGE_SETTLING_TIME: Duration = Duration::from_secs(2);
 
@@ -287,12 +290,18 @@ impl State {
     }
 
     fn detect_merge(&mut self, arrived: &Member) {
+        // Under overload, peers are wrongly marked offline again and again, and each epoch adds load.
+        let min_separation = if self.merge.has_merged_recently(self.now) {
+            MIN_REPEATED_SEPARATION
+        } else {
+            MIN_SEPARATION
+        };
         let is_from_other_ring = self.is_discovered
             && arrived.established_at <= self.now
             && self.view.known_range().contains(arrived.position)
             && arrived
                 .went_offline_at
-                .is_none_or(|time| self.now - time >= MIN_SEPARATION);
+                .is_none_or(|time| self.now - time >= min_separation);
         if is_from_other_ring && self.merge.record_arrival(arrived.machine, self.now) {
             tracing::info!("merging with another ring");
             self.epoch += 1;

@@ -8,7 +8,7 @@ use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
 use super::message::Entry;
-use super::record::{MachineHash, SignedRecord};
+use super::record::{Fingerprint, MachineHash, SignedRecord};
 
 /// The most members, offline ones included.
 pub(super) const MAX_MEMBERS: usize = 2048;
@@ -66,6 +66,11 @@ impl Member {
 
     pub fn is_online(&self) -> bool {
         matches!(self.liveness, Liveness::Alive | Liveness::Suspected)
+    }
+
+    /// Differs between an alive and a suspected member, so that a comparison finds a missed suspicion.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.signed.fingerprint() ^ Fingerprint::from(self.has_failed())
     }
 
     pub fn has_failed(&self) -> bool {

@@ -80,6 +80,7 @@ fn isolated_peer_starts_an_epoch_and_its_neighbors_do_not() {
             .partition_machines([isolated.setup.machine], Direction::Both);
         sleep_seconds(50).await;
         assert!(!isolated.membership.get_neighborhood().is_known);
+        assert_eq!(isolated.membership.create_ticket().contacts.len(), 4);
         sleep_seconds(400).await;
         simulation.network().heal_partitions();
         ring.wait_until_exact(Duration::from_secs(45)).await;
@@ -102,5 +103,22 @@ fn one_ticket_merges_two_rings_that_never_met() {
             MembershipPeer::start(&simulation, ring.peers[9].setup.clone(), tickets).await;
         ring.peers.extend(other_ring.peers);
         ring.wait_until_exact(MERGE_TIMEOUT).await;
+    });
+}
+
+#[test]
+fn repeated_short_partitions_start_one_epoch() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 16).await;
+        for _ in 0..3 {
+            let machines = ring.peers[8..].iter().map(|peer| peer.setup.machine);
+            simulation
+                .network()
+                .partition_machines(machines, Direction::Both);
+            sleep_seconds(120).await;
+            simulation.network().heal_partitions();
+            ring.wait_until_exact(MERGE_TIMEOUT).await;
+        }
+        assert!(ring.peers.iter().all(|peer| get_epoch(peer) == 1));
     });
 }
