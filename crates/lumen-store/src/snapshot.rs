@@ -114,6 +114,9 @@ fn read_receipt(reader: &mut BlockReader) -> io::Result<(IdPrefix, ReceiptEntry)
     let id = IdPrefix(reader.read_field()?);
     let location = Location(u64::from_le_bytes(reader.read_field()?));
     let saved_at = Timestamp(i64::from_le_bytes(reader.read_field()?));
+    if location.content_bytes() == 0 {
+        return Err(io::Error::other(format!("the receipt of {id} is empty")));
+    }
     Ok((id, ReceiptEntry { location, saved_at }))
 }
 
