@@ -52,7 +52,7 @@ function renderCoverage(ranges) {
     .filter((range) => range.complete_machine_count < REQUIRED_MACHINE_COUNT)
     .reduce((total, { range }) => total + range.length, 0);
   const summary = underReplicatedLength > 0
-    ? `${formatRingShare(underReplicatedLength)} of the ring was complete on fewer than ${REQUIRED_MACHINE_COUNT} machines`
+    ? `${formatRingShare(underReplicatedLength)} of the ring was complete on fewer than ${REQUIRED_MACHINE_COUNT} reachable machines`
     : `Every address was complete on at least ${formatQuantity(counts[0], "machine")}`;
   setText("coverage-detail", `${summary} at ${new Date().toLocaleTimeString()}.`);
 }

@@ -41,7 +41,7 @@ def test_isolated_peer_shows_problems_and_pending_writes(page, tmp_path):
     with start_cluster(tmp_path / "cluster", 1) as [directory]:
         open_page(page, directory)
         expect(page.locator("#problems")).to_contain_text("No other peer is reachable")
-        expect(page.locator("#coverage-detail")).to_contain_text("fewer than 4 machines")
+        expect(page.locator("#coverage-detail")).to_contain_text("fewer than 4 reachable")
         record_id = run_lumen(directory, "put", "--timeout-ms=1", input=b"heron", check=False)
         expect(page.locator("#pending-count")).to_have_text("1")
         expect(look_up_record(page, record_id)).to_contain_text("pending")
@@ -59,33 +59,39 @@ def test_region_map_fills_in_during_catch_up(page, tmp_path):
         author, receiver = directories[0], directories[4]
         run_lumen(receiver, "put", input=b"stored before the restart")
         run_lumen(tmp_path / "cluster", "cluster", "stop", "4")
+        run_lumen(author, "import", tmp_path / "rows.csv", "--timestamp-column=date")
         (receiver / "config.toml").write_text('download_limit = "150kB"')
         run_lumen(tmp_path / "cluster", "cluster", "start", "4")
         run_lumen(receiver, "pause")
-        run_lumen(author, "import", tmp_path / "rows.csv", "--timestamp-column=date")
 
         responses = []
         page.on("response", lambda response: responses.append(response))
         open_page(page, receiver)
         expect(page.locator("#state")).to_contain_text("Paused")
-        expect(page.locator("#regions .stored")).to_have_count(1)
-        expect(page.locator("#regions .fetched")).to_have_count(0)
-        with page.expect_response(lambda response: count_fetched_records(response) == 4000) as last:
+        expect(page.locator("#regions .stored").first).to_be_visible()
+        with page.expect_response(lambda response: sum_counts(response, "stored") == 4001) as last:
             run_lumen(receiver, "resume")
-        expect(page.locator("#regions .fetched")).to_have_count(32)
-        expect(page.locator("#regions .stored")).to_have_count(1)
         expect(page.locator("#record-count")).to_have_text("4,001")
-        assert any(0 < count_fetched_records(response) < 4000 for response in responses)
+        expect(page.locator("#regions .fetched").first).to_be_visible()
+        assert any(1 < sum_counts(response, "stored") < 4001 for response in responses)
 
         page.locator("#regions").focus()
         for key in ["ArrowRight"] * 2 + ["ArrowDown"] * 25:
             page.keyboard.press(key)
         count = last.value.json()["segments"][1]["stored_counts"][-1]
-        expected = f"over 9 years old: {count} records stored, {count} fetched"
-        expect(page.locator("#region-detail")).to_contain_text(expected)
+        expect(page.locator("#region-detail")).to_contain_text(f"9 years old: {count} records")
+
+        # The author's recheck can deliver some of the records, so sync may fetch fewer than 4,000.
+        expect(page.locator("#state")).to_contain_text("Complete")
+        page.goto("about:blank")
+        with page.expect_response("**/v1/regions") as final:
+            open_page(page, receiver)
+        expect(page.locator("#fetched-count")).to_have_text(
+            f"{sum_counts(final.value, 'fetched'):,}"
+        )
 
 
-def count_fetched_records(response):
+def sum_counts(response, kind):
     if not response.url.endswith("/v1/regions"):
         return 0
-    return sum(sum(segment["fetched_counts"]) for segment in response.json()["segments"])
+    return sum(sum(segment[f"{kind}_counts"]) for segment in response.json()["segments"])
