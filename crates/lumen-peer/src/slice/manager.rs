@@ -42,6 +42,12 @@ pub(super) struct PersistedState {
     pub history: HolderHistory,
 }
 
+impl PersistedState {
+    fn is_within_limits(&self) -> bool {
+        self.length <= RING_LENGTH && self.sizer.is_within_limits()
+    }
+}
+
 pub(super) struct SliceState {
     pub persisted: PersistedState,
     /// Empty until the slice is first sized.
@@ -87,6 +93,7 @@ impl SliceManager {
         let mut persisted: PersistedState = stored
             .inspect_err(|error| tracing::warn!(%error, "the stored slice is unreadable and is computed anew"))
             .unwrap_or_default()
+            .filter(PersistedState::is_within_limits)
             .unwrap_or_default();
         let has_lost_store = store.is_new() && persisted.history != HolderHistory::default();
         if has_lost_store {

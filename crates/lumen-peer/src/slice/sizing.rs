@@ -130,6 +130,17 @@ pub struct Sizer {
 }
 
 impl Sizer {
+    /// Whether a deserialized value has only lengths and durations that a running peer can produce.
+    pub(super) fn is_within_limits(&self) -> bool {
+        u32::try_from(self.age.as_secs()).is_ok()
+            && self.bucket_age < HISTORY_BUCKET_DURATION
+            && self.shortfall_duration <= Some(self.age)
+            && self
+                .hourly_maximums
+                .iter()
+                .all(|length| *length <= RING_LENGTH)
+    }
+
     /// Advances the timers and returns the length that the slice should have now.
     pub fn compute_target_length(&mut self, input: SizingInput) -> u64 {
         let SizingInput {
