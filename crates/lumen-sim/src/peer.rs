@@ -131,7 +131,7 @@ impl SimulatedPeer {
         self.0.state.lock().address
     }
 
-    /// The contacts of the latest tickets with which the peer started.
+    /// The contacts of the tickets with which the latest process started.
     pub(crate) fn get_ticket_contacts(&self) -> Vec<PeerAddress> {
         self.0.state.lock().ticket_contacts.clone()
     }
@@ -173,12 +173,13 @@ impl SimulatedPeer {
         if matches!(config.network, NetworkChoice::Stored) && !state.lock().has_joined {
             config.network = simulation.choose_network();
         }
-        if let NetworkChoice::Join(tickets) = &config.network {
-            state.lock().ticket_contacts = tickets
+        state.lock().ticket_contacts = match &config.network {
+            NetworkChoice::Join(tickets) => tickets
                 .iter()
                 .flat_map(|ticket| ticket.contacts.clone())
-                .collect();
-        }
+                .collect(),
+            _ => Vec::new(),
+        };
         let process = simulation.create_process(&format!("peer-{index}"), *machine);
         state.lock().process = Some(process.clone());
         let result = process.run_task(self.clone().run_startup(config)).await;

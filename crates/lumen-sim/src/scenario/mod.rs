@@ -25,10 +25,10 @@ use lumen_store::StoreOptions;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::checker::{CONVERGENCE_DEADLINE, Event};
-use crate::{Simulation, run_simulation};
+use crate::{SimulatedPeer, Simulation, run_simulation};
 
 const MIN_PEER_COUNT: usize = 20;
 const MAX_PEER_COUNT: usize = 200;
@@ -38,6 +38,7 @@ const MIN_MACHINE_COUNT: usize = 10;
 /// The peers that hold the archive while it ages beyond the 10 minutes of P3.
 const FOUNDING_PEER_COUNT: usize = 5;
 const GROWTH_DURATION: Duration = Duration::from_secs(10);
+const MAX_OTHER_PHASES_DURATION: Duration = Duration::from_hours(1);
 const MAX_COMBINED_FAULT_COUNT: usize = 6;
 /// To bound the CPU time, a longer fault phase has one fault.
 const MAX_COMBINED_FAULT_DURATION: Duration = Duration::from_hours(2);
@@ -132,7 +133,9 @@ impl Scenario {
         };
         tokio::select! {
             biased;
-            () = phases => {}
+            result = timeout(self.fault_duration + MAX_OTHER_PHASES_DURATION, phases) => {
+                result.expect("every request gets a response");
+            }
             () = cluster.observer.sample_periodically() => {}
             () = contacts::sample_contacts_periodically(cluster) => {}
         }
@@ -162,6 +165,12 @@ impl Scenario {
         }
         tracing::info!("fault phase");
         let faults = join_all(self.faults.iter().map(|fault| fault.inject(cluster)));
-        let _ = tokio::time::timeout(self.fault_duration, faults).await;
+        let _ = timeout(self.fault_duration, faults).await;
+        // The load ends only once the suspended peers have answered their requests.
+        cluster
+            .simulation
+            .get_peers()
+            .iter()
+            .for_each(SimulatedPeer::resume);
     }
 }
