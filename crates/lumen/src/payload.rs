@@ -41,7 +41,7 @@ pub(crate) fn get_cell_text(value: &RawValue) -> Cow<'_, str> {
 
 impl<'de> Deserialize<'de> for Members<'de> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self(Vec::new()))
+        deserializer.deserialize_map(Self(Vec::with_capacity(32)))
     }
 }
 

@@ -1,7 +1,8 @@
 //! The identity of a row, by which an import recognizes it among published records.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use jiff::tz::TimeZone;
 use unicode_normalization::UnicodeNormalization;
@@ -31,8 +32,9 @@ impl RowDigest {
     /// with, include two thirds of its cells, `approximate` covers only these, and the result lists them.
     pub fn from_payload(payload: &[u8], other_columns: &ColumnSet) -> Option<(Self, Vec<u64>)> {
         let mut exact = 0u64;
-        let mut cells = Vec::new();
-        for (name, text) in Members::from_payload(payload)?.iter_cells() {
+        let members = Members::from_payload(payload)?;
+        let mut cells = Vec::with_capacity(members.0.len());
+        for (name, text) in members.iter_cells() {
             let text = text.trim();
             if text.is_empty() {
                 continue;
@@ -56,7 +58,19 @@ impl RowDigest {
 }
 
 pub(super) fn hash_column_name(name: &str) -> u64 {
-    hash_value(String::from_iter(normalize_name(name)))
+    hash_normalized_text(name)
+}
+
+/// Does not allocate, because all cores would contend for the allocator.
+fn hash_normalized_text(text: &str) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    if text.is_ascii() {
+        let letters = text.bytes().filter(u8::is_ascii_alphanumeric);
+        letters.for_each(|byte| char::from(byte.to_ascii_lowercase()).hash(&mut hasher));
+    } else {
+        normalize_name(text).for_each(|character| character.hash(&mut hasher));
+    }
+    hasher.finish()
 }
 
 fn hash_value(value: impl Hash) -> u64 {
@@ -66,12 +80,17 @@ fn hash_value(value: impl Hash) -> u64 {
 /// Hashes a number by its value, a time by its minute with day and month in either order, and other
 /// text by its letters and digits in any case and Unicode form.
 fn hash_approximately(text: &str) -> u64 {
-    let text = if text.is_ascii() {
-        text.to_owned()
+    let text: Cow<str> = if text.is_ascii() {
+        text.into()
     } else {
         text.nfkc().collect()
     };
-    if let Ok(number) = text.replace(',', ".").parse::<f64>()
+    if !text.contains(|character: char| character.is_ascii_digit()) {
+        return hash_normalized_text(&text);
+    }
+    if let Ok(number) = text
+        .parse::<f64>()
+        .or_else(|_| text.replace(',', ".").parse())
         && number.abs() < MAX_EXACT_NUMBER
     {
         return number.to_bits();
@@ -91,7 +110,7 @@ fn hash_approximately(text: &str) -> u64 {
             time.minute(),
         ));
     }
-    hash_value(String::from_iter(normalize_name(&text)))
+    hash_normalized_text(&text)
 }
 
 #[cfg(test)]

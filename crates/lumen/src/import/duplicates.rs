@@ -8,6 +8,7 @@ use std::io::{self, BufReader, Seek};
 use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
 
+use super::MIN_ROWS_PER_JOB;
 use super::digest::{ColumnSet, RowDigest};
 use super::submission::read_batch;
 
@@ -40,6 +41,7 @@ impl RowDigester<'_> {
         };
         let own_records = records
             .par_iter()
+            .with_min_len(MIN_ROWS_PER_JOB)
             .filter(|record| record.author() == self.author);
         let (rows, mut column_lists): (Vec<_>, Vec<_>) =
             own_records.filter_map(digest_record).unzip();
@@ -59,11 +61,16 @@ impl RowDigester<'_> {
             if batch.is_empty() {
                 return reader.rewind().map(|()| digests);
             }
-            digests.par_extend(batch.par_iter().map(|payload| {
-                RowDigest::from_payload(payload, &self.shared_columns)
-                    .expect("a validated payload is a JSON object")
-                    .0
-            }));
+            digests.par_extend(
+                batch
+                    .par_iter()
+                    .with_min_len(MIN_ROWS_PER_JOB)
+                    .map(|payload| {
+                        RowDigest::from_payload(payload, &self.shared_columns)
+                            .expect("a validated payload is a JSON object")
+                            .0
+                    }),
+            );
         }
     }
 }

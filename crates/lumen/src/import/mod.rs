@@ -26,6 +26,9 @@ pub use options::*;
 pub use publication::{ImportReport, import_rows};
 pub use validation::{FileSummary, ValidatedFile, validate_file};
 
+/// Smaller parallel jobs spend more time on waking threads than on rows.
+const MIN_ROWS_PER_JOB: usize = 256;
+
 /// Restarts `progress` for a phase of `length` steps.
 fn start_phase(progress: &indicatif::ProgressBar, name: &'static str, length: u64) {
     progress.reset();

@@ -17,7 +17,10 @@ use tokio::task::block_in_place;
 
 use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
 use super::submission::submit_entries;
-use super::{DuplicateCheck, ImportFormat, ImportOptions, SimilarRows, ValidatedFile, start_phase};
+use super::{
+    DuplicateCheck, ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, SimilarRows, ValidatedFile,
+    start_phase,
+};
 use crate::api::{ListParameters, WriteListParameters};
 use crate::client::{Client, ClientError};
 use crate::data_directory::is_author_key_imported;
@@ -237,6 +240,7 @@ impl RowSigner {
         payloads
             .into_par_iter()
             .zip(row_indexes)
+            .with_min_len(MIN_ROWS_PER_JOB)
             .filter_map(sign_row)
             .map(|record| Ok(record?.bytes().clone()))
             .collect()
