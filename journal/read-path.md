@@ -29,3 +29,10 @@ merged two holders and the own store. In one of six runs at a load average near 
 missed 4. Since 057ad72 a step merges up to 4 holders, which makes a miss less likely but not impossible. A holder that
 agrees compares a digest and sends no records, so the cost is small: 300,000 records in 8 parallel ranges were listed at
 154,724 records/s before and 144,664 after (real processes, one run each, every ID checked).
+
+Less likely is not enough for an export that follows an import. Since 152dadb a step compares every holder, and calls
+its range covered only if at most 2 machines are silent, so the answers intersect every write quorum. A simulation without
+push, which lists right after each of 40 saves, checks that. A step now ends wherever the holder set changes, and a record
+that the first holder supplied is not verified again. With about 26 holders per record, a listing costs all peers together
+28 µs of CPU per record; see [import-throughput.md](import-throughput.md). In a large network, each step dials the holders that
+are new since the previous step, so a walk of the whole ring contacts every peer.

@@ -1,0 +1,48 @@
+# An import without duplicates
+
+Records cannot be deleted, and the default timestamp is the signing time, so signing a row twice makes two records.
+Identical rows in one file are separate observations: a public butterfly file has 68 among 5,255.
+
+## Where the knowledge of published rows lives
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Problem |
+|---|---|
+| A resume offset per file | Fails on a renamed, sorted or extended file. |
+| A timestamp derived from the row | It is no longer the signing time. |
+| A ledger of row hashes | A second log that must agree with the store after every crash, and that a restored key lacks. |
+| A spool of signed batches, resent by the next import | Publishes part of a file whose import was canceled on purpose. |
+| Compare with the author's stored records (chosen) | Reads all own records on each import. |
+
+The comparison has one race: a killed import's last request can be stored after the next import has listed the
+records. Closing the connection cancels the handler, but not its disk job. Each import therefore starts a write
+session, which waits for the old session's batches and refuses later ones.
+
+With a timestamp column, identical rows would be identical records, so each repetition gets one more microsecond.
+Counting the published copies is not enough to choose the next offset. Batches are concurrent, so copy 2 can be stored
+without copy 1, and a count would sign copy 2 again and lose a row. The plan fills the unused offsets instead.
+
+## What counts as the same row
+
+Values stay as typed, so a file that a spreadsheet has saved again has other payloads. Skipping approximate matches
+silently could drop real rows, and publishing them is irreversible, so they stop the import with a question.
+
+The test: import five extracts of public files, then dry-run 308 machine-made variants of them on a real cluster, and
+count the variants with unchanged meaning whose rows were reported as new without an error.
+
+| Approximate digest | Variants taken as new |
+|---|---|
+| Numbers by value, other text as a set of words (152dadb) | 28: added columns, decomposed accents, full-width characters, month names, time offsets and the 5 below |
+| Also NFKC, parsed times, and only the columns that both sides have (66e0195) | 5: serial dates, three kinds of thousands separators, units typed into cells |
+
+Treating rows that differ in any one cell as similar would catch more. It was not built, because two days of one
+survey often differ only in the date.
+
+## An own tokenizer
+
+The `csv` crate accepts every input, so an unclosed quote merges all later rows into one cell. That would be published
+as one record. The tokenizer here reports the line instead. Export still writes with the crate.
+
+Tab-separated files are quoted by spreadsheets but not by GBIF. A cell such as `"big"` fits both, so the whole file is
+read once for evidence, and a file with evidence for both styles is an error.
