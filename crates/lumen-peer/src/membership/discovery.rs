@@ -16,6 +16,7 @@ use super::Membership;
 use super::contacts::SEED_BATCH_SIZE;
 use super::extent::find_missing_address;
 use super::message::{Entry, Query, Request, Scope};
+use super::persistence::repair_contacts;
 use super::search::{QUERY_TIMEOUT, Referrer, Search};
 use super::state::{Source, State};
 
@@ -98,6 +99,7 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
         {
             membership.network.transport().rebind().await;
         }
+        repair_contacts(membership).await;
         sleep(MIN_RETRY_DELAY).await;
         let _ = timeout(
             delay.min(MAX_RETRY_DELAY),

@@ -32,6 +32,10 @@ pub(super) async fn write_contacts(membership: &Membership) {
         state.update_contacts();
         state.contacts.clone()
     });
+    if contacts.list_seeds().is_empty() {
+        // An empty file would turn a peer whose file was damaged into one that never had a contact.
+        return;
+    }
     let files = StateFiles::new(membership.environment.file_system.clone());
     let write = membership.environment.executor.run_disk_job(move || {
         let _guard = guard;
@@ -39,6 +43,14 @@ pub(super) async fn write_contacts(membership: &Membership) {
     });
     if let Err(error) = write.await {
         tracing::warn!(%error, "the contacts file cannot be written");
+    }
+}
+
+/// Rewrites the file if it has become unreadable. A peer that reaches nobody writes no periodic
+/// update, and the file may be its only way back into the network.
+pub(super) async fn repair_contacts(membership: &Membership) {
+    if read_contacts(&membership.environment).await.is_err() {
+        write_contacts(membership).await;
     }
 }
 

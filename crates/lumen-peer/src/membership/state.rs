@@ -124,10 +124,12 @@ impl State {
         self.links = Links::default();
         self.epoch += 1;
         self.view_generation += 1;
-        self.is_discovered = false;
+        let was_discovered = std::mem::take(&mut self.is_discovered);
         // The neighbors may hold a tombstone for the current version.
         self.update_own_record(|_| {});
-        self.form_ring_without_contacts();
+        if was_discovered {
+            self.form_ring_without_contacts();
+        }
     }
 
     /// A peer that never had a contact is the whole ring.

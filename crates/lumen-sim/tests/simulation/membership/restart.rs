@@ -98,3 +98,23 @@ fn stale_peers_that_first_see_only_each_other_find_the_ring() {
         assert!(ring.peers[20..].iter().all(|peer| get_epoch(peer) > 0));
     });
 }
+
+#[test]
+fn peer_that_has_reached_nobody_repairs_its_contacts_file() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 3).await;
+        let machine = simulation.allocate_machine();
+        simulation
+            .network()
+            .partition_machines([machine], Direction::Both);
+        let disk = ring.add_peer(machine).await.setup.disk;
+        sleep_seconds(1).await;
+        for offset in 0..disk.read_files()["contacts.state"].len() {
+            disk.flip_bits("contacts.state", offset as u64, 1);
+        }
+        sleep_seconds(60).await;
+        ring.restart_peer(3).await;
+        simulation.network().heal_partitions();
+        ring.wait_until_exact(Duration::from_secs(10)).await;
+    });
+}
