@@ -1,0 +1,34 @@
+# Import and export throughput
+
+The targets on 32 peers and 32 cores are 20,000 rows/s for import and 100,000 records/s for export, with 1 million rows
+in under 256 MiB. Figures are from real processes, with `lumen-bench import-export`, which checks every row.
+
+## On a busy machine
+
+1 million rows, 32 cores at a load average of 100 to 145 from other work, data on tmpfs, one run each:
+
+| | 66e0195 | 7a33796 |
+|---|---|---|
+| Import, rows/s | 6,582 | 9,412 |
+| CPU of the command and of all peers | 58 s, 535 s | 39 s, 537 s |
+| Peak memory of the command and of its peer | 120 MiB, 433 MiB | 113 MiB, 168 MiB |
+| Export as JSON Lines, records and CSV, records/s | 124,554; 155,049; 81,405 | 59,832; 114,410; 55,831 |
+| CPU of all peers per export | 25 to 30 s | 28 to 29 s |
+| Repeated import, rows/s and CPU of the command | 36,257; 45 s | 69,059; 17 s |
+
+The imports got only 4 and 5.4 cores, so the rates mostly show the load; CPU times are comparable. Each record is
+stored on about 26 peers at 20 µs per copy. In a holder's profile, signature verification is about 40% and the index 10%.
+The peer's lower memory probably comes from the single malloc arena (913b6ee); it was not measured alone.
+
+## Row digests
+
+A repeated import spent 45 µs per row in the command. The guess was date parsing. The profile showed allocator locks and
+thread wake-ups instead: 32 threads each allocated several strings per cell, in jobs of a few rows. Hashing without allocation,
+in jobs of at least 256 rows, gave this for a dry run over 150,000 published rows (alternating runs against one peer, load average 127):
+
+| | Wall time | CPU time |
+|---|---|---|
+| Before | 5.7, 6.7, 5.8 s | 10.5, 14.1, 9.8 s |
+| After | 3.0, 3.6, 3.3 s | 3.1, 3.4, 3.1 s |
+
+The two changes were not measured separately.
