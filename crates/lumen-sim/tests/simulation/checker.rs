@@ -310,6 +310,23 @@ fn admission_limit_is_exact_without_clock_offsets() {
 }
 
 #[test]
+fn peer_that_is_syncing_or_without_a_slice_at_the_deadline_fails() {
+    for range in [AddressRange::FULL, AddressRange::EMPTY] {
+        History::new()
+            .add_slice(2000, 5, range, ChunkState::Syncing)
+            .add_inventory(600, 5, &[&create_record(SAVE_SECONDS)])
+            .assert_violations(&[Property::Convergence]);
+    }
+}
+
+#[test]
+fn unavailable_record_fails_after_convergence() {
+    History::new()
+        .add_read(LOAD_END_SECONDS, ReadOutcome::Unavailable)
+        .assert_violations(&[Property::Availability]);
+}
+
+#[test]
 fn accepted_forgery_fails() {
     let mut forged = create_record(1).bytes().to_vec();
     forged[45] ^= 1;

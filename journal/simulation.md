@@ -1,0 +1,64 @@
+# Simulation and the history checker
+
+## Problem
+
+The promises concern combinations of crashes, partitions, clocks and disks at timers of minutes to a day. A real-process run covers
+one combination in many minutes and cannot be replayed.
+
+## Decisions
+
+**Async peers on a paused tokio runtime.** The peer code stays ordinary async Rust behind an injected executor, transport, file
+system and clock. A test runs all 27 faults at once twice and compares the histories event by event; it passed on its first run. The
+price is that a job is atomic and takes no CPU time, so races inside the store and overload need other tests.
+
+**Frames instead of packets.** One event per write, and no event for a keep-alive: an idle timer exists only while a fault silences
+a connection. Running a real QUIC stack was not tried.
+
+**Disks are inspected through recovery.** The checker opens the store on a copy of the fsynced sectors, then hashes and verifies what
+it reads. Scanning files for record bytes would be independent of the store, but would count deleted records and records that
+recovery drops.
+
+**Old records come from a small network.** P3 binds only after 10 minutes. Five peers idle through that time before the network
+grows, which costs a quarter or less of idling the whole network (arithmetic) and makes every run hand off the founders' slices.
+
+**Deletions are inspected when they happen.** New holders usually fetch a range before the old ones release it, so the final disks
+would rarely show a premature deletion.
+
+**Planted bugs are text replacements in a temporary copy,** so the product has no switch for them. On seeds 0, 2, 6 and 11:
+
+| Bug | Seeds that fail | Predicate |
+|---|---|---|
+| Acknowledgement before fsync | 4 | A saved record is not fsynced |
+| Two replicas on one machine | 2 | A saved write names 3 machines |
+| Deletion before handoff | 1 | A deletion leaves too few machines |
+| Skipped signature check | 4 | A forged record is saved |
+| `not_found` from a syncing peer | 2 | An old record is `not_found` |
+
+## Speed
+
+The aim was 1 to 2 CPU-seconds per seed. The first profile was flat: libc 19% (mostly malloc), Ed25519 15%, tokio 12%, BLAKE3 8%, the
+simulated network 6%. With mimalloc, 11 fixed seeds took 19.7 CPU-seconds instead of 28.5 (one run each on a loaded machine, with other
+commits in between). The mean over 100 consecutive seeds is 2.5 s, so the aim is missed. Caching signature verdicts across peers could
+save at most 15% and would change the code under test, so it was not built.
+
+## Bugs in the product
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1306 | Holders never got a saved record | Disabling push also disabled the author's recheck. All 3 replicas stopped 6 s after the save. | The recheck always runs. Without push it only restores the quorum. |
+| 11, 173, 740 | A range stayed `partial` with every peer online, which blocks handoff and `not_found` for 24 hours | Holders that left or lowered their quotas at one instant each counted the others' old records, and all withdrew the range with its history. | No history is withdrawn for 3 s after the own reach falls. 14 of 30 such seeds were affected before, and 0 after. |
+
+The second bug broke no promise. It was found by temporarily requiring every chunk to end `complete`. That is not a predicate,
+because a range rightly stays `partial` when most of its holders are gone.
+
+## Bugs in the tests
+
+| Seeds | Symptom | Cause | Change |
+|---|---|---|---|
+| 53, 69, 144 | Rings never merged | Erased disks had replaced every identity that a group knew, so the assumption of one surviving address did not hold. | The scenario computes which groups share no address and gives only those a ticket. |
+| 2492 | A peer stayed alone | It had joined with a full disk for 3 s and returned 20 minutes later. The scenario counted neighbors that it could never have stored. | Across a restart, only an address in a contacts file survives. |
+| 2492 | That peer passed P2 | Its slice was empty. Only the check of reads noticed. | A peer without a slice at the deadline is a violation. |
+| 300 | A peer stayed alone | Four flips hit both copies in its contacts file. The scenario still counted that file, and the previous process's ticket. | Neither counts. |
+| 192 | A resumed peer never reconnected | The connection pool was suspected first. In fact a canceled shutdown had closed the network without ending the process. | The shutdown task ends its own process. |
+| 117, 685, 2654, 3869, 4255 | Agreeing rounds of 17 to 65 kB | The count covers the whole connection. A per-stream trace showed one round trip, and a concurrent stream of 15 to 61 kB. | A round is judged only if no other stream carried data; 8 rounds are tried instead of 4. |
+| Unrecorded | Campaigns slowed down without any failure | The load awaited a response from a peer that stayed suspended until the load ended. Such seeds occupied one thread after another, so the first large campaign covered an unknown part of its 4,800 seeds. | Suspensions end with the fault phase, and a run has a limit in virtual time. |
