@@ -410,3 +410,33 @@ fn large_outbox_is_saved_over_a_slow_uplink() {
         save_large_outbox(&simulation, &peers[4]).await;
     });
 }
+
+#[test]
+fn author_restores_a_lost_quorum_with_push_disabled() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation
+            .add_configured_peers(30, |config| config.is_push_enabled = false)
+            .await;
+        let author = &peers[29];
+        let mut records = simulation.create_records(100, 100);
+        records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
+        records.truncate(1);
+        for replica in &author.save_records(&records).await[0].replicas {
+            simulation.find_peer(replica.peer_id).unwrap().erase_disk();
+        }
+        let has_converged = || {
+            simulation
+                .get_online_peers()
+                .iter()
+                .all(|peer| peer.count_missing_records(&records) == 0)
+        };
+        simulation
+            .wait_until(
+                "every holder has the record",
+                Duration::from_secs(600),
+                has_converged,
+            )
+            .await;
+    });
+}
