@@ -1,7 +1,5 @@
 //! Violations in the summaries of an ideal network survive compression and sharding.
 
-use std::time::Duration;
-
 use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp, VerifiedRecord};
 use lumen_sim::checker::{Inventory, Observation, Property};
 

@@ -46,8 +46,8 @@ struct Samples {
     catch_up_started_at: Option<Timestamp>,
     initial_record_count: u64,
     slice: Option<Slice>,
-    /// The time of the inspection and the record count before it.
-    inspection: Option<(Instant, u64)>,
+    /// The time of the inspection and the counts of stored and received records before it.
+    inspection: Option<(Instant, [u64; 2])>,
     /// The time, CPU seconds and bytes sent.
     usage: Option<(Instant, f64, u64)>,
 }
@@ -242,12 +242,16 @@ impl<'a> ObservedPeer<'a> {
         let (plan, now) = (&self.machine.arguments.plan, get_true_time());
         self.record_slice(&status)?;
         self.sample_usage(&status)?;
+        // The repair of a damaged record leaves the record count unchanged.
+        let counts = [status.record_count, status.sync.records_received];
         let mut is_inspection_due = now >= plan.get_load_end()
-            && self.samples.inspection.is_none_or(|(time, record_count)| {
-                time.elapsed() >= MAX_INSPECTION_INTERVAL
-                    || (time.elapsed() >= MIN_INSPECTION_INTERVAL
-                        && record_count != status.record_count)
-            });
+            && self
+                .samples
+                .inspection
+                .is_none_or(|(time, previous_counts)| {
+                    time.elapsed() >= MAX_INSPECTION_INTERVAL
+                        || (time.elapsed() >= MIN_INSPECTION_INTERVAL && previous_counts != counts)
+                });
         if status.state == ChunkState::Complete
             && let Some(started_at) = self.samples.catch_up_started_at.take()
         {
@@ -263,7 +267,7 @@ impl<'a> ObservedPeer<'a> {
         if is_inspection_due {
             self.inspect_disk().await?;
             self.samples.inspection =
-                (now >= plan.get_load_end()).then(|| (Instant::now(), status.record_count));
+                (now >= plan.get_load_end()).then(|| (Instant::now(), counts));
         }
         Ok(())
     }
