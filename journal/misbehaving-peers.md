@@ -32,6 +32,8 @@ links, 410 records. Catch-up is the time until a returning peer and a joiner are
 | Only storing checked timestamps. | Reads and listings returned a record dated a day ahead. | 4845419: such a response is discarded. |
 | The 4,096 incoming streams were granted in order of arrival. | A flood made the peer refuse an honest read. | 833b134: a connection gets at most 1/16 of the unused streams. |
 | The snapshot reader trusted a length under a valid checksum. Found by fuzzing within 15 s. | The process aborted at start. | 6d36a5f: lengths, counters and ID order are checked; the index is rebuilt. |
+| A snapshot listed a receipt of length 0. Found by fuzzing after 11 minutes. | Reading the write state never returned. | b28f590: the snapshot is discarded. |
+| The slice state file held a huge duration. Found by fuzzing after about 12 minutes. | Sizing looped once per stored hour. | 0ada81d: the file is ignored. |
 
 Options rejected without being built:
 
@@ -42,6 +44,21 @@ Options rejected without being built:
 
 The first slow-link test set the link profile after the peers had started, where it has no effect, and passed although the
 fault was present. Its printed time, at most 30 s for 100 s of data, revealed that.
+
+## Fuzzing
+
+The last run of each [target](../fuzz/README.md) took 600 s of wall time on one thread, at a load average near 100 on 32 cores,
+and had no finding. It used 49b2c26 plus that target's later fix, and the corpus of the earlier runs.
+
+| Target | Inputs |
+|---|---|
+| `codecs` | 5,046,546 |
+| `store_files` | 2,150,070 |
+| `reconciliation` | 196,676 |
+| `peer` | 84,393 |
+
+All three findings needed a recomputed checksum, so random damage is unlikely to cause them. Two came after more than
+10 minutes, and the coverage of `peer` was still growing, so longer runs may find more.
 
 ## Remaining limits
 
