@@ -78,9 +78,10 @@ async fn run_cycle(node: &Arc<Node>) -> bool {
             }
             () = sleep(MAX_ROUND_DURATION) => None,
         };
-        has_sent |= monitor.get_progress().records_sent > 0;
+
         match outcome.filter(|outcome| !outcome.remote_chunks.is_empty()) {
             Some(outcome) => {
+                has_sent |= outcome.report.records_sent > 0;
                 node.slice
                     .record_round(version, peer.peer_id(), &RoundKind::Gossip, &outcome);
                 let uncovered = subtract_ranges(

@@ -12,6 +12,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// Each useful byte postpones the deadline by this much: a round must average 1 kB/s.
 const EXTENSION_PER_BYTE: Duration = Duration::from_millis(1);
+/// The deadline is suspended during one long wait for a frame, for up to [`MAX_FRAME_DURATION`],
+/// while the connection carries [`MIN_PROBE_BYTES`] in each such period.
+const SLOW_FRAME_PROBE_DURATION: Duration = Duration::from_secs(3);
+const MIN_PROBE_BYTES: u64 = 12_000;
+const MAX_FRAME_DURATION: Duration = Duration::from_secs(300);
 /// No round lasts longer. The next one resumes from what is on disk.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(30 * 60);
 /// The weight that earlier batches keep in the rate estimate when a batch arrives.
@@ -171,9 +176,37 @@ impl RoundMonitor {
     }
 
     pub async fn wait_for_deadline(&self) {
-        while Instant::now() < self.get_deadline() {
+        loop {
             sleep_until(self.get_deadline()).await;
+            if Instant::now() >= self.get_deadline() && !self.probe_slow_frame().await {
+                self.wait_for_ingest().await;
+                if Instant::now() >= self.get_deadline() {
+                    return;
+                }
+            }
         }
+    }
+
+    /// Whether one frame seems to be crossing a slow link that many rounds share.
+    async fn probe_slow_frame(&self) -> bool {
+        let meter = {
+            let state = self.state.lock();
+            let is_long_wait = state.waiting_since.is_some_and(|since| {
+                (SLOW_FRAME_PROBE_DURATION..MAX_FRAME_DURATION).contains(&since.elapsed())
+            });
+            state
+                .connection
+                .as_ref()
+                .filter(|_| is_long_wait)
+                .map(|connection| connection.meter.clone())
+        };
+        let Some(meter) = meter else {
+            return false;
+        };
+        let count_bytes = || meter.get_traffic().bytes_received + meter.get_traffic().bytes_sent;
+        let initial_bytes = count_bytes();
+        sleep(SLOW_FRAME_PROBE_DURATION).await;
+        count_bytes() >= initial_bytes + MIN_PROBE_BYTES
     }
 
     fn get_deadline(&self) -> Instant {

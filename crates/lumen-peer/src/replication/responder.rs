@@ -86,6 +86,7 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
         Err(refusal) => return stream.sender.send_message(&Response::Err(refusal)).await,
     };
     let monitor = RoundMonitor::new();
+    monitor.set_meter(stream.meter.clone());
     let result = tokio::select! {
         biased;
         result = serve_round(node, &mut stream, request, &monitor) => result,

@@ -166,3 +166,37 @@ fn full_disk_never_reports_complete() {
         assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);
     });
 }
+
+#[test]
+fn download_limit_causes_no_repeated_transfer() {
+    run_simulation(7, async |simulation| {
+        let fixture = Fixture::create(simulation, 3000).await;
+        fixture
+            .returning
+            .configure(|config| config.limits.download_bytes_per_second = Some(200_000));
+        let peer = fixture.returning.start().await;
+        fixture.wait_for_catch_up().await;
+        assert!(peer.get_status().bytes_received < 3000 * 4600);
+    });
+}
+
+#[test]
+fn complete_waits_for_slow_dials_if_few_holders_have_answered() {
+    run_simulation(8, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        let distant_link = LinkProfile {
+            latency: Duration::from_millis(900),
+            ..LinkProfile::HOME
+        };
+        for source in &fixture.sources[3..] {
+            fixture
+                .simulation
+                .network()
+                .set_link_profile(source.machine(), distant_link);
+        }
+        fixture.missing = fixture.simulation.create_records(10, 100);
+        append_records(&fixture.sources[7..], &fixture.missing);
+        fixture.returning.start().await;
+        fixture.wait_for_catch_up().await;
+    });
+}

@@ -7,14 +7,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use lumen_core::AddressRange;
+use lumen_net::NetError;
 use lumen_store::StoreError;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::sources::{Link, Source, Sources, connect_peer, get_median_round_trip_time};
+use super::sources::{MAX_SOURCE_COUNT, Sources, connect_peer, get_median_round_trip_time};
+use crate::membership::PeerRecord;
 use crate::node::Node;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
@@ -32,8 +33,8 @@ const DIAL_MARGIN: Duration = Duration::from_millis(300);
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a redundant holder that keeps sending frames is awaited while no new record arrives.
 const NEW_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_ATTEMPT_COUNT: u32 = 4;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_ATTEMPT_COUNT: u32 = 5;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Fetches the records in `ranges` that any reachable complete holder stored before `started_at`.
 pub(super) async fn cross_check_ranges(
@@ -42,25 +43,68 @@ pub(super) async fn cross_check_ranges(
     ranges: &[AddressRange],
     started_at: Instant,
 ) -> Result<(), StoreError> {
-    let holders = sources.find_sources(ranges);
+    let known_sources = sources.find_sources(ranges);
     let cross_check = CrossCheck {
         node,
         started_at,
-        round_trip_time: get_median_round_trip_time(&holders),
-        running_count: watch::Sender::default(),
+        round_trip_time: get_median_round_trip_time(&known_sources),
+        counts: watch::Sender::default(),
     };
-    let mut checks = FuturesUnordered::new();
-    for holder in &holders {
-        for range in get_complete_ranges(&clip_chunks(holder.peer.slice.chunks(), ranges)) {
-            checks.push(cross_check.check_holder(holder, range));
+    let neighborhood = node.membership.get_neighborhood();
+    let mut checks = Vec::new();
+    for holder in &neighborhood.neighbors {
+        for range in get_complete_ranges(&clip_chunks(holder.slice.chunks(), ranges)) {
+            checks.push(cross_check.check_holder(
+                holder,
+                range,
+                sources.get_dial_start(&holder.peer_id()),
+            ));
         }
     }
-    loop {
-        cross_check.running_count.send_replace(checks.len());
-        match checks.next().await {
-            Some(result) => result?,
-            None => return Ok(()),
-        }
+    cross_check
+        .counts
+        .send_modify(|counts| counts.running = checks.len());
+    let mut verdicts = stream::iter(checks).buffer_unordered(MAX_SOURCE_COUNT);
+    while let Some(verdict) = verdicts.next().await.transpose()? {
+        cross_check.counts.send_modify(|counts| {
+            counts.running -= 1;
+            match verdict {
+                Verdict::Reconciled => counts.reconciled += 1,
+                Verdict::Offline => counts.offline += 1,
+                Verdict::Skipped => counts.skipped += 1,
+            }
+        });
+    }
+    tracing::debug!(counts = ?*cross_check.counts.borrow(), "cross-check finished");
+    Ok(())
+}
+
+/// How the check of one holder ended.
+enum Verdict {
+    Reconciled,
+    /// It did not answer a dial.
+    Offline,
+    /// It was not needed, or was connected and did not finish a round.
+    Skipped,
+}
+
+/// The number of checks in each state.
+#[derive(Debug, Default)]
+struct CheckCounts {
+    running: usize,
+    reconciled: usize,
+    offline: usize,
+    skipped: usize,
+}
+
+impl CheckCounts {
+    fn are_running_checks_redundant(&self) -> bool {
+        self.running + self.skipped <= REDUNDANT_HOLDER_COUNT
+    }
+
+    /// If few holders answer, this peer is more likely slow than all the others offline.
+    fn has_enough_responses(&self) -> bool {
+        2 * self.reconciled >= self.running + self.offline + self.skipped
     }
 }
 
@@ -68,56 +112,85 @@ struct CrossCheck<'a> {
     node: &'a Arc<Node>,
     started_at: Instant,
     round_trip_time: Duration,
-    running_count: watch::Sender<usize>,
+    counts: watch::Sender<CheckCounts>,
 }
 
 impl CrossCheck<'_> {
-    /// Ends when `holder` is reconciled or counts as offline.
-    async fn check_holder(&self, holder: &Source, range: AddressRange) -> Result<(), StoreError> {
-        if let Link::Dialing { started_at } = holder.link {
-            let deadline = started_at + 8 * self.round_trip_time + DIAL_MARGIN;
-            let dial = connect_peer(&self.node.network, &holder.peer);
-            let is_connected = tokio::select! {
+    /// `dial_started_at` is when an unanswered dial to `holder` began.
+    async fn check_holder(
+        &self,
+        holder: &PeerRecord,
+        range: AddressRange,
+        mut dial_started_at: Option<Instant>,
+    ) -> Result<Verdict, StoreError> {
+        let mut failure_count = 0;
+        while failure_count < MAX_ATTEMPT_COUNT {
+            let dial = tokio::select! {
                 biased;
-                result = tokio::time::timeout_at(deadline, dial) => matches!(result, Ok(Ok(_))),
-                () = self.wait_until_redundant() => false,
+                result = connect_peer(&self.node.network, holder) => result,
+                () = self.wait_for_counts(CheckCounts::are_running_checks_redundant) => break,
+                () = self.wait_for_dial_timeout(dial_started_at.take().unwrap_or_else(Instant::now)) => Err(NetError::Timeout),
             };
-            if !is_connected {
-                return Ok(());
+            match dial {
+                // A local limit says nothing about the holder, so it does not count as a failure.
+                Err(NetError::Overloaded(_)) => {}
+                Err(_) => return Ok(Verdict::Offline),
+                Ok(()) => match self.run_round(holder, range).await {
+                    Ok(()) => return Ok(Verdict::Reconciled),
+                    Err(SyncError::Store(error)) => return Err(error),
+                    Err(
+                        SyncError::Refused(Refusal::NotReady)
+                        | SyncError::Net(NetError::Timeout | NetError::Protocol(_)),
+                    ) => break,
+                    Err(_) => failure_count += 1,
+                },
             }
-        }
-        for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            let monitor = RoundMonitor::new();
-            let purpose = Purpose::CrossCheck {
-                max_arrival_age: self.started_at.elapsed(),
-            };
-            let initiator = Initiator {
-                node: self.node,
-                peer: &holder.peer,
-                range,
-                purpose,
-                monitor: &monitor,
-            };
-            let redundant_stall = async {
-                self.wait_until_redundant().await;
-                monitor
-                    .wait_for_stall(2 * self.round_trip_time + REDUNDANT_HOLDER_MARGIN)
-                    .await;
-            };
-            let result = tokio::select! {
-                biased;
-                result = initiator.run_round(None) => result,
-                () = redundant_stall => break,
-                () = self.wait_for_new_record_timeout(&monitor) => break,
-                () = monitor.wait_for_stall(STALL_TIMEOUT) => break,
-            };
-            match result {
-                Ok(_) | Err(SyncError::Refused(Refusal::NotReady) | SyncError::Net(_)) => break,
-                Err(SyncError::Store(error)) => return Err(error),
-                Err(_) => sleep(RETRY_DELAY * (1 << attempt_index)).await,
+            if self.counts.borrow().are_running_checks_redundant() {
+                break;
             }
+            sleep(RETRY_DELAY * (1 << failure_count)).await;
         }
-        Ok(())
+        Ok(Verdict::Skipped)
+    }
+
+    async fn run_round(&self, peer: &PeerRecord, range: AddressRange) -> Result<(), SyncError> {
+        let monitor = RoundMonitor::new();
+        let purpose = Purpose::CrossCheck {
+            max_arrival_age: self.started_at.elapsed(),
+        };
+        let initiator = Initiator {
+            node: self.node,
+            peer,
+            range,
+            purpose,
+            monitor: &monitor,
+        };
+        let redundant_stall = async {
+            self.wait_for_counts(CheckCounts::are_running_checks_redundant)
+                .await;
+            monitor
+                .wait_for_stall(2 * self.round_trip_time + REDUNDANT_HOLDER_MARGIN)
+                .await;
+        };
+        let stall_timeout = STALL_TIMEOUT + 8 * self.node.network.get_queuing_delay();
+        tokio::select! {
+            biased;
+            result = initiator.run_round(None) => return result.map(drop),
+            () = redundant_stall => {}
+            () = self.wait_for_new_record_timeout(&monitor) => {}
+            () = monitor.wait_for_stall(stall_timeout) => {}
+        }
+        Err(NetError::Timeout.into())
+    }
+
+    /// Never returns while a late dial may be this peer's fault; the network's own timeout applies.
+    async fn wait_for_dial_timeout(&self, dial_started_at: Instant) {
+        sleep_until(dial_started_at + 8 * self.round_trip_time + DIAL_MARGIN).await;
+        self.wait_for_counts(CheckCounts::has_enough_responses)
+            .await;
+        if self.node.network.is_saturated() {
+            std::future::pending().await
+        }
     }
 
     /// Offers and empty batches prevent a stall, but deliver nothing.
@@ -126,7 +199,8 @@ impl CrossCheck<'_> {
             let status = self.node.replication.get_status();
             status.records_received - status.duplicate_records_received
         };
-        self.wait_until_redundant().await;
+        self.wait_for_counts(|counts| counts.running <= REDUNDANT_HOLDER_COUNT)
+            .await;
         loop {
             let previous_count = count_new_records();
             sleep(NEW_RECORD_TIMEOUT).await;
@@ -137,11 +211,7 @@ impl CrossCheck<'_> {
         }
     }
 
-    async fn wait_until_redundant(&self) {
-        let _ = self
-            .running_count
-            .subscribe()
-            .wait_for(|count| *count <= REDUNDANT_HOLDER_COUNT)
-            .await;
+    async fn wait_for_counts(&self, condition: fn(&CheckCounts) -> bool) {
+        let _ = self.counts.subscribe().wait_for(condition).await;
     }
 }

@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::replication::ranges::get_complete_ranges;
 
 /// No holder is dialed while this many are connected or being dialed.
-const MAX_SOURCE_COUNT: usize = 64;
+pub(super) const MAX_SOURCE_COUNT: usize = 64;
 /// The delay after a source's failure doubles between these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -68,8 +68,7 @@ pub(super) struct Sources {
     node: Arc<Node>,
     epoch: u64,
     histories: BTreeMap<PeerId, History>,
-    /// Each yields its peer and whether it succeeded.
-    dials: FuturesUnordered<Task<(PeerId, bool)>>,
+    dials: FuturesUnordered<Task<(PeerId, Result<(), NetError>)>>,
     slice_changes: watch::Receiver<Slice>,
     neighborhood_changes: watch::Receiver<Arc<Neighborhood>>,
     listed_at: Instant,
@@ -153,9 +152,16 @@ impl Sources {
             .or_default()
             .dial_started_at = Some(Instant::now());
         let network = self.node.network.clone();
-        self.dials.push(self.node.executor().spawn_task(async move {
-            (peer.peer_id(), connect_peer(&network, &peer).await.is_ok())
-        }));
+        self.dials.push(
+            self.node
+                .executor()
+                .spawn_task(async move { (peer.peer_id(), connect_peer(&network, &peer).await) }),
+        );
+    }
+
+    /// When the running dial to `peer_id` began.
+    pub fn get_dial_start(&self, peer_id: &PeerId) -> Option<Instant> {
+        self.histories.get(peer_id)?.dial_started_at
     }
 
     pub fn record_failure(&mut self, peer_id: PeerId) {
@@ -184,10 +190,12 @@ impl Sources {
             .min();
         tokio::select! {
             biased;
-            Some((peer_id, is_connected)) = self.dials.next() => {
+            Some((peer_id, result)) = self.dials.next() => {
                 self.histories.entry(peer_id).or_default().dial_started_at = None;
-                if !is_connected {
+                if result.is_err() {
                     self.record_failure(peer_id);
+                }
+                if let Err(NetError::Timeout | NetError::Unreachable(_)) = result {
                     self.node.membership.report_unreachable(peer_id);
                 }
             }

@@ -28,7 +28,9 @@ use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
 use crate::replication::{RoundOutcome, SyncError};
 use crate::slice::SliceVersion;
 
-const MAX_ROUND_COUNT: usize = 32;
+const MAX_ROUND_COUNT: u64 = 32;
+/// A download limit is shared by no more rounds than can each get this much.
+const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 /// Leaves room at the source for this peer's other rounds.
 const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 /// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
@@ -37,6 +39,11 @@ const SATURATING_SOURCE_COUNT: usize = 8;
 const DIAL_WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// With four round trips, the estimated time until a new round delivers records.
 const RESTART_MARGIN: Duration = Duration::from_millis(200);
+
+/// With two round trips, how far a unit may exceed 1.25 times the longest finished unit.
+const STRAGGLER_MARGIN: Duration = Duration::from_millis(50);
+/// How long past traffic can count as exhausting the download limit.
+const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(5);
 
 /// A unit whose round with a complete source succeeded.
 pub(super) struct FinishedUnit {
@@ -54,6 +61,7 @@ struct RunningUnit {
     abort_handle: AbortHandle,
     /// Since when another source has been free to take the unit.
     has_idle_source_since: Option<Instant>,
+    started_at: Instant,
 }
 
 type RoundResult = Result<Result<RoundOutcome, SyncError>, Aborted>;
@@ -65,6 +73,10 @@ struct Transfer<'a> {
     running: Vec<RunningUnit>,
     rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
     finished: Vec<FinishedUnit>,
+    longest_unit_duration: Duration,
+    bytes_received: u64,
+    /// When the bytes received so far would have arrived at half of the download limit.
+    throttled_until: Instant,
 }
 
 /// Runs rounds until every incomplete range is reconciled or has no usable source.
@@ -79,6 +91,9 @@ pub(super) async fn transfer_ranges(
         running: Vec::new(),
         rounds: FuturesUnordered::new(),
         finished: Vec::new(),
+        longest_unit_duration: Duration::ZERO,
+        bytes_received: node.network.transport().get_traffic().bytes_received,
+        throttled_until: Instant::now(),
     };
     let result = transfer.run_rounds().await;
     transfer.running.clear();
@@ -102,7 +117,9 @@ impl Transfer<'_> {
             if self.running.is_empty() && !is_waiting_for_dial {
                 return Ok(());
             }
-            self.preempt_units(&sources);
+            if !self.check_throttling() {
+                self.preempt_units(&sources);
+            }
             self.publish_status();
             tokio::select! {
                 biased;
@@ -134,7 +151,15 @@ impl Transfer<'_> {
         unassigned = subtract_ranges(unassigned, unavailable);
         let max_dial_wait = 2 * get_median_round_trip_time(sources) + DIAL_WAIT_MARGIN;
         let mut is_waiting_for_dial = false;
-        while self.running.len() < MAX_ROUND_COUNT
+        let download_limit = self
+            .node
+            .config
+            .limits
+            .download_bytes_per_second
+            .unwrap_or(u64::MAX);
+        let max_running_count =
+            (download_limit / MIN_BYTES_PER_SECOND_PER_ROUND).clamp(2, MAX_ROUND_COUNT);
+        while (self.running.len() as u64) < max_running_count
             && let Some(range) = unassigned.pop()
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
@@ -182,6 +207,7 @@ impl Transfer<'_> {
             monitor: monitor.clone(),
             abort_handle,
             has_idle_source_since: None,
+            started_at: Instant::now(),
         });
         self.rounds
             .push(self.node.executor().spawn_task(async move {
@@ -198,9 +224,29 @@ impl Transfer<'_> {
             }));
     }
 
-    /// Cancels the stalled rounds, and else the slowest one, if idle sources can take over.
+    /// Whether the download limit is the bottleneck. Every source then looks slow or stalled.
+    fn check_throttling(&mut self) -> bool {
+        let Some(limit) = self.node.config.limits.download_bytes_per_second else {
+            return false;
+        };
+        let bytes_received = self.node.network.transport().get_traffic().bytes_received;
+        let new_bytes = bytes_received
+            .saturating_sub(std::mem::replace(&mut self.bytes_received, bytes_received));
+        let now = Instant::now();
+        let backlog = self.throttled_until.saturating_duration_since(now)
+            + Duration::from_secs_f64(2.0 * new_bytes as f64 / limit.max(1) as f64);
+        self.throttled_until = now + backlog.min(MAX_THROTTLE_DURATION);
+        backlog > PROGRESS_CHECK_INTERVAL
+    }
+
+    /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
     fn preempt_units(&mut self, sources: &[Source]) {
-        let restart_time = 4 * get_median_round_trip_time(sources) + RESTART_MARGIN;
+        let round_trip_time =
+            get_median_round_trip_time(sources) + self.node.network.get_queuing_delay();
+        let restart_time = 4 * round_trip_time + RESTART_MARGIN;
+        // A small unit has too few batches for a rate estimate, so it is compared with the others.
+        let straggler_age = (self.finished.len() >= 3 * self.running.len())
+            .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
         let mut slowest = None;
         for index in 0..self.running.len() {
             let idle_count = self
@@ -212,8 +258,8 @@ impl Transfer<'_> {
                 continue;
             }
             // Doubling the threshold with each preemption guarantees that a unit finishes.
-            let threshold = restart_time
-                .saturating_mul(2u32.saturating_pow(self.boundaries.count_preemptions(unit.range)));
+            let factor = 2u32.saturating_pow(self.boundaries.count_preemptions(unit.range));
+            let threshold = restart_time.saturating_mul(factor);
             let progress = unit.monitor.get_progress();
             let idle_duration = unit
                 .has_idle_source_since
@@ -223,7 +269,11 @@ impl Transfer<'_> {
             let remaining_wait = progress
                 .remaining_wait
                 .max(idle_duration.min(progress.total_wait) / 8);
-            if progress.stall_duration > threshold {
+            let age = unit.started_at.elapsed();
+            let is_straggler = straggler_age
+                .is_some_and(|limit| age > limit.saturating_mul(factor))
+                && progress.total_wait > age / 2;
+            if progress.stall_duration > threshold || is_straggler {
                 self.sources.record_failure(unit.peer_id);
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
             } else if remaining_wait > 2 * threshold {
@@ -268,6 +318,8 @@ impl Transfer<'_> {
                 if subtract_ranges(vec![range], get_complete_ranges(&outcome.remote_chunks))
                     .is_empty() =>
             {
+                self.longest_unit_duration =
+                    self.longest_unit_duration.max(unit.started_at.elapsed());
                 tracing::trace!(?range, report = ?outcome.report, "finished a work unit");
                 self.finished.push(FinishedUnit {
                     range,
