@@ -3,9 +3,13 @@
 use std::ops::Deref;
 
 use bytes::Bytes;
-use ed25519_zebra::batch::Verifier;
-use rand::SeedableRng;
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use sha2::{Digest, Sha512};
 
 use crate::record::SIGNATURE_CONTEXT;
 use crate::{Record, RecordError, SecretKey, Timestamp};
@@ -74,23 +78,103 @@ fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
     }
 }
 
-/// The random coefficients of the batch equation derive from a hash of every record in the batch,
-/// so a sender cannot choose records that cancel each other.
+/// Checks the cofactored ZIP-215 equation `8 * sum(z * (R + k * A - s * B)) = 0`, in which the terms
+/// of each author `A` are combined.
+///
+/// The 128-bit coefficients `z` derive from a hash of every record in the batch, so a sender cannot
+/// choose records that cancel each other. `ed25519_zebra::batch` checks the same equation, but its
+/// allocation per author makes the threads contend for the heap.
 fn check_batch_equation<'a>(records: impl Iterator<Item = &'a Record>) -> bool {
-    let mut verifier = Verifier::new();
+    compute_batch_sum(records.collect()).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
+}
+
+/// `None` if a key, point or scalar is invalid.
+fn compute_batch_sum(mut records: Vec<&Record>) -> Option<EdwardsPoint> {
+    records.sort_by_cached_key(|record| record.author());
     let mut transcript = blake3::Hasher::new();
-    let mut message = SIGNATURE_CONTEXT.to_vec();
-    for record in records {
-        let author = record.author();
-        if author.has_small_order() {
-            return false;
-        }
+    for record in &records {
         transcript.update(&record.id().0);
-        message.truncate(SIGNATURE_CONTEXT.len());
-        message.extend_from_slice(record.signed_bytes());
-        verifier.queue((author.0.into(), record.signature().into(), &message));
     }
-    verifier
-        .verify(ChaCha12Rng::from_seed(transcript.finalize().into()))
-        .is_ok()
+    let mut rng = ChaCha12Rng::from_seed(transcript.finalize().into());
+    let mut terms = Vec::with_capacity(2 * records.len() + 1);
+    let mut basepoint_scalar = Scalar::ZERO;
+    for author_records in records.chunk_by(|left, right| left.author() == right.author()) {
+        let author = author_records[0].author();
+        if author.has_small_order() {
+            return None;
+        }
+        let mut author_scalar = Scalar::ZERO;
+        for record in author_records {
+            let [r_bytes, s_bytes] = record.signature().0;
+            let hash = Sha512::new()
+                .chain_update(r_bytes)
+                .chain_update(author.0)
+                .chain_update(SIGNATURE_CONTEXT)
+                .chain_update(record.signed_bytes());
+            let coefficient = Scalar::from(rng.random::<u128>());
+            author_scalar +=
+                coefficient * Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
+            basepoint_scalar -=
+                coefficient * Scalar::from_canonical_bytes(s_bytes).into_option()?;
+            terms.push((coefficient, CompressedEdwardsY(r_bytes).decompress()?));
+        }
+        terms.push((author_scalar, CompressedEdwardsY(author.0).decompress()?));
+    }
+    terms.push((basepoint_scalar, ED25519_BASEPOINT_POINT));
+    Some(EdwardsPoint::vartime_multiscalar_mul(
+        terms.iter().map(|(scalar, _)| scalar),
+        terms.iter().map(|(_, point)| point),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+
+    use super::*;
+
+    /// Signs with small-order components added to the key and to `R`.
+    fn sign_with_torsion(key_torsion: EdwardsPoint, nonce: Scalar, r_bytes: [u8; 32]) -> Record {
+        let secret = Scalar::from(7_u8);
+        let author = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
+        let signed_bytes = [&[1][..], &author, &[0; 8]].concat();
+        let hash =
+            Sha512::digest([&r_bytes[..], &author, SIGNATURE_CONTEXT, &signed_bytes].concat());
+        let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+        Record::decode(
+            [&signed_bytes[..], &r_bytes, response.as_bytes()]
+                .concat()
+                .into(),
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn batch_equation_matches_single_verification_on_zip_215_edge_cases() {
+        let mut non_canonical_identity = [0xff; 32];
+        non_canonical_identity[0] = 0xee;
+        let mut records = Vec::new();
+        for key_torsion in EIGHT_TORSION {
+            records.push(sign_with_torsion(
+                key_torsion,
+                Scalar::ZERO,
+                non_canonical_identity,
+            ));
+            for torsion in EIGHT_TORSION {
+                for nonce in [Scalar::ZERO, Scalar::from(9_u8)] {
+                    let r_bytes = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
+                    records.push(sign_with_torsion(key_torsion, nonce, r_bytes));
+                }
+            }
+        }
+        assert!(check_batch_equation(records.iter()));
+        for (index, record) in records.iter().enumerate() {
+            assert!(verify_signature(record.clone()).is_ok());
+            let mut bytes = record.bytes().to_vec();
+            bytes[1 + index % 104] ^= 0x80;
+            let altered = Record::decode(bytes.into()).unwrap();
+            assert!(!check_batch_equation([record, &altered].into_iter()));
+            assert!(verify_signature(altered).is_err());
+        }
+    }
 }
