@@ -42,8 +42,8 @@ const RESTART_MARGIN: Duration = Duration::from_millis(200);
 
 /// With two round trips, how far a unit may exceed 1.25 times the longest finished unit.
 const STRAGGLER_MARGIN: Duration = Duration::from_millis(50);
-/// How long past traffic can count as exhausting the download limit.
-const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(5);
+/// The download limiter delays reads for up to this long after a burst.
+const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
 /// A unit whose round with a complete source succeeded.
 pub(super) struct FinishedUnit {
