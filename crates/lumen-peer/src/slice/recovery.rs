@@ -8,6 +8,7 @@ use futures::{StreamExt, stream};
 use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId};
 use tokio::time::{Instant, sleep};
 
+use super::SliceVersion;
 use super::holder_set::{HolderHistory, iter_complete_ranges};
 use super::protocol::request_history;
 use super::ring_map::{RingMap, split_at_boundaries};
@@ -23,8 +24,33 @@ const MAJORITY_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a chunk is `partial` before it becomes complete without its history.
 const LOSS_TIMEOUT: Duration = Duration::from_hours(24);
 const MAX_CONCURRENT_HOLDERS: usize = 16;
+/// How long a round counts: beyond [`MAJORITY_TIMEOUT`], but within the 10 minutes after which a
+/// complete holder must have a saved record.
+const EVIDENCE_LIFETIME: Duration = Duration::from_secs(240);
+
+/// The successful rounds of consecutive attempts. Every holder of a range recovers at the same time,
+/// so repeating them can saturate the machines, and then no single attempt reaches a quorum.
+struct Evidence {
+    /// From before the first round.
+    version: SliceVersion,
+    started_at: Instant,
+    epoch: u64,
+    ranges: Vec<AddressRange>,
+    reports: BTreeMap<PeerId, StoreReport>,
+}
+
+impl Evidence {
+    fn is_valid_for(&self, epoch: u64, ranges: &[AddressRange]) -> bool {
+        let is_covered =
+            |range: &AddressRange| self.ranges.iter().any(|own| own.contains_range(*range));
+        self.epoch == epoch
+            && self.started_at.elapsed() < EVIDENCE_LIFETIME
+            && ranges.iter().all(is_covered)
+    }
+}
 
 /// What one store contributed to an attempt.
+#[derive(Clone)]
 struct StoreReport {
     reconciled_ranges: Vec<AddressRange>,
     history: HolderHistory,
@@ -42,6 +68,7 @@ pub(super) async fn run_recovery_loop(node: Arc<Node>) {
     let mut slice_changes = node.slice.watch_slice();
     let mut retry_interval = POLL_INTERVAL;
     let mut attempted_at = Instant::now();
+    let mut evidence: Option<Evidence> = None;
     loop {
         let _ = slice_changes
             .wait_for(|slice| {
@@ -73,23 +100,37 @@ pub(super) async fn run_recovery_loop(node: Arc<Node>) {
             .any(|&range| slice.get_lowest_state(range) == Some(ChunkState::Syncing))
         {
             retry_interval = POLL_INTERVAL;
+            evidence = None;
         }
+        evidence.take_if(|evidence| {
+            ranges.is_empty() || !evidence.is_valid_for(neighborhood.epoch, &ranges)
+        });
         if neighborhood.is_known && !ranges.is_empty() && attempted_at.elapsed() >= retry_interval {
-            Box::pin(recover_ranges(&node, &neighborhood, &ranges)).await;
+            let evidence = evidence.get_or_insert_with(|| Evidence {
+                version: node.slice.get_version(),
+                started_at: Instant::now(),
+                epoch: neighborhood.epoch,
+                ranges: Vec::new(),
+                reports: BTreeMap::new(),
+            });
+            evidence.ranges = ranges;
+            Box::pin(recover_ranges(&node, &neighborhood, evidence)).await;
             attempted_at = Instant::now();
             retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
         }
     }
 }
 
-async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, ranges: &[AddressRange]) {
-    let version = node.slice.get_version();
+async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, evidence: &mut Evidence) {
+    let (version, ranges) = (evidence.version, &evidence.ranges);
     let attempts: Vec<_> = neighborhood
         .neighbors
         .iter()
+        .filter(|peer| !evidence.reports.contains_key(&peer.peer_id()))
         .map(|peer| reconcile_with_holder(node, peer, ranges))
         .collect();
-    let mut reports = collect_reports(attempts).await;
+    evidence.reports.extend(collect_reports(attempts).await);
+    let mut reports = evidence.reports.clone();
 
     let own_report = StoreReport {
         reconciled_ranges: ranges.to_vec(),
