@@ -34,6 +34,9 @@ would rarely show a premature deletion.
 | Skipped signature check | 4 | A forged record is saved |
 | `not_found` from a syncing peer | 2 | An old record is `not_found` |
 
+The deletion bug first deleted a withdrawn range without confirmations. After the withdrawal fix below, these seeds no longer caught
+it: a withdrawal itself waits for 4 complete holders, so no sampled record fell below 4 copies. It now skips both steps.
+
 ## Speed
 
 The aim was 1 to 2 CPU-seconds per seed. The first profile was flat: libc 19% (mostly malloc), Ed25519 15%, tokio 12%, BLAKE3 8%, the
