@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use lumen::api::WriteStatus;
 use lumen::cluster::PeerProcess;
 
-use crate::peers::{save_records, start_network, wait_for_records};
+use crate::peers::{TIMEOUT, save_records, start_network, wait_for_records};
 use crate::topology::{Home, RelayProcess, RouterKind, Topology};
 
 const HOLE_PUNCHING_PERIOD: Duration = Duration::from_secs(6);
@@ -71,6 +72,33 @@ async fn peer_catches_up_through_the_relay_behind_symmetric_nat() -> Result<()> 
 #[tokio::test]
 async fn peer_catches_up_through_the_relay_without_udp() -> Result<()> {
     check_catch_up(RouterKind::UdpBlocking).await
+}
+
+/// Only a lower bound on the time, which a slow machine cannot violate.
+#[tokio::test]
+async fn relay_limits_what_each_peer_sends() -> Result<()> {
+    const LIMIT_BYTES_PER_SECOND: u64 = 100_000;
+    let Some(topology) = Topology::create()? else {
+        return Ok(());
+    };
+    let relay = topology
+        .start_relay_with_arguments(7843, &[&format!("--peer-limit={LIMIT_BYTES_PER_SECOND}")])?;
+    let (_homes, peers) = start_homes(&topology, (4, RouterKind::UdpBlocking), &[&relay]).await?;
+    let started_at = Instant::now();
+    let mut sent_bytes = 0;
+    for _ in 0..8 {
+        let payload = Vec::from_iter(std::iter::repeat_with(rand::random::<u8>).take(60_000));
+        sent_bytes += payload.len();
+        let result = peers[1]
+            .client()
+            .write_payload(payload, None, TIMEOUT)
+            .await?;
+        assert_eq!(result.status, WriteStatus::Saved);
+    }
+    let bytes_per_second = (sent_bytes as f64 / started_at.elapsed().as_secs_f64()) as u64;
+    println!("{bytes_per_second} payload bytes per second");
+    assert!(bytes_per_second <= LIMIT_BYTES_PER_SECOND * 11 / 10);
+    Ok(())
 }
 
 /// With 4 machines, a save proves that the author reaches every other peer.

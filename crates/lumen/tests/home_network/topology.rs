@@ -91,6 +91,14 @@ impl Topology {
     }
 
     pub fn start_relay(&self, port: u16) -> Result<RelayProcess> {
+        self.start_relay_with_arguments(port, &[])
+    }
+
+    pub fn start_relay_with_arguments(
+        &self,
+        port: u16,
+        arguments: &[&str],
+    ) -> Result<RelayProcess> {
         let mut child = Command::new("setpriv")
             .args([
                 "--pdeathsig=KILL",
@@ -100,6 +108,7 @@ impl Topology {
                 "--data-dir",
             ])
             .arg(self.directory.path().join(format!("relay-{port}")))
+            .args(arguments)
             .env("LUMEN_LOG", "off")
             .stdout(Stdio::piped())
             .spawn()?;
