@@ -2,13 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context as _;
 use clap::ValueEnum;
-use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
 use lumen_core::{PublicKey, RING_LENGTH};
 
 use super::format::{create_progress_bar, format_range};
+use super::input::parse_time;
 use super::{Context, Outcome};
 use crate::export::{ExportFormat, ExportQuery, export_to_file, export_to_stream};
 
@@ -29,12 +27,6 @@ pub(super) struct Arguments {
     /// Write a new file instead of stdout; repeat the command to resume after an interruption
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
-}
-
-fn parse_time(text: &str) -> anyhow::Result<jiff::Timestamp> {
-    text.parse()
-        .or_else(|_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?))
-        .context("expected a time such as 2024-05-17 or 2024-05-17T06:30:00Z")
 }
 
 pub(super) async fn run_command(

@@ -5,6 +5,8 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
 
 /// Reads the file at `path`, or stdin for `-`. Stops with an error as soon as it exceeds `max_bytes`.
 pub(super) fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
@@ -29,4 +31,11 @@ pub(super) fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8
         "{name} exceeds the maximum of {max_bytes} bytes"
     );
     Ok(content)
+}
+
+/// A date means midnight, and a time without an offset is UTC.
+pub(super) fn parse_time(text: &str) -> anyhow::Result<jiff::Timestamp> {
+    text.parse()
+        .or_else(|_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?))
+        .context("expected a time such as 2024-05-17 or 2024-05-17T06:30:00Z")
 }

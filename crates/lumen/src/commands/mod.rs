@@ -29,13 +29,15 @@ use std::process::ExitCode;
 use anyhow::Context as _;
 use clap::{Args, Parser, Subcommand};
 use serde::Serialize;
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
 use crate::runtime::{build_runtime, limit_allocator_arenas, listen_for_termination};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
+/// Its only error, that a channel is closed, is part of every shutdown.
+const IGNORED_LOG_TARGET: &str = "iroh::socket::transports::relay";
 
 /// A peer-to-peer store for signed field observations.
 #[derive(Parser)]
@@ -220,6 +222,7 @@ fn initialize_logging() -> anyhow::Result<()> {
         .with_ansi(std::io::stderr().is_terminal());
     Ok(tracing_subscriber::registry()
         .with(filter)
+        .with(filter_fn(|event| event.target() != IGNORED_LOG_TARGET))
         .with(output)
         .try_init()?)
 }

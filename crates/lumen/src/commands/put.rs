@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::bail;
 use lumen_core::{MAX_PAYLOAD_BYTES, Timestamp};
 
-use super::input::read_input;
+use super::input::{parse_time, read_input};
 use super::{Context, Outcome};
 use crate::api::WriteStatus;
 
@@ -15,8 +15,8 @@ pub(super) struct Arguments {
     /// The payload, at most 65,536 bytes; `-` is stdin
     #[arg(default_value = "-")]
     file: PathBuf,
-    /// The record's time, as in 2024-05-17T06:30:00Z [default: network time]
-    #[arg(long, value_name = "TIME")]
+    /// The record's time, as in 2024-05-17 (UTC) or 2024-05-17T06:30:00Z [default: network time]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     timestamp: Option<jiff::Timestamp>,
     /// How long to wait for the save
     #[arg(long, value_name = "N", default_value_t = 30_000)]
