@@ -39,6 +39,28 @@ count the variants with unchanged meaning whose rows were reported as new withou
 Treating rows that differ in any one cell as similar would catch more. It was not built, because two days of one
 survey often differ only in the date.
 
+Serial dates and thousands separators still republished whole files, so they are now recognized, as are two-digit years
+and times of day. Reading every number as a possible date or `1,000` as both 1 and 1000 was rejected: the tag numbers
+45293 and 45323, or the counts 1 and 1000, would be similar, and `--similar-rows skip` would lose one. A large number is
+reinterpreted only in a column where the file or the published rows also have dates or numbers like `1,234`. That is
+known only after a pass over both, so such a file costs a second pass. The 308 variants were not rerun; the unit tests
+in `import/spelling.rs` cover these spellings.
+
+## Equal rows in two files
+
+Monday's and Tuesday's lists can both have `Heron,1`. The multiset comparison skipped Tuesday's, which lost an
+observation. Only the last option was built.
+
+| Option | Problem |
+|---|---|
+| Ask whenever a file has both new and published rows | Stops every extended file and every resumed import. |
+| An option that publishes the equal rows again | Not idempotent: a repeated or resumed import adds further copies. |
+| Add the file name to each payload | Changes the cells, publishes the name, and fails on a renamed file. |
+| Keep one digest per imported file, and ask unless the published rows are such a file (chosen) | Also asks after a row was edited. |
+
+Unlike the rejected ledger, this history never says that a row is published. Losing it causes a question, never a
+duplicate. The answer `--source` goes into the payload, so that import is repeatable by the ordinary comparison.
+
 ## An own tokenizer
 
 The `csv` crate accepts every input, so an unclosed quote merges all later rows into one cell. That would be published

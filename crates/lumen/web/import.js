@@ -23,7 +23,7 @@ export function initializeImport() {
 
 function readOptions(form) {
   const parseLineNumbers = (text) => (text.match(/\d+/g) ?? []).map(Number);
-  const parsers = { header_line: Number, core_only: Boolean, skip_lines: parseLineNumbers, keep_lines: parseLineNumbers };
+  const parsers = { header_line: Number, core_only: Boolean, skip_equal_rows: Boolean, skip_lines: parseLineNumbers, keep_lines: parseLineNumbers };
   const entries = [...new FormData(form)].filter(([, text]) => text !== "");
   return Object.fromEntries(entries.map(([name, text]) => [name, (parsers[name] ?? String)(text)]));
 }

@@ -1,16 +1,18 @@
 //! Decides which rows are new, by comparing the file with the published records as multisets.
 //!
-//! The records are the only state, so nothing can disagree with them after a crash.
+//! Only the records say what is published, so nothing can disagree with them after a crash.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufReader, Seek};
 
 use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
 
-use super::MIN_ROWS_PER_JOB;
-use super::digest::{ColumnSet, RowDigest};
+use super::digest::{ColumnSet, MixedColumns, RowDigest, hash_column_name};
+use super::spelling::Notation;
 use super::submission::read_batch;
+use super::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
 
 /// An earlier record of the author.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,15 +24,58 @@ pub(super) struct PublishedRow {
 /// Computes comparable digests: first those of all published records, then those of the file.
 pub(super) struct RowDigester<'a> {
     pub author: PublicKey,
-    pub file_columns: &'a ColumnSet,
+    file_columns: &'a ColumnSet,
+    mixed_columns: MixedColumns,
     /// The columns of the file that comparable published rows have too.
-    pub shared_columns: ColumnSet,
+    shared_columns: ColumnSet,
+    /// Each shared column with every notation that it has on either side.
+    notations: HashSet<(u64, Notation)>,
 }
 
-impl RowDigester<'_> {
+impl<'a> RowDigester<'a> {
+    pub fn new(
+        author: PublicKey,
+        file_columns: &'a ColumnSet,
+        mixed_columns: MixedColumns,
+    ) -> Self {
+        Self {
+            author,
+            file_columns,
+            mixed_columns,
+            // Unlike another added column, this one declares the rows distinct.
+            shared_columns: [hash_column_name(SOURCE_COLUMN)].into(),
+            notations: HashSet::new(),
+        }
+    }
+
+    /// Considers the rows digested so far.
+    pub fn find_mixed_columns(&self) -> MixedColumns {
+        let find_notation = |&column: &u64| {
+            let is_present = |&notation: &Notation| self.notations.contains(&(column, notation));
+            let notation = [Notation::Date, Notation::AmbiguousNumber]
+                .into_iter()
+                .find(is_present)?;
+            is_present(&Notation::LargeNumber).then_some((column, notation))
+        };
+        self.shared_columns
+            .iter()
+            .filter_map(find_notation)
+            .collect()
+    }
+
+    fn add_shared_columns(&mut self, mut column_lists: Vec<Vec<(u64, Notation)>>) {
+        column_lists.dedup();
+        for (column, notation) in column_lists.into_iter().flatten() {
+            if self.notations.insert((column, notation)) {
+                self.shared_columns.insert(column);
+            }
+        }
+    }
+
     pub fn digest_records(&mut self, records: &[Record]) -> Vec<PublishedRow> {
         let digest_record = |record: &Record| {
-            let (digest, columns) = RowDigest::from_payload(record.payload(), self.file_columns)?;
+            let (digest, columns) =
+                RowDigest::from_payload(record.payload(), self.file_columns, &self.mixed_columns)?;
             Some((
                 PublishedRow {
                     digest,
@@ -43,16 +88,13 @@ impl RowDigester<'_> {
             .par_iter()
             .with_min_len(MIN_ROWS_PER_JOB)
             .filter(|record| record.author() == self.author);
-        let (rows, mut column_lists): (Vec<_>, Vec<_>) =
-            own_records.filter_map(digest_record).unzip();
-        column_lists.dedup();
-        self.shared_columns
-            .extend(column_lists.into_iter().flatten());
+        let (rows, column_lists): (Vec<_>, Vec<_>) = own_records.filter_map(digest_record).unzip();
+        self.add_shared_columns(column_lists);
         rows
     }
 
     /// Reads all of `payloads` and rewinds it.
-    pub fn digest_file(&self, payloads: &File) -> io::Result<Vec<RowDigest>> {
+    pub fn digest_file(&mut self, payloads: &File) -> io::Result<Vec<RowDigest>> {
         let mut reader = BufReader::new(payloads);
         let mut digests = Vec::new();
         loop {
@@ -61,16 +103,16 @@ impl RowDigester<'_> {
             if batch.is_empty() {
                 return reader.rewind().map(|()| digests);
             }
-            digests.par_extend(
-                batch
-                    .par_iter()
-                    .with_min_len(MIN_ROWS_PER_JOB)
-                    .map(|payload| {
-                        RowDigest::from_payload(payload, &self.shared_columns)
-                            .expect("a validated payload is a JSON object")
-                            .0
-                    }),
-            );
+            let (batch_digests, column_lists): (Vec<_>, Vec<_>) = batch
+                .par_iter()
+                .with_min_len(MIN_ROWS_PER_JOB)
+                .map(|payload| {
+                    RowDigest::from_payload(payload, &self.shared_columns, &self.mixed_columns)
+                        .expect("a validated payload is a JSON object")
+                })
+                .unzip();
+            digests.extend(batch_digests);
+            self.add_shared_columns(column_lists);
         }
     }
 }
@@ -84,6 +126,14 @@ pub(super) struct ImportPlan {
     pub similar_row_indexes: Vec<usize>,
     /// The published rows of the file that are not yet saved.
     pub pending_count: usize,
+    /// Whether the file contains every row that the author has published.
+    pub has_all_published_rows: bool,
+}
+
+impl ImportPlan {
+    pub fn has_new_rows(&self) -> bool {
+        self.timestamp_offsets.iter().any(Option::is_some)
+    }
 }
 
 /// `timestamps` is empty if rows get the signing time. `pending_rows` are among `published_rows`.
@@ -102,6 +152,7 @@ pub(super) fn plan_import(
         timestamp_offsets: vec![None; digests.len()],
         similar_row_indexes: Vec::new(),
         pending_count: 0,
+        has_all_published_rows: false,
     };
     for similar_indexes in row_indexes
         .chunk_by(|&left, &right| digests[left].approximate == digests[right].approximate)
@@ -142,6 +193,8 @@ pub(super) fn plan_import(
         plan.similar_row_indexes
             .extend(new_indexes.take(unmatched_count));
     }
+    let new_count = plan.timestamp_offsets.iter().flatten().count();
+    plan.has_all_published_rows = digests.len() - new_count == published_rows.len();
     plan
 }
 

@@ -6,16 +6,19 @@
 
 mod archive;
 mod columns;
+mod comparison;
 mod dates;
 mod delimited;
 mod digest;
 mod duplicates;
+mod history;
 mod json_lines;
 mod layout;
 mod lines;
 mod options;
 mod publication;
 mod rows;
+mod spelling;
 mod submission;
 mod table;
 #[cfg(test)]
@@ -25,6 +28,9 @@ mod validation;
 pub use options::*;
 pub use publication::{ImportReport, import_rows};
 pub use validation::{FileSummary, ValidatedFile, validate_file};
+
+/// The column that `--source` adds to every row.
+const SOURCE_COLUMN: &str = "import_source";
 
 /// Smaller parallel jobs spend more time on waking threads than on rows.
 const MIN_ROWS_PER_JOB: usize = 256;

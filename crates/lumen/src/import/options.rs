@@ -25,6 +25,12 @@ pub struct ImportOptions {
     /// What to do with rows that differ from published ones only in spelling
     #[arg(long, value_name = "ACTION")]
     pub similar_rows: Option<SimilarRows>,
+    /// Count rows that equal those of another file as already published
+    #[arg(long)]
+    pub skip_equal_rows: bool,
+    /// Add the column import_source with this value, so that no row equals one of another file
+    #[arg(long, value_name = "NAME")]
+    pub source: Option<String>,
     /// Where to look for published rows; by default `network` after `key import`, otherwise `local`
     #[arg(long, value_name = "SCOPE")]
     pub duplicate_check: Option<DuplicateCheck>,

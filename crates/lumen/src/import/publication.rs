@@ -5,26 +5,20 @@ use std::io::BufReader;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use lumen_core::{PublicKey, RING_LENGTH, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{MIN_RECORD_BYTES, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::Identity;
-use lumen_store::{OsFileSystem, StateFiles};
+use lumen_store::{OsFileSystem, REPLICA_OVERHEAD_BYTES, StateFiles};
 use rayon::prelude::*;
 use serde::Serialize;
-use tokio::task::block_in_place;
 
-use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
+use super::comparison::create_plan;
 use super::submission::submit_entries;
-use super::{
-    DuplicateCheck, ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, SimilarRows, ValidatedFile,
-    start_phase,
-};
-use crate::api::{ListParameters, WriteListParameters};
-use crate::client::{Client, ClientError};
-use crate::data_directory::is_author_key_imported;
-use crate::export::RingWalk;
+use super::{ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, ValidatedFile, start_phase};
+use crate::client::Client;
 
 const LOCK_FILE: &str = "import-lock";
 
@@ -79,6 +73,7 @@ pub async fn import_rows(
         report.new_count = plan.timestamp_offsets.iter().flatten().count();
         report.duplicate_count = row_count - report.new_count;
         report.pending_count = plan.pending_count;
+        check_disk_quota(client, &file, report.new_count).await?;
         signer = Some(RowSigner {
             key,
             start_time: Timestamp(client.get_status().await?.network_time_us),
@@ -107,6 +102,28 @@ pub async fn import_rows(
     Ok(report)
 }
 
+/// Own records are never handed off, so rows beyond the quota would fail after a partial publication.
+async fn check_disk_quota(
+    client: &Client,
+    file: &ValidatedFile,
+    new_count: usize,
+) -> anyhow::Result<()> {
+    let status = client.get_status().await?;
+    let mean_payload_bytes = file.entries.metadata()?.len() / file.summary.row_count as u64;
+    let own_count = status.store.own_record_count + new_count as u64;
+    let own_bytes = status.store.own_record_bytes
+        + new_count as u64 * (mean_payload_bytes + MIN_RECORD_BYTES as u64);
+    let required_bytes = own_bytes + own_count * REPLICA_OVERHEAD_BYTES;
+    ensure!(
+        new_count == 0 || required_bytes <= status.disk_quota_bytes,
+        "nothing was published: this peer keeps all its own records, which would take over {}, but its \
+         --disk-quota is {}. Restart it with a higher quota",
+        ByteSize(required_bytes).display().si(),
+        ByteSize(status.disk_quota_bytes).display().si()
+    );
+    Ok(())
+}
+
 fn lock_imports(data_directory: &Path) -> anyhow::Result<File> {
     let file = File::create(data_directory.join(LOCK_FILE))?;
     match file.try_lock() {
@@ -115,101 +132,6 @@ fn lock_imports(data_directory: &Path) -> anyhow::Result<File> {
         }
         result => Ok(result.map(|()| file)?),
     }
-}
-
-async fn create_plan(
-    client: &Client,
-    data_directory: &Path,
-    author: PublicKey,
-    file: &ValidatedFile,
-    options: &ImportOptions,
-    progress: &ProgressBar,
-) -> anyhow::Result<ImportPlan> {
-    start_phase(progress, "Comparing", RING_LENGTH);
-    let mut digester = RowDigester {
-        author,
-        file_columns: &file.columns,
-        shared_columns: Default::default(),
-    };
-    let mut published_rows = list_local_rows(client, &mut digester, false, progress).await?;
-    let pending_rows = list_local_rows(client, &mut digester, true, progress).await?;
-    let checks_network = match options.duplicate_check {
-        Some(scope) => scope == DuplicateCheck::Network,
-        None => is_author_key_imported(data_directory)?,
-    };
-    if checks_network {
-        start_phase(progress, "Searching the network", RING_LENGTH);
-        published_rows.extend(list_network_rows(client, &mut digester, progress).await?);
-    }
-    let digests = block_in_place(|| digester.digest_file(&file.entries))?;
-    let mut plan =
-        block_in_place(|| plan_import(&digests, &file.timestamps, published_rows, pending_rows));
-    match (options.similar_rows, plan.similar_row_indexes.iter().min()) {
-        (None, Some(&row_index)) => bail!(
-            "nothing was published: line {} differs from a published row only in added or removed columns, or in the \
-             spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {}). \
-             Pass --similar-rows skip or --similar-rows publish",
-            file.line_numbers[row_index],
-            plan.similar_row_indexes.len()
-        ),
-        (Some(SimilarRows::Skip), _) => {
-            for &row_index in &plan.similar_row_indexes {
-                plan.timestamp_offsets[row_index] = None;
-            }
-        }
-        _ => {}
-    }
-    Ok(plan)
-}
-
-async fn list_local_rows(
-    client: &Client,
-    digester: &mut RowDigester<'_>,
-    pending: bool,
-    progress: &ProgressBar,
-) -> anyhow::Result<Vec<PublishedRow>> {
-    let mut rows = Vec::new();
-    let mut cursor = None;
-    loop {
-        let page = client
-            .list_writes(&WriteListParameters { cursor, pending })
-            .await?;
-        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
-        cursor = page.next_cursor;
-        match cursor {
-            Some(cursor) => progress.set_position(cursor.address().into()),
-            None => return Ok(rows),
-        }
-    }
-}
-
-async fn list_network_rows(
-    client: &Client,
-    digester: &mut RowDigester<'_>,
-    progress: &ProgressBar,
-) -> anyhow::Result<Vec<PublishedRow>> {
-    let mut rows = Vec::new();
-    let mut walk = RingWalk::new(
-        client,
-        ListParameters {
-            author: Some(digester.author),
-            ..ListParameters::default()
-        },
-    );
-    while let Some(page) = walk.read_page().await? {
-        if let Some(range) = page.uncovered_ranges.first() {
-            return Err(ClientError::Uncovered(*range)).context(
-                "nothing was published, because the author's earlier records cannot all be listed. \
-                 Retry later, or pass --duplicate-check local if no other peer has imported these rows",
-            );
-        }
-        progress.set_position(
-            page.next_cursor
-                .map_or(RING_LENGTH, |cursor| cursor.address().into()),
-        );
-        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
-    }
-    Ok(rows)
 }
 
 struct RowSigner {

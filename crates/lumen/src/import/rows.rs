@@ -10,7 +10,9 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use super::columns::{ColumnError, MAX_COLUMN_COUNT, is_private_column, normalize_name};
 use super::dates::TimestampColumn;
 use super::digest::hash_column_name;
-use super::{FileSummary, ImportFormat, ImportOptions, PrivateColumns, ValidatedFile};
+use super::{
+    FileSummary, ImportFormat, ImportOptions, PrivateColumns, SOURCE_COLUMN, ValidatedFile,
+};
 use crate::payload::encode_object;
 use crate::record_file::write_entry;
 
@@ -99,6 +101,27 @@ impl<'a> RowCollector<'a> {
         {
             return Ok(());
         }
+        let Some(source) = self.options.source.as_deref() else {
+            return self.collect_row(line_number, cells, payload);
+        };
+        ensure!(
+            cells.iter().all(|(name, _)| *name != SOURCE_COLUMN),
+            "--source adds the column {SOURCE_COLUMN:?}, which the file already has"
+        );
+        let cells = cells.iter().map(|(name, text)| (*name, text.as_ref()));
+        let cells = Vec::from_iter(cells.chain([(SOURCE_COLUMN, source)]));
+        // Joins the members of both objects, so that the spelling of `payload` stays.
+        let source_object = encode_object([(SOURCE_COLUMN, source)]);
+        let payload = [&payload[..payload.len() - 1], &source_object[1..]].join(&b',');
+        self.collect_row(line_number, &cells, &payload)
+    }
+
+    fn collect_row(
+        &mut self,
+        line_number: u64,
+        cells: &[(&str, impl AsRef<str>)],
+        payload: &[u8],
+    ) -> anyhow::Result<()> {
         ensure!(
             payload.len() <= MAX_PAYLOAD_BYTES,
             RecordError::PayloadTooLarge(payload.len())

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use lumen_core::MIN_RECORD_BYTES;
 use tokio::sync::mpsc;
 
 use crate::api::{WriteSession, WriteStatus};
-use crate::client::{Client, retry_while_overloaded};
+use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::record_file::read_entry;
 
 const BATCH_BYTES: usize = 2 << 20;
@@ -22,6 +22,9 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
 const OFFLINE_SAVE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Gives a peer that has just started the time to find its neighbors.
 const STARTUP_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Exceeds the time that a peer takes to shrink its slice, hand the rest off and compact its files.
+const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
+const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUIRED_MACHINE_COUNT: usize = 4;
 
 /// Appends the entries for one request to `batch`, which stays empty at the end of the file.
@@ -59,24 +62,68 @@ pub(super) async fn submit_entries(
     stream::poll_fn(move |context| receiver.poll_recv(context))
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |records| {
-            submit_batch(client, session, records, &pending_count, progress)
+            submit_within_quota(client, session, records, &pending_count, progress)
         })
         .await?;
     producer.await??;
     Ok(pending_count.into_inner())
 }
 
-async fn submit_batch(
+/// A peer hands replicas off to make room for own records only once it has stored some of these. So
+/// a batch that exceeds the free part of the quota is submitted in parts.
+async fn submit_within_quota(
     client: &Client,
     session: WriteSession,
     records: Vec<Bytes>,
     pending_count: &AtomicUsize,
     progress: &ProgressBar,
 ) -> anyhow::Result<()> {
-    if records.is_empty() {
-        return Ok(());
+    let mut remainder = &records[..];
+    let mut part_length = remainder.len();
+    let mut stored_at = Instant::now();
+    while !remainder.is_empty() {
+        match submit_batch(
+            client,
+            session,
+            &remainder[..part_length],
+            pending_count,
+            progress,
+        )
+        .await
+        {
+            Ok(()) => {
+                remainder = &remainder[part_length..];
+                part_length = remainder.len().min(2 * part_length);
+                stored_at = Instant::now();
+            }
+            Err(error) if error.downcast_ref().and_then(ClientError::code) != Some("disk_full") => {
+                return Err(error);
+            }
+            Err(_) if part_length > 1 => part_length /= 2,
+            Err(error)
+                if stored_at.elapsed() > DISK_SPACE_TIMEOUT
+                    || !can_hand_off_replicas(client).await? =>
+            {
+                return Err(error);
+            }
+            Err(_) => tokio::time::sleep(DISK_SPACE_POLL_INTERVAL).await,
+        }
     }
-    let timeout = if has_enough_machines(client).await? {
+    Ok(())
+}
+
+async fn can_hand_off_replicas(client: &Client) -> anyhow::Result<bool> {
+    Ok(count_reachable_machines(client).await? > REQUIRED_MACHINE_COUNT)
+}
+
+async fn submit_batch(
+    client: &Client,
+    session: WriteSession,
+    records: &[Bytes],
+    pending_count: &AtomicUsize,
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    let timeout = if count_reachable_machines(client).await? >= REQUIRED_MACHINE_COUNT {
         SAVE_TIMEOUT
     } else if pending_count.load(Ordering::Relaxed) == 0 {
         STARTUP_SAVE_TIMEOUT
@@ -84,7 +131,7 @@ async fn submit_batch(
         OFFLINE_SAVE_TIMEOUT
     };
     for result in
-        retry_while_overloaded(|| client.write_session_records(Some(session), &records, timeout))
+        retry_while_overloaded(|| client.write_session_records(Some(session), records, timeout))
             .await?
     {
         if let Some(error) = result.error {
@@ -98,13 +145,14 @@ async fn submit_batch(
     Ok(())
 }
 
-async fn has_enough_machines(client: &Client) -> anyhow::Result<bool> {
+/// Includes the peer's own machine.
+async fn count_reachable_machines(client: &Client) -> anyhow::Result<usize> {
     let (status, neighbors) = tokio::try_join!(client.get_status(), client.list_peers())?;
     let machine_ids = neighbors
         .peers
         .into_iter()
+        .filter(|_| !status.is_paused)
         .map(|peer| peer.machine_id)
         .chain([status.machine_id]);
-    Ok(!status.is_paused
-        && std::collections::BTreeSet::from_iter(machine_ids).len() >= REQUIRED_MACHINE_COUNT)
+    Ok(std::collections::BTreeSet::from_iter(machine_ids).len())
 }

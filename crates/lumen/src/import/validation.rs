@@ -174,8 +174,10 @@ fn read_backup(
 ) -> anyhow::Result<()> {
     let options = collector.options;
     ensure!(
-        options.timestamp_column.is_none() && options.private_columns != Some(PrivateColumns::Drop),
-        "signed records cannot be changed, so --timestamp-column and --private-columns drop do not apply"
+        options.timestamp_column.is_none()
+            && options.source.is_none()
+            && options.private_columns != Some(PrivateColumns::Drop),
+        "signed records cannot be changed, so --timestamp-column, --source and --private-columns drop do not apply"
     );
     let mut reader = BufReader::new(input.read_from_start()?);
     loop {

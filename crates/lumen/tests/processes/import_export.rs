@@ -113,6 +113,89 @@ async fn changed_files_publish_only_their_new_rows() -> Result<()> {
 }
 
 #[tokio::test]
+async fn equal_row_in_another_file_is_not_skipped_silently() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let monday = "species,count\nHeron,1\nStork,2\n";
+    let tuesday = "species,count\nCrane,3\nHeron,1\n";
+    assert_eq!(import_content(&cluster, 0, monday, &[]), 2);
+    assert_failure(
+        &mut build_import(&cluster, 0, tuesday, &[]),
+        1,
+        "line 3 equals a published row",
+    );
+    for expected in [2, 0] {
+        assert_eq!(
+            import_content(&cluster, 0, tuesday, &["--source", "Tuesday"]),
+            expected
+        );
+    }
+    assert_failure(
+        &mut build_import(&cluster, 0, tuesday, &[]),
+        1,
+        "line 2 differs from a published row",
+    );
+    assert_eq!(
+        import_content(&cluster, 0, &format!("{monday}Swan,4\n"), &[]),
+        1
+    );
+    let overlapping = "species,count\nSwan,4\nCoot,5\n";
+    assert_eq!(
+        import_content(&cluster, 0, overlapping, &["--skip-equal-rows"]),
+        1
+    );
+    let lines = export_lines(&cluster, 1, &[]);
+    let expected = json!({"species": "Heron", "count": "1", "import_source": "Tuesday"});
+    assert!(lines.iter().any(|line| line["payload"] == expected));
+    assert_eq!(lines.len(), 6);
+    Ok(())
+}
+
+#[tokio::test]
+async fn serial_dates_and_thousands_separators_do_not_make_rows_new() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let tables = [
+        "species;date;count\nGoose;2024-01-31;12500\n",
+        "species;date;count\nGoose;45322;12.500\n",
+    ];
+    for index in 0..2 {
+        assert_eq!(import_content(&cluster, index, tables[index], &[]), 1);
+        assert_failure(
+            &mut build_import(&cluster, index, tables[1 - index], &[]),
+            1,
+            "line 2 differs from a published row",
+        );
+    }
+    let mixed = format!("{}Goose;45323;12.500\n", tables[0]);
+    assert_eq!(import_content(&cluster, 0, &mixed, &[]), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn import_displaces_replicas_and_refuses_rows_beyond_the_quota() -> Result<()> {
+    let mut cluster = TestCluster::start(5).await?;
+    cluster.peers[0].terminate().await?;
+    cluster.peers[0].spec.extra_arguments = vec!["--disk-quota=2MB".into()];
+    cluster.peers[0].restart().await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    let replicas = create_records_of_size(0..130, 10_000);
+    save_records(cluster.get_client(1), &replicas).await?;
+    cluster.wait_for_convergence(&replicas, TIMEOUT).await?;
+    let create_table = |row_count| {
+        format!(
+            "count,note\n{}",
+            format!("1,{}\n", "x".repeat(10_000)).repeat(row_count)
+        )
+    };
+    assert_failure(
+        &mut build_import(&cluster, 0, create_table(200), &[]),
+        1,
+        "nothing was published: this peer keeps",
+    );
+    assert_eq!(import_content(&cluster, 0, &create_table(60), &[]), 60);
+    Ok(())
+}
+
+#[tokio::test]
 async fn killed_import_and_export_resume_without_duplicates() -> Result<()> {
     const ROW_COUNT: usize = 12_000;
     let cluster = TestCluster::start(4).await?;

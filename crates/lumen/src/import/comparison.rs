@@ -1,0 +1,176 @@
+//! Compares a file with the author's records, and refuses it if the user must decide what is new.
+
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use indicatif::ProgressBar;
+use lumen_core::{PublicKey, RING_LENGTH};
+use tokio::task::block_in_place;
+
+use super::digest::{MixedColumns, RowDigest};
+use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
+use super::history::ImportHistory;
+use super::{DuplicateCheck, ImportOptions, SimilarRows, ValidatedFile, start_phase};
+use crate::api::{ListParameters, WriteListParameters};
+use crate::client::{Client, ClientError};
+use crate::data_directory::is_author_key_imported;
+use crate::export::RingWalk;
+
+/// Without `dry_run`, the caller must hold the import lock, because this adds `file` to the history.
+pub(super) async fn create_plan(
+    client: &Client,
+    data_directory: &Path,
+    author: PublicKey,
+    file: &ValidatedFile,
+    options: &ImportOptions,
+    progress: &ProgressBar,
+) -> anyhow::Result<ImportPlan> {
+    let checks_network = match options.duplicate_check {
+        Some(scope) => scope == DuplicateCheck::Network,
+        None => is_author_key_imported(data_directory)?,
+    };
+    let mut digester = RowDigester::new(author, &file.columns, MixedColumns::new());
+    let mut comparison =
+        compare_rows(client, &mut digester, file, checks_network, progress).await?;
+    // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
+    let mixed_columns = digester.find_mixed_columns();
+    if !mixed_columns.is_empty() && comparison.0.has_new_rows() {
+        drop(comparison);
+        digester = RowDigester::new(author, &file.columns, mixed_columns);
+        comparison = compare_rows(client, &mut digester, file, checks_network, progress).await?;
+    }
+    let (mut plan, digests) = comparison;
+    resolve_similar_rows(&mut plan, file, options.similar_rows)?;
+    let history = ImportHistory::from_data_directory(data_directory)?;
+    if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
+        check_equal_rows(&plan, file, &digests, &history)?;
+    }
+    if !options.dry_run {
+        history
+            .record_file(&digests)
+            .context("nothing was published: cannot write the import history")?;
+    }
+    Ok(plan)
+}
+
+async fn compare_rows(
+    client: &Client,
+    digester: &mut RowDigester<'_>,
+    file: &ValidatedFile,
+    checks_network: bool,
+    progress: &ProgressBar,
+) -> anyhow::Result<(ImportPlan, Vec<RowDigest>)> {
+    start_phase(progress, "Comparing", RING_LENGTH);
+    let mut published_rows = list_local_rows(client, digester, false, progress).await?;
+    let pending_rows = list_local_rows(client, digester, true, progress).await?;
+    if checks_network {
+        start_phase(progress, "Searching the network", RING_LENGTH);
+        published_rows.extend(list_network_rows(client, digester, progress).await?);
+    }
+    block_in_place(|| {
+        let digests = digester.digest_file(&file.entries)?;
+        Ok((
+            plan_import(&digests, &file.timestamps, published_rows, pending_rows),
+            digests,
+        ))
+    })
+}
+
+fn resolve_similar_rows(
+    plan: &mut ImportPlan,
+    file: &ValidatedFile,
+    action: Option<SimilarRows>,
+) -> anyhow::Result<()> {
+    match (action, plan.similar_row_indexes.iter().min()) {
+        (None, Some(&row_index)) => bail!(
+            "nothing was published: line {} differs from a published row only in added or removed columns, or in the \
+             spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {}). \
+             Pass --similar-rows skip or --similar-rows publish",
+            file.line_numbers[row_index],
+            plan.similar_row_indexes.len()
+        ),
+        (Some(SimilarRows::Skip), _) => {
+            for &row_index in &plan.similar_row_indexes {
+                plan.timestamp_offsets[row_index] = None;
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Two days' or two observers' files can have an equal row, and skipping it would lose an observation.
+fn check_equal_rows(
+    plan: &ImportPlan,
+    file: &ValidatedFile,
+    digests: &[RowDigest],
+    history: &ImportHistory,
+) -> anyhow::Result<()> {
+    if !plan.has_new_rows() || plan.has_all_published_rows {
+        return Ok(());
+    }
+    let published_indexes =
+        Vec::from_iter((0..digests.len()).filter(|&index| plan.timestamp_offsets[index].is_none()));
+    if let Some(&row_index) = published_indexes.first()
+        && !history.has_earlier_version(digests, &published_indexes)
+    {
+        bail!(
+            "nothing was published: line {} equals a published row, but this is not an earlier file with added rows \
+             (such rows: {}). Pass --skip-equal-rows if they are the same observations. If no observation in this \
+             file is published yet, pass --source with a name for the file",
+            file.line_numbers[row_index],
+            published_indexes.len()
+        );
+    }
+    Ok(())
+}
+
+async fn list_local_rows(
+    client: &Client,
+    digester: &mut RowDigester<'_>,
+    pending: bool,
+    progress: &ProgressBar,
+) -> anyhow::Result<Vec<PublishedRow>> {
+    let mut rows = Vec::new();
+    let mut cursor = None;
+    loop {
+        let page = client
+            .list_writes(&WriteListParameters { cursor, pending })
+            .await?;
+        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
+        cursor = page.next_cursor;
+        match cursor {
+            Some(cursor) => progress.set_position(cursor.address().into()),
+            None => return Ok(rows),
+        }
+    }
+}
+
+async fn list_network_rows(
+    client: &Client,
+    digester: &mut RowDigester<'_>,
+    progress: &ProgressBar,
+) -> anyhow::Result<Vec<PublishedRow>> {
+    let mut rows = Vec::new();
+    let mut walk = RingWalk::new(
+        client,
+        ListParameters {
+            author: Some(digester.author),
+            ..ListParameters::default()
+        },
+    );
+    while let Some(page) = walk.read_page().await? {
+        if let Some(range) = page.uncovered_ranges.first() {
+            return Err(ClientError::Uncovered(*range)).context(
+                "nothing was published, because the author's earlier records cannot all be listed. \
+                 Retry later, or pass --duplicate-check local if no other peer has imported these rows",
+            );
+        }
+        progress.set_position(
+            page.next_cursor
+                .map_or(RING_LENGTH, |cursor| cursor.address().into()),
+        );
+        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
+    }
+    Ok(rows)
+}

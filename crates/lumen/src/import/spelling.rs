@@ -1,0 +1,174 @@
+//! Hashes a cell so that the spellings which spreadsheets give to one value are equal.
+
+use std::borrow::Cow;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use unicode_normalization::UnicodeNormalization;
+
+use super::DateOrder;
+use super::columns::normalize_name;
+use super::dates::parse_timestamp;
+
+/// Larger numbers are identifiers, which an `f64` would round.
+const MAX_EXACT_NUMBER: f64 = 1e15;
+/// A spreadsheet's serial date counts days.
+const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
+
+/// How a cell is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Notation {
+    Date,
+    /// As in `1,234`, with either a decimal mark or a thousands separator.
+    AmbiguousNumber,
+    /// At least 1,000, so it can be another spelling of the two notations above.
+    LargeNumber,
+    Other,
+}
+
+pub(super) fn hash_value(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+/// Does not allocate, because all cores would contend for the allocator.
+pub(super) fn hash_normalized_text(text: &str) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    if text.is_ascii() {
+        let letters = text.bytes().filter(u8::is_ascii_alphanumeric);
+        letters.for_each(|byte| char::from(byte.to_ascii_lowercase()).hash(&mut hasher));
+    } else {
+        normalize_name(text).for_each(|character| character.hash(&mut hasher));
+    }
+    hasher.finish()
+}
+
+/// Hashes a number by its value, a time by its minute with day and month in either order, and other
+/// text by its letters and digits in any case and Unicode form. A large number gets the hash of its
+/// spelling in `column_notation`.
+pub(super) fn hash_approximately(text: &str, column_notation: Option<Notation>) -> (u64, Notation) {
+    let text: Cow<str> = if text.is_ascii() {
+        text.into()
+    } else {
+        text.nfkc().collect()
+    };
+    if text.contains(|character: char| character.is_ascii_digit()) {
+        if let Some(number) = parse_number(&text).filter(|number| number.abs() < MAX_EXACT_NUMBER) {
+            if number.abs() >= 1000.0 {
+                return (
+                    hash_large_number(number, column_notation),
+                    Notation::LargeNumber,
+                );
+            }
+            let notation = match text.as_bytes() {
+                [.., b',' | b'.', _, _, _] => Notation::AmbiguousNumber,
+                _ => Notation::Other,
+            };
+            return (number.to_bits(), notation);
+        }
+        if let Some(timestamp) = parse_time(&text) {
+            return (hash_minute(timestamp), Notation::Date);
+        }
+    }
+    (hash_normalized_text(&text), Notation::Other)
+}
+
+fn hash_large_number(number: f64, column_notation: Option<Notation>) -> u64 {
+    match column_notation {
+        Some(Notation::Date) => {
+            let second = ((number - UNIX_EPOCH_SERIAL_DATE) * SECONDS_PER_DAY).round();
+            Timestamp::from_second(second as i64).map_or(number.to_bits(), hash_minute)
+        }
+        Some(Notation::AmbiguousNumber) => (number / 1000.0).to_bits(),
+        _ => number.to_bits(),
+    }
+}
+
+/// Omits the century, which a two-digit year lacks.
+fn hash_minute(timestamp: Timestamp) -> u64 {
+    let time = TimeZone::UTC.to_datetime(timestamp);
+    let (month, day) = (time.month(), time.day());
+    hash_value((
+        time.year() % 100,
+        month.min(day),
+        month.max(day),
+        time.hour(),
+        time.minute(),
+    ))
+}
+
+/// A single comma or period is a decimal mark.
+fn parse_number(text: &str) -> Option<f64> {
+    let parse_decimal = |text: &str| {
+        text.parse()
+            .or_else(|_| text.replace(',', ".").parse())
+            .ok()
+    };
+    parse_decimal(text).or_else(|| {
+        let separator = text.matches(THOUSANDS_SEPARATORS).next()?;
+        let mut groups = text.split(separator).skip(1);
+        groups
+            .all(|group| group.bytes().take_while(u8::is_ascii_digit).count() == 3)
+            .then(|| parse_decimal(&text.replace(separator, "")))?
+    })
+}
+
+/// Also accepts a time without a date, and a date that ends with a two-digit year.
+fn parse_time(text: &str) -> Option<Timestamp> {
+    let parse_any_order = |text: &str| {
+        [DateOrder::DayFirst, DateOrder::MonthFirst]
+            .into_iter()
+            .find_map(|order| parse_timestamp(text, order, &TimeZone::UTC))
+    };
+    parse_any_order(text).or_else(|| {
+        let first_word = text.split(' ').next()?;
+        if !first_word.starts_with(|character: char| character.is_ascii_digit()) {
+            return None;
+        }
+        if first_word.contains(':') {
+            return parse_any_order(&format!("2000-01-01 {text}"));
+        }
+        let (day_and_month, year_and_time) = text.split_at(first_word.rfind(['-', '/', '.'])? + 1);
+        parse_any_order(&format!("{day_and_month}20{year_and_time}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_other_spellings_of_a_value_have_its_hash() {
+        let [date, ambiguous] = [Notation::Date, Notation::AmbiguousNumber].map(Some);
+        for (left, right, column_notation, expected) in [
+            ("2024-02-01", "2/1/2024", None, true),
+            ("2024-01-31T00:00:00Z", "31 Jan 2024", None, true),
+            ("1994-01-31T06:30:12", "1/31/94 6:30", None, true),
+            ("2024-01-31", "31-Jan-24", None, true),
+            ("18:30", "6:30:00 PM", None, true),
+            ("2024-01-31", "45322", date, true),
+            ("2024-01-31 06:30", "45322,27083", date, true),
+            ("3,50", "3.5", None, true),
+            ("007", "7", None, true),
+            ("1234567.5", "1.234.567,50", None, true),
+            ("-1234.5", "-1,234.50", None, true),
+            ("12’345", "12\u{202f}345", None, true),
+            ("12500", "12,500", ambiguous, true),
+            ("12.5", "12,500", ambiguous, true),
+            ("MÖWE", "Mo\u{308}we", None, true),
+            ("2024-02-01", "2024-02-02", None, false),
+            ("2024-01-31", "45323", date, false),
+            // As serial dates, these are 2 January and 1 February.
+            ("45293", "45323", None, false),
+            ("6:30", "6:31", None, false),
+            ("1000", "1", None, false),
+            ("10", "1", None, false),
+            ("-1", "1", None, false),
+        ] {
+            let hashes = [left, right].map(|text| hash_approximately(text, column_notation).0);
+            assert_eq!(hashes[0] == hashes[1], expected, "{left} and {right}");
+        }
+    }
+}
