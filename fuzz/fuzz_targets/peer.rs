@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 const REQUEST_MODE: u8 = 0;
 const RESPONSE_MODE: u8 = 1;
+const PAGE_BYTES: usize = 4096;
 const STATE_FILE_MODE: u8 = 2;
 /// A peer sends a write only if this many other machines can acknowledge it.
 const WRITE_QUORUM: usize = 3;
@@ -153,7 +154,7 @@ impl Fixture {
                 write_file(
                     &self.peer.disk(),
                     &files[index % files.len()].0,
-                    &append_checksum(&content).repeat(2),
+                    &encode_state_file(&content),
                 );
                 Self::restart_and_call_peer(&self.peer).await;
             }
@@ -200,6 +201,14 @@ impl Fixture {
     }
 }
 
+fn encode_state_file(content: &[u8]) -> Vec<u8> {
+    let copy = append_checksum(content);
+    let mut file = copy.clone();
+    file.resize(copy.len().next_multiple_of(PAGE_BYTES), 0);
+    file.extend(copy);
+    file
+}
+
 async fn send_frames(mut stream: Stream, frames: Vec<u8>) {
     for frame in split_parts(&frames) {
         let _ = stream.sender.send_frame(frame).await;
@@ -228,8 +237,8 @@ fn create_seeds() -> Vec<Vec<u8>> {
         let fixture = Fixture::start(&simulation, WRITE_QUORUM).await;
         let seeds = Arc::new(Mutex::new(BTreeSet::new()));
         for (index, (name, file)) in fixture.read_state_files().iter().enumerate() {
-            let content = &file[..file.len() / 2 - 4];
-            assert_eq!(append_checksum(content).repeat(2), **file, "{name}");
+            let content = &file[file.len().next_multiple_of(2 * PAGE_BYTES) / 2..file.len() - 4];
+            assert_eq!(encode_state_file(content), **file, "{name}");
             seeds
                 .lock()
                 .unwrap()

@@ -14,7 +14,7 @@ use crate::{File, FileSystem};
 
 const MAX_OPEN_FILE_COUNT: usize = 64;
 /// The unit in which the operating system fails reads of a bad sector.
-const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 4096;
 const EIO: i32 = 5;
 
 pub(crate) fn format_log_name(file_number: u32) -> String {

@@ -1,7 +1,8 @@
 //! Small named values beside the log.
 //!
 //! The file `NAME.state` consists of two identical copies of: version (u16), postcard value,
-//! CRC-32 of both (u32). Integers are little-endian.
+//! CRC-32 of both (u32). Integers are little-endian. The second copy starts at the first page
+//! boundary after the first copy, so that one bad sector cannot damage both.
 
 use std::io;
 use std::sync::Arc;
@@ -11,10 +12,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::file_system::replace_file;
-use crate::{FileSystem, StoreError};
+use crate::log_files::PAGE_BYTES;
+use crate::{File, FileSystem, StoreError};
 
 /// Small named values (identity, contacts, slice), each replaced atomically, versioned,
-/// checksummed and stored twice so that a flipped byte loses nothing.
+/// checksummed and stored twice so that a flipped byte or a bad sector loses nothing.
 ///
 /// Concurrent calls for one name must use one instance or its clones, which serialize them.
 #[derive(Clone)]
@@ -45,9 +47,7 @@ impl StateFiles {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let mut content = vec![0; file.get_length()? as usize];
-        file.read_exact_at(&mut content, 0)?;
-        let (first_copy, second_copy) = content.split_at(content.len() / 2);
+        let [first_copy, second_copy] = &read_copies(&*file)?;
         for copy in [first_copy, second_copy] {
             let Some((stored_version, encoded_value)) = decode_copy(copy) else {
                 continue;
@@ -87,9 +87,26 @@ impl StateFiles {
     }
 
     fn write_copies(&self, file_name: &str, copy: &[u8]) -> io::Result<()> {
+        let mut content = copy.to_vec();
+        content.resize(copy.len().next_multiple_of(PAGE_BYTES as usize), 0);
+        content.extend_from_slice(copy);
         replace_file(&*self.file_system, file_name, |file| {
-            file.write_all_at(&copy.repeat(2), 0)
+            file.write_all_at(&content, 0)
         })
+    }
+}
+
+/// An unreadable copy is returned empty, unless both are unreadable.
+fn read_copies(file: &dyn File) -> io::Result<[Vec<u8>; 2]> {
+    let file_length = file.get_length()?;
+    let second_offset = file_length.next_multiple_of(2 * PAGE_BYTES) / 2;
+    let read_copy = |offset| {
+        let mut copy = vec![0; file_length.saturating_sub(second_offset) as usize];
+        file.read_exact_at(&mut copy, offset).map(|()| copy)
+    };
+    match [0, second_offset].map(read_copy) {
+        [Err(error), Err(_)] => Err(error),
+        results => Ok(results.map(Result::unwrap_or_default)),
     }
 }
 

@@ -286,6 +286,20 @@ fn state_file_survives_and_repairs_any_flipped_byte() {
 }
 
 #[test]
+fn state_file_survives_any_unreadable_page() {
+    // A value of 4,088 bytes gives a copy of exactly one page.
+    for value_bytes in [32, 4087, 4088, 4089, 10_000] {
+        let (disk, value) = (SimulatedDisk::new(0), vec![9u8; value_bytes]);
+        let files = StateFiles::new(disk.mount());
+        files.write_value("key", 1, &value).unwrap();
+        for offset in (0..disk.get_used_bytes() as usize).step_by(4096) {
+            disk.set_unreadable_range("key.state", offset..offset + 4096);
+            assert_eq!(files.read_value("key", 1).unwrap(), Some(value.clone()));
+        }
+    }
+}
+
+#[test]
 fn log_file_of_another_version_is_refused_and_unchanged() {
     // A file header of version 2, with its checksum for offset 0 of file 0.
     let content = [
