@@ -10,6 +10,8 @@ use crate::peers::{TIMEOUT, save_records, start_network, wait_for_records};
 use crate::topology::{Home, RelayProcess, RouterKind, Topology};
 
 const HOLE_PUNCHING_PERIOD: Duration = Duration::from_secs(6);
+/// The records transferred after hole punching, while the relay is still available.
+const DIRECT_RECORD_COUNT: u64 = 10_000;
 
 /// Only the founder is given `relays`.
 async fn start_homes(
@@ -53,10 +55,18 @@ async fn check_catch_up(kind: RouterKind) -> Result<()> {
         assert!(relay_bytes > peer_bytes);
         return Ok(());
     }
-    // A short catch-up can end before hole punching does, so only a save without the relay proves it.
+    // A short catch-up can end before hole punching does, so a later transfer is measured.
     tokio::time::sleep(HOLE_PUNCHING_PERIOD).await;
+    let start_counters = read_counters()?;
+    let end_index = record_count + DIRECT_RECORD_COUNT;
+    let expected = save_records(&peers[1], record_count..end_index).await?;
+    wait_for_records(&peers[4], &expected).await?;
+    let end_counters = read_counters()?;
+    let [peer_bytes, relay_bytes] = [0, 1].map(|index| end_counters[index] - start_counters[index]);
+    println!("after hole punching: {peer_bytes} B at the peer, {relay_bytes} B at the relay");
+    assert!(relay_bytes < peer_bytes);
     drop(relay);
-    check_recovery(&peers[4], record_count, "relay stopped").await
+    check_recovery(&peers[4], end_index, "relay stopped").await
 }
 
 #[tokio::test]
@@ -101,7 +111,8 @@ async fn relay_limits_what_each_peer_sends() -> Result<()> {
     Ok(())
 }
 
-/// With 4 machines, a save proves that the author reaches every other peer.
+/// A save proves that the author reaches a holder, and that the write reaches 3 other machines,
+/// directly or forwarded.
 async fn check_recovery(author: &PeerProcess, record_index: u64, event: &str) -> Result<()> {
     let started_at = Instant::now();
     save_records(author, record_index..record_index + 1).await?;
