@@ -60,7 +60,8 @@ pub(crate) struct NetworkParameters {
 }
 
 impl NetworkParameters {
-    /// Returns the parameters, and whether this call founded the network. Blocks.
+    /// Returns the parameters, and whether the directory had none. Those of a new network are not
+    /// stored until [`Self::write_file`]. Blocks.
     pub fn load_or_create(
         environment: &Environment,
         choice: &NetworkChoice,
@@ -93,12 +94,15 @@ impl NetworkParameters {
         if parameters.replication < NetworkChoice::MIN_REPLICATION {
             return Err(PeerError::ReplicationTooLow(parameters.replication));
         }
-        if stored.is_none() {
-            files.write_value(NETWORK_FILE, FORMAT_VERSION, &parameters)?;
+        if stored.is_none() && matches!(choice, NetworkChoice::Join(_)) {
+            parameters.write_file(environment)?;
         }
-        Ok((
-            parameters,
-            stored.is_none() && matches!(choice, NetworkChoice::New { .. }),
-        ))
+        Ok((parameters, stored.is_none()))
+    }
+
+    /// Stores the parameters in the data directory. Blocks.
+    pub fn write_file(&self, environment: &Environment) -> Result<(), StoreError> {
+        let files = StateFiles::new(environment.file_system.clone());
+        files.write_value(NETWORK_FILE, FORMAT_VERSION, self)
     }
 }

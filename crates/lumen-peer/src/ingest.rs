@@ -131,6 +131,10 @@ pub(crate) async fn admit_records(
     if source != IngestSource::Sync {
         wait_for_first_neighborhood(node).await;
     }
+    // A holder's refusal is retried, but a client's is final.
+    if source == IngestSource::Client {
+        node.membership.wait_for_network_time().await;
+    }
     let admission_limit = node.membership.get_admission_limit();
     let admit = |record: VerifiedRecord| record.check_admission(admission_limit).map(|()| record);
     let results: Vec<_> = verified

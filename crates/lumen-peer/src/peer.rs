@@ -58,12 +58,13 @@ impl Peer {
             return Err(PeerError::InvalidMachineId(config.machine_id.len()));
         }
         let executor = environment.executor.clone();
-        let (parameters, is_founder) = {
+        let (parameters, is_first_start) = {
             let (environment, choice) = (environment.clone(), config.network.clone());
             executor
                 .run_disk_job(move || NetworkParameters::load_or_create(&environment, &choice))
                 .await?
         };
+        let is_founder = is_first_start && matches!(config.network, NetworkChoice::New { .. });
         let opening_store = {
             let (file_system, options) = (environment.file_system.clone(), config.store.clone());
             executor.run_disk_job(move || Store::open(file_system, options))
@@ -88,8 +89,21 @@ impl Peer {
         let membership =
             Membership::start(membership_config, environment.clone(), network.clone()).await?;
         let store = Arc::new(opening_store.await?);
-        let slice =
-            SliceManager::load(&environment, store.clone(), membership.clone(), is_founder).await?;
+        let slice = SliceManager::load(
+            &environment,
+            store.clone(),
+            membership.clone(),
+            is_first_start,
+        )
+        .await?;
+        if is_founder {
+            // The parameters are stored last, so that the next start repeats an interrupted founding.
+            slice.found_network(&environment).await?;
+            let environment = environment.clone();
+            executor
+                .run_disk_job(move || parameters.write_file(&environment))
+                .await?;
+        }
         let node = Arc::new(Node {
             config,
             environment,
@@ -166,7 +180,7 @@ impl Peer {
 
     /// Verifies the whole store now. Damaged records are fetched again in the background.
     pub async fn scrub_store(&self) -> Result<ScrubReport, StoreError> {
-        store_maintenance::scrub_store(&self.node, Duration::ZERO).await
+        store_maintenance::scrub_store(&self.node).await
     }
 
     /// Describes the peer without waiting for I/O.

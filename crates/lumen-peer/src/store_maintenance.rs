@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_store::{LogCursor, ScrubReport, StoreError};
+use lumen_store::{LogCursor, ScrubReport, StateFiles, StoreError};
 use tokio::time::sleep;
 
 use crate::node::Node;
@@ -14,6 +14,8 @@ const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(120);
 /// With [`SCRUB_STEP_BYTES`], this throttles the background scrub to about 100 kB/s.
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(40);
 const SCRUB_STEP_BYTES: u64 = 4 << 20;
+const SCRUB_FILE: &str = "scrub";
+const FORMAT_VERSION: u16 = 1;
 
 pub(crate) async fn run_maintenance_loop(node: Arc<Node>) {
     let mut is_failing = false;
@@ -30,32 +32,61 @@ pub(crate) async fn run_maintenance_loop(node: Arc<Node>) {
 pub(crate) async fn run_scrub_loop(node: Arc<Node>) {
     loop {
         sleep(SCRUB_PASS_INTERVAL).await;
-        if let Err(error) = scrub_store(&node, SCRUB_STEP_INTERVAL).await {
+        if let Err(error) = resume_scrub_pass(&node).await {
             tracing::warn!(%error, "scrub failed");
         }
     }
 }
 
-/// Verifies every log file, pausing for `step_interval` between steps. Damaged records leave the
-/// index, and their chunks return to `syncing`, so that catch-up fetches them again.
-pub(crate) async fn scrub_store(
-    node: &Node,
-    step_interval: Duration,
-) -> Result<ScrubReport, StoreError> {
-    let mut total = ScrubReport::default();
-    let mut cursor = LogCursor::default();
+/// A pass can take longer than a process runs, so the number of its current log file is stored.
+async fn resume_scrub_pass(node: &Node) -> Result<(), StoreError> {
+    let open_files = || StateFiles::new(node.environment.file_system.clone());
+    let files = open_files();
+    let stored = node
+        .executor()
+        .run_disk_job(move || files.read_value(SCRUB_FILE, FORMAT_VERSION));
+    let mut cursor = LogCursor::from_file_number(stored.await.ok().flatten().unwrap_or(0));
     loop {
-        let (report, next_cursor) = node
-            .run_store_job(move |store| store.scrub_log(cursor, SCRUB_STEP_BYTES))
-            .await?;
+        let (_, next_cursor) = run_scrub_step(node, cursor).await?;
+        let file_number = next_cursor.unwrap_or_default().file_number();
+        if file_number != cursor.file_number() {
+            let files = open_files();
+            let write_number = move || files.write_value(SCRUB_FILE, FORMAT_VERSION, &file_number);
+            if let Err(error) = node.executor().run_disk_job(write_number).await {
+                tracing::warn!(%error, "the scrub position was not stored");
+            }
+        }
+        let Some(next_cursor) = next_cursor else {
+            return Ok(());
+        };
+        cursor = next_cursor;
+        sleep(SCRUB_STEP_INTERVAL).await;
+    }
+}
+
+/// Verifies every log file without pausing.
+pub(crate) async fn scrub_store(node: &Node) -> Result<ScrubReport, StoreError> {
+    let mut total = ScrubReport::default();
+    let mut next_cursor = Some(LogCursor::default());
+    while let Some(cursor) = next_cursor {
+        let report;
+        (report, next_cursor) = run_scrub_step(node, cursor).await?;
         total.checked_record_count += report.checked_record_count;
         total.checked_bytes += report.checked_bytes;
         total.damaged_record_count += report.damaged_record_count;
-        node.slice.apply_store_damage();
-        let Some(next_cursor) = next_cursor else {
-            return Ok(total);
-        };
-        cursor = next_cursor;
-        sleep(step_interval).await;
     }
+    Ok(total)
+}
+
+/// Damaged records leave the index, and their chunks return to `syncing`, so that catch-up fetches
+/// them again.
+async fn run_scrub_step(
+    node: &Node,
+    cursor: LogCursor,
+) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
+    let result = node
+        .run_store_job(move |store| store.scrub_log(cursor, SCRUB_STEP_BYTES))
+        .await;
+    node.slice.apply_store_damage();
+    result
 }

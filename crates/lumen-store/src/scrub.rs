@@ -28,6 +28,21 @@ pub struct LogCursor {
     offset: u64,
 }
 
+impl LogCursor {
+    /// The start of a log file. Unlike an offset, it is a frame boundary in any version of the log.
+    pub fn from_file_number(file_number: u32) -> Self {
+        Self {
+            file_number,
+            offset: 0,
+        }
+    }
+
+    /// The log file that the cursor is in.
+    pub fn file_number(self) -> u32 {
+        self.file_number
+    }
+}
+
 impl Store {
     /// Blocks. Verifies about `max_bytes` from `cursor`; returns the next cursor, or `None` at the end.
     pub fn scrub_log(

@@ -47,6 +47,7 @@ use crate::Environment;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_SEARCHES: usize = 64;
 /// The contacts in a ticket other than the peer that creates it.
@@ -287,6 +288,15 @@ impl Membership {
     /// The median of the clocks of this machine and the machines that it recently contacted.
     pub fn get_network_time(&self) -> Timestamp {
         self.update_state(|state| state.time.get_time(state.now))
+    }
+
+    /// Waits, for at most 10 s after a jump of the own clock, until network time accounts for it.
+    pub async fn wait_for_network_time(&self) {
+        let deadline = Instant::now() + network_time::JUMP_TIMEOUT + TIME_POLL_INTERVAL;
+        while self.update_state(|state| state.now < deadline && state.time.is_uncertain(state.now))
+        {
+            tokio::time::sleep(TIME_POLL_INTERVAL).await;
+        }
     }
 
     /// The latest admissible timestamp.

@@ -21,7 +21,7 @@ const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// The smallest forward jump of the wall clock that is tracked.
 const MIN_JUMP: Duration = Duration::from_secs(1);
 /// A jump that no sample has explained within this time counts as a suspend until one does.
-const JUMP_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const JUMP_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Sample {
     offset_us: i64,
@@ -134,6 +134,13 @@ impl NetworkTime {
                 sample.offset_us = sample.offset_us.saturating_add(jump.length_us);
             }
         }
+    }
+
+    /// Whether a recent jump is unexplained, so that network time may lag by a suspend.
+    pub fn is_uncertain(&self, now: Instant) -> bool {
+        self.has_median()
+            && (self.unexplained_jump.as_ref())
+                .is_some_and(|jump| now - jump.detected_at < JUMP_TIMEOUT)
     }
 
     /// Whether there are enough samples to outvote the own clock.

@@ -19,7 +19,7 @@ use crate::membership::Membership;
 use crate::replication::{RoundKind, RoundOutcome};
 
 const STATE_FILE: &str = "slice";
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 /// How recently an address must have been reconciled to confirm the absence of a record.
 const MAX_RECONCILIATION_AGE: Duration = Duration::from_secs(300);
 /// With fewer neighbors than this, peers cannot agree on network time.
@@ -40,6 +40,8 @@ pub(super) struct PersistedState {
     pub bytes_per_address: f64,
     pub sizer: Sizer,
     pub history: HolderHistory,
+    /// The online time that each address has spent as `partial` since it was last complete.
+    pub partial_seconds: RingMap<u32>,
 }
 
 impl PersistedState {
@@ -83,7 +85,7 @@ impl SliceManager {
         environment: &Arc<Environment>,
         store: Arc<Store>,
         membership: Arc<Membership>,
-        is_founder: bool,
+        is_first_start: bool,
     ) -> Result<Self, StoreError> {
         let files = StateFiles::new(environment.file_system.clone());
         let stored = environment
@@ -95,8 +97,10 @@ impl SliceManager {
             .unwrap_or_default()
             .filter(PersistedState::is_within_limits)
             .unwrap_or_default();
-        let has_lost_store = store.is_new() && persisted.history != HolderHistory::default();
-        if has_lost_store {
+        // The history may describe a lost store, or a network whose founding was interrupted.
+        let is_history_stale =
+            (store.is_new() || is_first_start) && persisted.history != HolderHistory::default();
+        if is_history_stale {
             persisted.history = HolderHistory::default();
         }
         let state = SliceState {
@@ -122,18 +126,21 @@ impl SliceManager {
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),
         };
-        if is_founder {
-            manager.set_length(&mut manager.lock_state(), RING_LENGTH);
-            let whole_ring = Chunk {
-                range: AddressRange::FULL,
-                state: ChunkState::Complete,
-            };
-            manager.promote_chunks([whole_ring], manager.get_version());
-        }
-        if is_founder || has_lost_store {
+        if is_history_stale {
             manager.persist_state(environment).await?;
         }
         Ok(manager)
+    }
+
+    /// Durably makes this peer the complete holder of the whole ring.
+    pub async fn found_network(&self, environment: &Environment) -> Result<(), StoreError> {
+        self.set_length(&mut self.lock_state(), RING_LENGTH);
+        let whole_ring = Chunk {
+            range: AddressRange::FULL,
+            state: ChunkState::Complete,
+        };
+        self.promote_chunks([whole_ring], self.get_version());
+        self.persist_state(environment).await
     }
 
     /// Makes the current [`PersistedState`] durable.
@@ -274,6 +281,9 @@ impl SliceManager {
             state.chunks.promote_chunk(chunk, version);
             state.reconciled_at.insert(chunk.range, version.time);
         }
+        for range in iter_complete_ranges(&state.chunks.build_slice(state.range)) {
+            state.persisted.partial_seconds.remove(range);
+        }
         if self.publish_slice(&state)
             && self.slice.borrow().get_lowest_state(state.range) == Some(ChunkState::Complete)
         {
@@ -292,6 +302,7 @@ impl SliceManager {
             state.range = range;
             state.reconciled_at.remove(range.complement());
             state.persisted.history.remove(range.complement());
+            state.persisted.partial_seconds.remove(range.complement());
             self.persistence_request.notify_one();
         }
     }

@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(45);
 /// How long a chunk is `partial` before a majority of the holder set suffices.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a chunk is `partial` before it becomes complete without its history.
+/// How long a chunk is `partial`, summed over restarts, before it becomes complete without its history.
 const LOSS_TIMEOUT: Duration = Duration::from_hours(24);
 const MAX_CONCURRENT_HOLDERS: usize = 16;
 /// How long a round counts: beyond [`MAJORITY_TIMEOUT`], but within the 10 minutes after which a
@@ -114,14 +114,19 @@ pub(super) async fn run_recovery_loop(node: Arc<Node>) {
                 reports: BTreeMap::new(),
             });
             evidence.ranges = ranges;
-            Box::pin(recover_ranges(&node, &neighborhood, evidence)).await;
+            Box::pin(recover_ranges(&node, &neighborhood, evidence, attempted_at)).await;
             attempted_at = Instant::now();
             retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
         }
     }
 }
 
-async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, evidence: &mut Evidence) {
+async fn recover_ranges(
+    node: &Arc<Node>,
+    neighborhood: &Neighborhood,
+    evidence: &mut Evidence,
+    previous_attempt_at: Instant,
+) {
     let (version, ranges) = (evidence.version, &evidence.ranges);
     let attempts: Vec<_> = neighborhood
         .neighbors
@@ -147,18 +152,34 @@ async fn recover_ranges(node: &Arc<Node>, neighborhood: &Neighborhood, evidence:
         } else {
             Duration::ZERO
         };
+        // The last bound leaves out a suspend or a time without neighbors.
+        let added_duration = partial_duration
+            .min(previous_attempt_at.elapsed())
+            .min(2 * MAX_RETRY_INTERVAL);
+        let partial_seconds = state.persisted.partial_seconds.clone();
+        let timed_ranges = partial_seconds
+            .iter_range(chunk.range)
+            .map(|(range, _)| range);
         let parts = split_at_boundaries(
             chunk.range,
-            reports.values().flat_map(StoreReport::iter_ranges),
+            reports
+                .values()
+                .flat_map(StoreReport::iter_ranges)
+                .chain(timed_ranges),
         );
         for range in parts
             .into_iter()
             .filter(|part| ranges.iter().any(|range| range.overlaps(*part)))
         {
+            let earlier_seconds = partial_seconds.get(range.start()).unwrap_or(&0);
+            let total_seconds = earlier_seconds.saturating_add(added_duration.as_secs() as u32);
+            state.persisted.partial_seconds.insert(range, total_seconds);
             let new_state = match evaluate_quorum(&reports, range.start()) {
                 Quorum::All => ChunkState::Complete,
                 Quorum::Majority if partial_duration >= MAJORITY_TIMEOUT => ChunkState::Complete,
-                _ if partial_duration >= LOSS_TIMEOUT => {
+                _ if partial_duration >= MAJORITY_TIMEOUT
+                    && u64::from(total_seconds) >= LOSS_TIMEOUT.as_secs() =>
+                {
                     tracing::warn!(
                         ?range,
                         "no holder of this range's history was found for 24 hours; records may be lost"

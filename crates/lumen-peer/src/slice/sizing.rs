@@ -167,7 +167,8 @@ impl Sizer {
             };
             return length.min(retained_length).min(reach);
         }
-        if self.age <= JOIN_PERIOD {
+        // A peer that has left the network has length 0, and joins it anew.
+        if self.age <= JOIN_PERIOD || length == 0 {
             return required_length;
         }
         if is_restart {

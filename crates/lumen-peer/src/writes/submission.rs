@@ -31,6 +31,7 @@ pub(crate) async fn write_payload(
     timeout: Duration,
 ) -> Result<WriteResult, WriteError> {
     wait_for_first_neighborhood(node).await;
+    node.membership.wait_for_network_time().await;
     let timestamp = timestamp.unwrap_or_else(|| node.membership.get_network_time());
     match VerifiedRecord::sign(&node.identity.author_key, timestamp, &payload) {
         Ok(record) => Ok(write_records(node, vec![record.bytes().clone()], timeout)
@@ -129,10 +130,11 @@ pub(crate) async fn get_write_result(
     node: &Arc<Node>,
     id: RecordId,
 ) -> Result<Option<WriteResult>, WriteError> {
-    // The outbox is keyed by ID prefix; reading the record compares the whole ID.
+    // The outbox is keyed by ID prefix; reading the record compares the whole ID. A receipt
+    // outlives damage to its record.
     let reading = node.run_store_job(move |store| match store.read_record(&id)? {
-        Some(_) => store.get_write_state(&id.prefix()),
-        None => Ok(None),
+        None if store.contains_record(&id.prefix()) => Ok(None),
+        _ => store.get_write_state(&id.prefix()),
     });
     Ok(reading.await?.map(|state| {
         let mut result = WriteResult::new(id, WriteStatus::Pending);

@@ -4,6 +4,7 @@ mod campaign;
 mod catch_up;
 mod checker;
 mod gossip;
+mod lifecycle;
 mod membership;
 mod mock_holders;
 mod reads;

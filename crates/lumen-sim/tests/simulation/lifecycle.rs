@@ -1,0 +1,124 @@
+//! Peers that are interrupted, restarted or suspended at unfavorable moments.
+
+use std::time::Duration;
+
+use lumen_core::{AddressRange, ChunkState, Timestamp};
+use lumen_peer::NetworkChoice;
+use lumen_peer::slice::LeaveProgress;
+use lumen_peer::writes::WriteStatus;
+use lumen_sim::disk::CrashKind;
+use lumen_sim::{Direction, SimulatedPeer, run_simulation};
+use lumen_store::Origin;
+use tokio::time::sleep;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[test]
+fn founder_that_crashes_during_its_first_start_becomes_complete() {
+    for operation_count in 0..40 {
+        run_simulation(operation_count, async |simulation| {
+            let founder = simulation.create_peer(simulation.allocate_machine());
+            founder.configure(|config| config.network = NetworkChoice::New { replication: 12 });
+            founder.schedule_crash(operation_count, CrashKind::ProcessKill);
+            let _ = founder.try_start().await;
+            founder.disk().cancel_crash();
+            founder.start().await;
+            simulation.wait_until_complete().await;
+        });
+    }
+}
+
+#[test]
+fn peer_that_returns_after_leaving_takes_its_whole_slice_at_once() {
+    run_simulation(1, async |simulation| {
+        let peer = simulation.add_peers(6).await.remove(5);
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(100, 100);
+        simulation.get_peers()[0].save_records(&records).await;
+        sleep(Duration::from_secs(5)).await;
+        let progress = peer.peer().leave_network(TIMEOUT).await;
+        assert_eq!(progress, LeaveProgress::default());
+        peer.shut_down().await;
+        peer.start().await;
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(peer.peer().get_status().slice, AddressRange::FULL);
+        assert_eq!(peer.count_missing_records(&records), 0);
+    });
+}
+
+#[test]
+fn partial_time_accumulates_across_restarts() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        sleep(Duration::from_secs(60)).await;
+        peers.iter().for_each(SimulatedPeer::kill);
+        for (hours, expected_state) in [(23, ChunkState::Partial), (2, ChunkState::Complete)] {
+            let survivors = [peers[0].start().await, peers[1].start().await];
+            sleep(Duration::from_hours(hours)).await;
+            let statuses = survivors.map(|peer| peer.get_status());
+            assert_eq!(
+                statuses.each_ref().map(|status| status.state),
+                [expected_state; 2]
+            );
+        }
+    });
+}
+
+/// To a machine whose monotonic clock stopped, every wall clock has jumped.
+#[test]
+fn write_after_a_suspend_has_the_current_time_before_the_link_is_up() {
+    const SUSPEND_US: i64 = 8 * 3600 * 1_000_000;
+    run_simulation(3, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        sleep(Duration::from_secs(60)).await;
+        let network = simulation.network();
+        network.partition_machines([peers[0].machine()], Direction::Both);
+        for peer in &peers {
+            simulation
+                .get_clock(peer.machine())
+                .set_offset_us(SUSPEND_US);
+        }
+        let resumed_at = Timestamp(simulation.get_true_time().0 + SUSPEND_US);
+        let author = peers[0].peer();
+        let (implicit, explicit) = tokio::join!(
+            author.write_payload("implicit".into(), None, Duration::ZERO),
+            author.write_payload("explicit".into(), Some(resumed_at), Duration::ZERO),
+        );
+        let record = author.read_local_record(implicit.unwrap().id).await;
+        assert!(record.unwrap().unwrap().timestamp() >= resumed_at);
+        assert_eq!(explicit.unwrap().status, WriteStatus::Pending);
+    });
+}
+
+#[test]
+fn saved_write_stays_saved_after_its_own_copy_is_damaged() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let records = simulation.create_records(1, 1000);
+        let saved = peers[0].save_records(&records).await.remove(0);
+        peers[1..].iter().for_each(SimulatedPeer::kill);
+        peers[0].disk().flip_bits("records-0000000.log", 500, 1);
+        let result = peers[0].peer().get_write_result(saved.id).await.unwrap();
+        assert!(!peers[0].has_record(saved.id));
+        assert_eq!(result, Some(saved));
+    });
+}
+
+#[test]
+fn short_runs_scrub_the_end_of_the_log() {
+    run_simulation(5, async |simulation| {
+        let peer = simulation.create_peer(simulation.allocate_machine());
+        peer.configure(|config| config.store.log_file_bytes = 1 << 20);
+        let store = peer.start().await.store().clone();
+        let records = simulation.create_records(160, 60_000);
+        store.append_records(&records, Origin::Replica).unwrap();
+        peer.shut_down().await;
+        peer.disk().flip_bits("records-0000005.log", 500, 1);
+        for expected_count in [0, 1] {
+            let store = peer.start().await.store().clone();
+            // Long enough for one step of 4 MiB.
+            sleep(Duration::from_secs(150)).await;
+            assert_eq!(store.get_statistics().damaged_record_count, expected_count);
+        }
+    });
+}
