@@ -35,6 +35,8 @@ const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 /// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
 const SATURATING_SOURCE_COUNT: usize = 8;
+/// Multiplies the stall threshold while that many are active and queue behind each other.
+const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// With two round trips, how long a unit waits for a dial before it shares a busy source.
 const DIAL_WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// With four round trips, the estimated time until a new round delivers records.
@@ -247,6 +249,11 @@ impl Transfer<'_> {
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
         let straggler_age = (self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
+        let stall_factor = if self.count_active_sources() >= SATURATING_SOURCE_COUNT {
+            FULL_DOWNLINK_STALL_FACTOR
+        } else {
+            1
+        };
         let mut slowest = None;
         for index in 0..self.running.len() {
             let idle_count = self
@@ -273,7 +280,7 @@ impl Transfer<'_> {
             let is_straggler = straggler_age
                 .is_some_and(|limit| age > limit.saturating_mul(factor))
                 && progress.total_wait > age / 2;
-            if progress.stall_duration > threshold || is_straggler {
+            if progress.stall_duration > stall_factor * threshold || is_straggler {
                 self.sources.record_failure(unit.peer_id);
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
             } else if remaining_wait > 2 * threshold {
