@@ -35,7 +35,7 @@ pub use file_system::{File, FileSystem};
 pub use frame::{ControlEntry, Frame, LogEntry};
 pub use options::StoreOptions;
 pub use os_file_system::OsFileSystem;
-pub use quota::REPLICA_OVERHEAD_BYTES;
+pub use quota::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES};
 pub use recovery::read_stored_records;
 pub use scanner::{LogItem, parse_log_file};
 pub use scrub::{LogCursor, ScrubReport};

@@ -24,12 +24,16 @@ const RESERVED_LOG_FILE_COUNT: u64 = 2;
 /// The disk bytes of a replica beyond the record itself: its frame and two index snapshots.
 pub const REPLICA_OVERHEAD_BYTES: u64 = RECORD_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES;
 
+/// The same for an own record, which also has a receipt and its snapshot entries.
+pub const OWN_RECORD_OVERHEAD_BYTES: u64 =
+    REPLICA_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES + RECEIPT_RESERVE_BYTES;
+
 /// The part of the quota that appending the record `bytes` takes.
 pub(crate) fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
-    let replica_cost = bytes.len() as u64 + get_max_escape_bytes(bytes) + REPLICA_OVERHEAD_BYTES;
+    let escaped_bytes = bytes.len() as u64 + get_max_escape_bytes(bytes);
     match origin {
-        Origin::Replica => replica_cost,
-        Origin::Own => replica_cost + SNAPSHOT_RESERVE_BYTES + RECEIPT_RESERVE_BYTES,
+        Origin::Replica => escaped_bytes + REPLICA_OVERHEAD_BYTES,
+        Origin::Own => escaped_bytes + OWN_RECORD_OVERHEAD_BYTES,
     }
 }
 

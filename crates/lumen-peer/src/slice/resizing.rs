@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
-use lumen_store::REPLICA_OVERHEAD_BYTES;
+use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::HANDOFF_MACHINE_COUNT;
@@ -145,7 +145,7 @@ fn update_reach(node: &Node) {
     state.persisted.bytes_per_address = estimate_density(node, &state);
     let statistics = node.store.get_statistics();
     let own_bytes =
-        statistics.own_record_bytes + statistics.own_record_count * REPLICA_OVERHEAD_BYTES;
+        statistics.own_record_bytes + statistics.own_record_count * OWN_RECORD_OVERHEAD_BYTES;
     let reach = if state.is_leaving {
         0
     } else {

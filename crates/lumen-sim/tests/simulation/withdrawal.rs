@@ -1,10 +1,13 @@
-//! Peers that give up a range at the same time.
+//! Peers that give up a range.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_peer::slice::LeaveProgress;
 use lumen_sim::run_simulation;
+use tokio::time::{Instant, sleep};
+
+use crate::catch_up::append_records;
 
 #[test]
 fn all_holders_of_an_address_leave_at_once_and_their_successors_become_complete() {
@@ -30,6 +33,35 @@ fn all_holders_of_an_address_leave_at_once_and_their_successors_become_complete(
         simulation.wait_until_complete().await;
         for peer in simulation.get_online_peers() {
             assert_eq!(peer.count_missing_records(&records), 0);
+        }
+    });
+}
+
+#[test]
+fn author_releases_replicas_to_make_room_for_its_own_records() {
+    run_simulation(2, async |simulation| {
+        let author = simulation.add_peers(6).await.remove(5);
+        append_records(
+            &simulation.get_peers()[..5],
+            &simulation.create_records(4000, 100),
+        );
+        author.configure(|config| config.store.quota_bytes = 1_000_000);
+        let peer = author.start().await;
+        simulation.wait_until_complete().await;
+        for batch in simulation.create_records(1800, 100).chunks(50) {
+            let encoded: Vec<_> = batch.iter().map(|record| record.bytes().clone()).collect();
+            let deadline = Instant::now() + Duration::from_secs(120);
+            while let Err(error) = peer
+                .write_records(encoded.clone(), Duration::from_secs(10))
+                .await
+            {
+                assert!(
+                    Instant::now() < deadline,
+                    "{error}: {:?}",
+                    peer.store().get_statistics()
+                );
+                sleep(Duration::from_secs(5)).await;
+            }
         }
     });
 }
