@@ -1,0 +1,63 @@
+# Review of the store and the peer
+
+A model that had written none of the code read `lumen-store` and, in `lumen-peer`, slices, writes, reads, replication and network
+time. It looked for lost records, wrong acknowledgements, wrong answers, states that never end, panics and unbounded growth. It
+found no way to lose a saved record or to acknowledge wrongly. Figures are from simulation unless stated otherwise.
+
+## Fixed
+
+The first seven tests failed before their fixes; they are in `lumen-sim/tests/simulation/{lifecycle,withdrawal}.rs`. The last fault was
+found by reading, and its test is in `tests/store/damage.rs`.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| For up to 10 s after a suspend of 8 hours, a payload was signed with a timestamp 8 hours old, and a current record was refused as future | Network time ignores a clock jump until a response or a timeout explains it | Client writes wait for that |
+| An author stayed at its quota although it held replicas that it could release | Reach charged an own record 98 B of overhead, and the store up to 428 B | Reach uses the store's figure |
+| A crash in a founder's first start left the network `partial` | The network file, which ends the founding, was written before the slice | It is written last |
+| A range that had lost its holders stayed `partial` forever on peers that restart daily | The 24-hour timer restarted with each process and epoch | Online time per address is persisted |
+| A peer restarted after `lumen leave` had an empty slice and regrew from one address | Growth at a restart is limited to twice the previous length | Length 0 counts as joining |
+| A saved write was reported as unknown once the author's copy was damaged | The query required the record, though the receipt survives | The receipt suffices |
+| Short runs never scrubbed the end of the log | Each process started at the first file | The file number is persisted |
+| One bad sector lost a key | Both copies shared a sector, and one read covered both | Separate pages and reads |
+
+The scrub does not persist its offset. In a truncated and regrown log, an old offset can lie inside a frame, and the scrub would
+discard that valid record.
+
+## The slow demo
+
+One `lumen demo` run in 40 took 65 s instead of 5. The guess was a 60 s timeout in catch-up. No log was kept, but the demo killed 3
+peers at replication 5, which can leave an address with 2 holders. A write there waits for failure detection and the 30 s before slices
+grow. With 32 peers and 3 holders of the least covered address killed, a save took 52 s where there had been 5 holders, and about 1 s
+where there had been 6. At replication 7, which the demo now uses, it took at most 0.5 s in 3 seeds.
+
+## Preemption on a full downlink
+
+The founder's extra disk job shifted the timing, and `large_difference_fills_the_downlink` took 5.7 s against its limit of 5.5. The
+trace showed 6 healthy work units preempted together near the end, while at least 8 sources shared the downlink. The stall threshold
+is now multiplied while that many are active. Over 16 seeds:
+
+| Factor | Median | Maximum | Seeds at or over 5.5 s | Most bytes received |
+|---|---|---|---|---|
+| 1 | 5.2 s | 6.0 s | 2 | 63.8 MB |
+| 2 | 5.2 s | 5.5 s | 2 | 59.7 MB |
+| 4 (chosen) | 5.1 s | 5.3 s | 0 | 58.7 MB |
+
+## Not changed
+
+These were judged by reading only.
+
+- **`not_found` just after a small group's partition heals.** The larger side lost too few machines to suspect a partition, and
+  cannot know of the heal before the rings merge. The window then lasts until handoff or the author's recheck delivers the record.
+  Handoff treats one holder range after another, so for many scattered records in a large ring it can exceed 2 minutes.
+- **A physically full disk cannot delete.** Tombstones, the slice state and compaction all need space. The records reach their new
+  holders first, so nothing is lost. A fix needs a preallocated reserve of one log file, up to 64 MiB per peer.
+- **A peer whose disk fills stays `complete`.** It acknowledges no new record, and its rounds fail, so it stops confirming absence
+  within 5 minutes. Returning to `syncing` would leave a range of full holders without any source.
+- **Recheck renewal has no cap.** It lists 16 B per own record of the last day, half of what their receipts already occupy.
+- **A dialer sends its request before the responder proves the secret.** iroh's TLS verifier accepts only the dialed key, and only
+  tickets and authenticated peers name keys. Whoever names one can already read every record.
+
+## Library assumptions checked against the source
+
+- ed25519-zebra multiplies by the cofactor in both batch and single verification.
+- zstd's bulk decompression refuses frames that declare more than the given capacity.
