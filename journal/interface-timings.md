@@ -106,6 +106,7 @@ A peer with a 20 MB quota and 15.3 MB of replicas imported 20,000 rows, 8.6 MB a
 |---|---|---|
 | Batches of 2 MiB | No row in 6 attempts: no batch fit, and the slice shrinks only for stored own records | 15.3 MB |
 | Batches are halved until they fit, and wait for the handoff (39a5701) | Stalled at 17,718 rows: the reach ignored the receipts of own records | 18.0 MB |
+| The reach also counts receipts | All rows saved in 79 s; the slice shrank to 12% of the ring | 18.0 MB |
 
 ## Other measurements
 

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use lumen_core::{MIN_RECORD_BYTES, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::Identity;
-use lumen_store::{OsFileSystem, REPLICA_OVERHEAD_BYTES, StateFiles};
+use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, OsFileSystem, StateFiles};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -113,10 +113,11 @@ async fn check_disk_quota(
     let own_count = status.store.own_record_count + new_count as u64;
     let own_bytes = status.store.own_record_bytes
         + new_count as u64 * (mean_payload_bytes + MIN_RECORD_BYTES as u64);
-    let required_bytes = own_bytes + own_count * REPLICA_OVERHEAD_BYTES;
+    // The store reserves up to an eighth of the quota for compaction and garbage.
+    let required_bytes = (own_bytes + own_count * OWN_RECORD_OVERHEAD_BYTES) / 7 * 8;
     ensure!(
         new_count == 0 || required_bytes <= status.disk_quota_bytes,
-        "nothing was published: this peer keeps all its own records, which would take over {}, but its \
+        "nothing was published: this peer keeps all its own records, which would need about {}, but its \
          --disk-quota is {}. Restart it with a higher quota",
         ByteSize(required_bytes).display().si(),
         ByteSize(status.disk_quota_bytes).display().si()
