@@ -59,6 +59,8 @@ pub struct Neighborhood {
     /// Increases whenever this peer may have missed writes while it kept running: after a suspend,
     /// a pause, isolation, or a merge with another ring. Every chunk then returns to `syncing`.
     pub epoch: u64,
+    /// The number of epochs that a merge started.
+    pub merge_count: u64,
     /// False from the start of an epoch until a look-up of the own position has finished; stays
     /// false while contacts are stored but none answers. True for a peer that never had a contact.
     pub is_known: bool,

@@ -52,6 +52,7 @@ pub(super) struct State {
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
     epoch: u64,
+    merge_count: u64,
     /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
     pub view_generation: u64,
     /// Whether the known range has been sufficient since the view was last discarded.
@@ -90,6 +91,7 @@ impl State {
             merge: MergeDetector::default(),
             last_message_at: now,
             epoch: 0,
+            merge_count: 0,
             view_generation: 0,
             is_discovered: false,
             merge_settles_at: None,
@@ -307,6 +309,7 @@ impl State {
         if is_from_other_ring && self.merge.record_arrival(arrived.machine, self.now) {
             tracing::info!("merging with another ring");
             self.epoch += 1;
+            self.merge_count += 1;
             self.merge_settles_at = Some(self.now + MERGE_SETTLING_TIME);
         }
     }
@@ -373,6 +376,7 @@ impl State {
     pub fn build_neighborhood(&self) -> Neighborhood {
         Neighborhood {
             epoch: self.epoch,
+            merge_count: self.merge_count,
             is_known: self.is_discovered && self.merge_settles_at.is_none(),
             known_range: self.view.known_range(),
             neighbors: self

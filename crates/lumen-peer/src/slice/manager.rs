@@ -63,7 +63,11 @@ pub(super) struct SliceState {
     /// Set while handed-off records are deleted. Growth waits, or it could count them as present.
     pub is_deleting: bool,
     pub has_possible_loss: bool,
+    /// The ranges that nothing but ring merges has reset since they were complete.
+    pub complete_before_merge: RingMap<()>,
     epoch: u64,
+    /// The number of epochs that did not start with a merge.
+    interruption_count: u64,
     /// When the latest successful round over each address started.
     reconciled_at: RingMap<Instant>,
     partition_suspected_at: Option<Instant>,
@@ -113,7 +117,9 @@ impl SliceManager {
             is_leaving: false,
             is_deleting: false,
             has_possible_loss: false,
+            complete_before_merge: RingMap::default(),
             epoch: membership.get_neighborhood().epoch,
+            interruption_count: 0,
             reconciled_at: RingMap::default(),
             partition_suspected_at: None,
             recent_holders: RecentHolders::default(),
@@ -254,8 +260,21 @@ impl SliceManager {
             state.partition_suspected_at = Some(Instant::now());
         }
         let mut stale_ranges = self.store.take_damaged_ranges();
+        let damaged_range_count = stale_ranges.len();
         if std::mem::replace(&mut state.epoch, neighborhood.epoch) != neighborhood.epoch {
+            for range in iter_complete_ranges(&self.slice.borrow()) {
+                state.complete_before_merge.insert(range, ());
+            }
+            let interruption_count = neighborhood.epoch - neighborhood.merge_count;
+            if std::mem::replace(&mut state.interruption_count, interruption_count)
+                != interruption_count
+            {
+                state.complete_before_merge = RingMap::default();
+            }
             stale_ranges.push(AddressRange::FULL);
+        }
+        for &range in &stale_ranges[..damaged_range_count] {
+            state.complete_before_merge.remove(range);
         }
         if !stale_ranges.is_empty() {
             // Resetting whole chunks keeps the advertised slice small under scattered damage.
@@ -301,6 +320,7 @@ impl SliceManager {
             state.chunks.resize(state.range, range);
             state.range = range;
             state.reconciled_at.remove(range.complement());
+            state.complete_before_merge.remove(range.complement());
             state.persisted.history.remove(range.complement());
             state.persisted.partial_seconds.remove(range.complement());
             self.persistence_request.notify_one();

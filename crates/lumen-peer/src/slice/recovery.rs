@@ -160,12 +160,14 @@ async fn recover_ranges(
         let timed_ranges = partial_seconds
             .iter_range(chunk.range)
             .map(|(range, _)| range);
+        let merged_ranges = state.complete_before_merge.iter_range(chunk.range);
         let parts = split_at_boundaries(
             chunk.range,
             reports
                 .values()
                 .flat_map(StoreReport::iter_ranges)
-                .chain(timed_ranges),
+                .chain(timed_ranges)
+                .chain(merged_ranges.map(|(range, ())| range)),
         );
         for range in parts
             .into_iter()
@@ -176,6 +178,12 @@ async fn recover_ranges(
             state.persisted.partial_seconds.insert(range, total_seconds);
             let new_state = match evaluate_quorum(&reports, range.start()) {
                 Quorum::All => ChunkState::Complete,
+                // This peer missed nothing in its own ring, so an offline holder is no reason to wait.
+                _ if state.complete_before_merge.get(range.start()).is_some()
+                    && has_every_online_holder(neighborhood, &reports, range) =>
+                {
+                    ChunkState::Complete
+                }
                 Quorum::Majority if partial_duration >= MAJORITY_TIMEOUT => ChunkState::Complete,
                 _ if partial_duration >= MAJORITY_TIMEOUT
                     && u64::from(total_seconds) >= LOSS_TIMEOUT.as_secs() =>
@@ -263,6 +271,12 @@ async fn reconcile_with_holder(
 }
 
 impl StoreReport {
+    fn is_reconciled_at(&self, address: Address) -> bool {
+        self.reconciled_ranges
+            .iter()
+            .any(|range| range.contains(address))
+    }
+
     /// Every range at whose ends the result of [`evaluate_quorum`] can change.
     fn iter_ranges(&self) -> impl Iterator<Item = AddressRange> {
         let history_ranges =
@@ -276,6 +290,23 @@ impl StoreReport {
                 });
         history_ranges.chain(self.reconciled_ranges.iter().copied())
     }
+}
+
+/// Whether `range` was reconciled with every neighbor whose slice overlaps it.
+fn has_every_online_holder(
+    neighborhood: &Neighborhood,
+    reports: &BTreeMap<PeerId, StoreReport>,
+    range: AddressRange,
+) -> bool {
+    let mut holders = neighborhood
+        .neighbors
+        .iter()
+        .filter(|peer| peer.slice.range().overlaps(range));
+    holders.all(|peer| {
+        reports
+            .get(&peer.peer_id())
+            .is_some_and(|report| report.is_reconciled_at(range.start()))
+    })
 }
 
 /// A member of the holder set that has lost its store or released the address is not counted. A
@@ -293,10 +324,7 @@ fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) ->
             missing_count += 1;
             continue;
         };
-        let is_reconciled = report
-            .reconciled_ranges
-            .iter()
-            .any(|range| range.contains(address));
+        let is_reconciled = report.is_reconciled_at(address);
         match (report.history.get(address).is_some(), is_reconciled) {
             (true, true) => intact_count += 1,
             (true, false) => missing_count += 1,

@@ -8,6 +8,7 @@ mod lifecycle;
 mod membership;
 mod mock_holders;
 mod reads;
+mod ring_merge;
 mod sync_stream;
 mod transport;
 mod withdrawal;
