@@ -1,6 +1,6 @@
 # Slice sizing and handoff
 
-Except for the last, these decisions came from reasoning about races, before the code ran.
+Except for the last two, these decisions came from reasoning about races, before the code ran.
 
 ## Withdrawing before anyone else is complete
 
@@ -41,3 +41,13 @@ it only ever cuts back to 3 times. The mean is 1 + ln 3 = 2.1, or a coverage of 
 Recovery first asked only the peers whose slices overlap the range. In a simulation in which all 8 holders restarted
 from disk images 6 s old, the range stayed `partial` for over 10 minutes: the recorded set named peers that were online
 but had released it, and they counted as missing. Recovery now asks every member of a recorded set.
+
+## No complete holder after a ring merge
+
+On real machines, some ranges had no complete holder for 150 to 170 s after a heal. A merge resets every holder at once,
+and the rule for a restarted network then waits 2 minutes for any recorded holder that is offline. That wait protects
+against holders that took writes while this peer was down. A peer that was complete until the merge was never down, so it
+now needs only the online holders.
+
+The first regression test passed without the change: on links without delay, the old code also completed in time. With
+80 ms links, the old code misses the test's 45 s limit and the new code meets it.
