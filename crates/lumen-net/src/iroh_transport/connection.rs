@@ -1,10 +1,15 @@
 //! [`Connection`] over an iroh connection.
 
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::FutureExt;
 use iroh::endpoint::{ConnectionError, RecvStream, SendStream, VarInt};
 use lumen_core::PeerId;
+use tokio::io::{AsyncRead, ReadBuf};
 
 use super::endpoint::{CONNECTION_WINDOW_BYTES, INITIAL_ROUND_TRIP_TIME};
 use crate::{ByteStream, Connection, NetError, StreamWriter, Traffic};
@@ -21,11 +26,31 @@ impl StreamWriter for SendStream {
     }
 }
 
+/// Reads the end of the stream on drop, if it has arrived. QUIC otherwise sends `STOP_SENDING`,
+/// which adds 2 datagrams to the 4 of a request.
+struct StreamReader(RecvStream);
+
+impl AsyncRead for StreamReader {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        AsyncRead::poll_read(Pin::new(&mut self.0), context, buffer)
+    }
+}
+
+impl Drop for StreamReader {
+    fn drop(&mut self) {
+        self.0.read(&mut [0]).now_or_never();
+    }
+}
+
 fn box_stream(
     result: Result<(SendStream, RecvStream), ConnectionError>,
 ) -> Result<ByteStream, NetError> {
     let (writer, reader) = result.map_err(|_| NetError::Closed)?;
-    Ok((Box::new(writer), Box::new(reader)))
+    Ok((Box::new(writer), Box::new(StreamReader(reader))))
 }
 
 #[async_trait]
