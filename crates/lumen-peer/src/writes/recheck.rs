@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use lumen_core::{ChunkState, IdPrefix};
 use lumen_store::{Store, StoreError};
+use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use super::QUORUM_MACHINE_COUNT;
@@ -27,6 +28,12 @@ const RENEWAL_AGE: Duration = Duration::from_secs(24 * 3600);
 /// The most IDs kept in memory between passes, and the most that a pass groups at once.
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
+/// A check costs about as much as a write, and after a ring merge or an overload all authors check
+/// at once. So the pauses between the neighborhoods of a pass add up to this.
+const PACING_DURATION: Duration = Duration::from_secs(180);
+const MAX_PACING_DELAY: Duration = Duration::from_secs(15);
+/// While the network is saturated, each pause grows by this many queuing delays.
+const PACING_QUEUING_DELAY_FACTOR: u32 = 10;
 
 /// The work of the next pass.
 #[derive(Default)]
@@ -116,7 +123,26 @@ async fn run_pass(node: &Arc<Node>) -> Result<(), StoreError> {
     Ok(())
 }
 
+/// Rechecks the ascending `ids`, one range of the size of a neighborhood at a time.
 async fn recheck_records(node: &Arc<Node>, ids: &[IdPrefix]) {
+    let range_length = node.membership.get_neighborhood().known_range.length();
+    let get_range_index = |id: &IdPrefix| u64::from(id.address()).checked_div(range_length);
+    let mut ranges = Vec::from_iter(
+        ids.chunk_by(|first, second| get_range_index(first) == get_range_index(second)),
+    );
+    // In address order, all authors would check the same holders at the same time.
+    node.environment.with_rng(|rng| ranges.shuffle(rng));
+    for (index, range_ids) in ranges.iter().enumerate() {
+        if index > 0 {
+            let delay = PACING_DURATION / ranges.len() as u32
+                + PACING_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay();
+            sleep(delay.min(MAX_PACING_DELAY)).await;
+        }
+        recheck_range(node, range_ids).await;
+    }
+}
+
+async fn recheck_range(node: &Arc<Node>, ids: &[IdPrefix]) {
     let records = {
         let index = node.store.get_index();
         let entries = ids.iter().filter_map(|id| index.get(id));

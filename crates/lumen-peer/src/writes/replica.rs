@@ -53,7 +53,9 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
         );
         return Ok(());
     };
-    sender.send_message(&Response::Accepted).await?;
+    if matches!(header.targets, Targets::All { .. }) {
+        sender.send_message(&Response::Accepted).await?;
+    }
     // Incompressible records grow by their length fields and the compression headers.
     let frame = receiver
         .receive_frame(header.content_bytes * 9 / 8 + 1024)
