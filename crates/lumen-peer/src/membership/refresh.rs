@@ -1,26 +1,23 @@
-//! Keeps the routing table fresh, and one connection open into each arc of the ring.
+//! Keeps the routing table fresh.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use lumen_core::{AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use lumen_net::PeerAddress;
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
 use super::Membership;
 use super::message::{Reply, Request};
 use super::record::create_connected_address;
-use super::routing::{
-    ARC_COUNT, MAX_SAMPLE_CONTACTS, get_arc_index, get_ring_distance, select_nearest,
-};
+use super::routing::{MAX_SAMPLE_CONTACTS, get_ring_distance, select_nearest};
 use super::search::QUERY_TIMEOUT;
 
 /// The first refresh waits this long, so that it does not compete with a catch-up.
 const INITIAL_DELAY: Duration = Duration::from_secs(3);
-/// Shorter than the time after which the connection pool closes an unused connection.
-const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// How often the loop checks whether a refresh is due.
+const CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// One sector is refreshed in each interval.
 const SECTOR_INTERVAL: Duration = Duration::from_secs(60);
 /// A sample comes from one of this many peers nearest to the middle of the sector.
@@ -58,9 +55,8 @@ pub(super) async fn run_refresh_loop(membership: Arc<Membership>) {
                 sector_index = (sector_index + 1) % sectors.len();
                 refresh_sector(&membership, sectors[sector_index]).await;
             }
-            join_all((0..ARC_COUNT).map(|arc_index| ping_arc(&membership, arc_index))).await;
         }
-        sleep(PING_INTERVAL).await;
+        sleep(CHECK_INTERVAL).await;
     }
 }
 
@@ -97,33 +93,5 @@ async fn refresh_sector(membership: &Membership, sector: AddressRange) {
                 }
             });
         }
-    }
-}
-
-/// Uses or opens a connection into one arc, so that the first hop of a look-up needs no handshake.
-async fn ping_arc(membership: &Membership, arc_index: u32) {
-    let own_position = membership.get_own_record().position();
-    if get_arc_index(own_position) == arc_index {
-        return;
-    }
-    // The order is the same at both ends, so two peers tend to choose the same connection.
-    let connected_id = (membership.network.get_connected_peers().into_iter())
-        .filter(|peer_id| get_arc_index(peer_id.position()) == arc_index)
-        .min_by_key(|peer_id| (peer_id.position() ^ own_position).reverse_bits());
-    let address = connected_id.map(create_connected_address).or_else(|| {
-        membership.update_state(|state| {
-            let routes = state
-                .iter_routes()
-                .filter(|route| get_arc_index(route.position) == arc_index);
-            let route = membership.environment.with_rng(|rng| routes.choose(rng))?;
-            Some(route.address.clone())
-        })
-    });
-    if let Some(address) = address
-        && let Err(NetError::Timeout) = membership
-            .send_request(&address, &Request::Ping, QUERY_TIMEOUT)
-            .await
-    {
-        membership.report_unreachable(address.peer_id);
     }
 }

@@ -14,8 +14,6 @@ const CELLS_PER_KNOWN_RANGE: u64 = 4;
 const MAX_CONTACT_AGE_SECONDS: i64 = 3600;
 /// A hop over an open connection saves a handshake, which is worth this factor in distance.
 const CONNECTED_DISTANCE_DIVISOR: u32 = 64;
-/// The ring is divided into this many arcs, and a peer keeps a connection into each.
-pub const ARC_COUNT: u32 = 8;
 /// The most contacts in a referral.
 pub const MAX_REFERRAL_CONTACTS: usize = 8;
 /// The most contacts in a sample of the routing table.
@@ -24,11 +22,6 @@ pub const MAX_SAMPLE_CONTACTS: usize = 64;
 /// The distance between two addresses along the shorter direction.
 pub fn get_ring_distance(first: Address, second: Address) -> u32 {
     first.wrapping_sub(second).min(second.wrapping_sub(first))
-}
-
-/// The arc of the ring, below [`ARC_COUNT`], that contains `position`.
-pub fn get_arc_index(position: Address) -> u32 {
-    position / (RING_LENGTH / u64::from(ARC_COUNT)) as u32
 }
 
 /// Ranks a candidate at `distance` from the target; the lowest rank is asked first. Candidates that

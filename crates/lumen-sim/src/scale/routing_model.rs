@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 use lumen_peer::membership::routing::{
-    ARC_COUNT, MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, RoutingTable, get_ring_distance,
+    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, RoutingTable, get_ring_distance,
     rank_candidate, select_nearest, select_spread,
 };
 use rand::rngs::Xoshiro256PlusPlus;
@@ -18,6 +18,8 @@ use rayon::prelude::*;
 
 use super::{HOURLY_CHURN, print_distribution};
 
+/// The rejected design with arc connections divides the ring into this many arcs.
+const ARC_COUNT: u32 = 8;
 const ROUND_TRIP_MS: u32 = 80;
 const HANDSHAKE_MS: u32 = 88;
 const HEDGE_DELAY_MS: u32 = 3 * ROUND_TRIP_MS;
