@@ -127,6 +127,12 @@ impl Network {
         self.state.pool.lock().get_connected_peers()
     }
 
+    /// Gives the open connections to `peer_id` the idle timeout of reused ones. It has an effect only
+    /// if both ends call it.
+    pub fn retain_connections(&self, peer_id: &PeerId) {
+        self.state.pool.lock().retain_connections(peer_id);
+    }
+
     /// `None` without an open connection.
     pub fn get_round_trip_time(&self, peer_id: &PeerId) -> Option<Duration> {
         let connection = self

@@ -15,6 +15,10 @@ use crate::{NetError, PeerAddress};
 
 /// Any connection is drained after this long without a stream.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(65);
+/// Most connections serve one look-up, write or catch-up and would then only exchange keep-alives.
+/// One that is not retained, and was not used after this age, is drained after this long without a
+/// stream.
+const TRANSIENT_PERIOD: Duration = Duration::from_secs(3);
 /// Beyond this count, the least recently used connections get [`SURPLUS_IDLE_TIMEOUT`].
 const TARGET_CONNECTIONS: usize = 24;
 const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -50,11 +54,17 @@ struct Entry {
     phase_started_at: Instant,
     /// Another connection to the same peer was active when this one became active.
     is_replacement: bool,
+    /// The connection is expected to be used again.
+    is_retained: bool,
 }
 
 impl Entry {
     fn is_active(&self) -> bool {
         self.phase == Phase::Active
+    }
+
+    fn is_transient(&self, last_used_at: Instant) -> bool {
+        !self.is_retained && last_used_at < self.phase_started_at + TRANSIENT_PERIOD
     }
 
     fn set_phase(&mut self, phase: Phase) {
@@ -177,6 +187,7 @@ impl Pool {
             phase: Phase::Unauthenticated,
             phase_started_at: Instant::now(),
             is_replacement: false,
+            is_retained: false,
         });
         Ok(())
     }
@@ -217,6 +228,12 @@ impl Pool {
         }
     }
 
+    pub fn retain_connections(&mut self, peer_id: &PeerId) {
+        for entry in self.connections.get_mut(peer_id).into_iter().flatten() {
+            entry.is_retained = true;
+        }
+    }
+
     /// Stops opening streams on `connection`.
     pub fn mark_draining(&mut self, connection: &Arc<PooledConnection>) {
         if let Some((entries, index)) = self.find_entry(connection)
@@ -245,6 +262,7 @@ impl Pool {
                     UNUSED_DIAL_TIMEOUT
                 }
                 count if count > SOFT_MAX_CONNECTIONS => Duration::ZERO,
+                _ if entry.is_transient(usage.last_used_at) => TRANSIENT_PERIOD,
                 count if count > TARGET_CONNECTIONS => SURPLUS_IDLE_TIMEOUT,
                 _ => IDLE_TIMEOUT,
             };

@@ -102,7 +102,10 @@ async fn new_connection_of_a_restarted_peer_is_preferred_and_survives_old_timeou
     request_echo(&survivor, &address).await.unwrap();
     assert_eq!(switch.count_open_connections(), 1);
 
+    survivor.retain_connections(&address.peer_id);
+    restarted.retain_connections(&get_address(&survivor).peer_id);
     sleep(Duration::from_secs(30)).await;
+    assert_eq!(switch.count_open_connections(), 1);
     survivor.disconnect_peer(&address.peer_id);
     assert_eq!(switch.count_open_connections(), 0);
 }
@@ -119,7 +122,9 @@ async fn pool_shrinks_to_the_most_recently_used_connections_and_then_to_those_in
         .await
         .unwrap();
     held_stream.sender.send_frame(b"").await.unwrap();
-    for count in [400, 24] {
+    // The second requests make the connections reused ones, before the first eviction.
+    for (count, delay_seconds) in [(400, 0), (400, 3), (24, 0)] {
+        sleep(Duration::from_secs(delay_seconds)).await;
         try_join_all(
             addresses[1..count]
                 .iter()
@@ -145,6 +150,21 @@ async fn pool_shrinks_to_the_most_recently_used_connections_and_then_to_those_in
 }
 
 #[tokio::test(start_paused = true)]
+async fn connection_that_is_used_once_closes_before_a_reused_one() {
+    let switch = Switch::new();
+    let client = switch.start_peer(0);
+    let [transient, reused] =
+        [1, 2].map(|number| get_address(&serve_echo(switch.start_peer(number))));
+    request_echo(&client, &transient).await.unwrap();
+    request_echo(&client, &reused).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    request_echo(&client, &reused).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(client.get_connected_peers(), [reused.peer_id]);
+    assert_eq!(switch.count_open_connections(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn frame_of_a_dropped_stream_survives_a_concurrent_eviction() {
     for offset_ms in (0..240).step_by(10) {
         let (switch, started_at) = (Switch::new(), Instant::now());
@@ -162,6 +182,8 @@ async fn frame_of_a_dropped_stream_survives_a_concurrent_eviction() {
             let accepted = timeout(Duration::from_secs(5), server.accept_stream()).await;
             let received = accepted.unwrap().unwrap().receiver.receive_frame(10).await;
             assert_eq!(received.unwrap(), frame, "offset_ms {offset_ms}");
+            client.retain_connections(&get_address(&server).peer_id);
+            server.retain_connections(&get_address(&client).peer_id);
             sleep_until(
                 started_at + EVICTION_TIME - 2 * LATENCY + Duration::from_millis(offset_ms),
             )

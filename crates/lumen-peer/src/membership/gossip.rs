@@ -22,6 +22,8 @@ const MIN_COALESCING_DELAY: Duration = Duration::from_millis(25);
 const MAX_COALESCING_DELAY: Duration = Duration::from_millis(500);
 const COALESCING_GROWTH_FACTOR: f64 = 1.5;
 const COALESCING_HALF_LIFE: Duration = Duration::from_secs(2);
+/// The bound on the extra coalescing delay of a saturated peer, which is twice its queuing delay.
+const MAX_SATURATION_DELAY: Duration = Duration::from_secs(3);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,10 +33,13 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let mut coalescing_delay = MIN_COALESCING_DELAY;
     loop {
         let address = truncate_address(membership.network.transport().get_local_address());
+        let queuing_delay = membership.network.get_queuing_delay();
+        let saturation_delay = MAX_SATURATION_DELAY.min(2 * queuing_delay);
         let (heartbeat_ids, pushes) = membership.update_state(|state| {
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
+            state.view.saturation_delay = saturation_delay;
             state.expire_timers();
             state
                 .links
@@ -60,7 +65,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             .div_f64(decay)
             .clamp(MIN_COALESCING_DELAY, MAX_COALESCING_DELAY);
         if signal.is_ok() {
-            sleep(coalescing_delay).await;
+            sleep(coalescing_delay + saturation_delay).await;
             coalescing_delay = coalescing_delay.mul_f64(COALESCING_GROWTH_FACTOR);
         }
     }
@@ -126,6 +131,7 @@ async fn send_heartbeat(
     let Reply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
     };
+    membership.network.retain_connections(&address.peer_id);
     Ok(membership.update_state(|state| {
         state
             .links

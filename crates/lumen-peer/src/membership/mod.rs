@@ -215,6 +215,9 @@ impl Membership {
         );
         let request = request.await.map_err(|_| NetError::Timeout)??;
         self.request_signal.notify_waiters();
+        if matches!(request, message::Request::Heartbeat { .. }) {
+            self.network.retain_connections(&stream.remote_id);
+        }
         let response = self.update_state(|state| {
             let reply = server::handle_request(state, stream.remote_id, request)?;
             state.last_message_at = state.now;

@@ -14,6 +14,8 @@ use super::record::{Fingerprint, MachineHash, SignedRecord};
 pub(super) const MAX_MEMBERS: usize = 2048;
 /// How long a suspected peer has to sign a newer record before it counts as offline.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pushes that carry a suspicion to its subject and the refutation back.
+const REFUTATION_HOP_COUNT: u32 = 8;
 /// How long the last record of an offline peer is kept to reject delayed copies of it.
 const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(300);
 /// How long a peer counts as joining. It enters the view of every neighbor within this time, so
@@ -117,6 +119,8 @@ pub(super) enum Transition {
 
 /// Every peer other than the own one that is relevant to `known_range`.
 pub(super) struct View {
+    /// How much longer than usual this peer, and presumably its neighbors, delay each push.
+    pub saturation_delay: Duration,
     own_position: Address,
     known_range: AddressRange,
     /// Keyed by the clockwise distance from `own_position`.
@@ -126,6 +130,7 @@ pub(super) struct View {
 impl View {
     pub fn new(own_position: Address) -> Self {
         Self {
+            saturation_delay: Duration::ZERO,
             own_position,
             known_range: AddressRange::EMPTY,
             members: BTreeMap::new(),
@@ -225,10 +230,11 @@ impl View {
 
     /// Applies the timeouts and returns the members that went offline.
     pub fn expire_members(&mut self, now: Instant) -> Vec<Member> {
+        let suspicion_timeout = SUSPICION_TIMEOUT + REFUTATION_HOP_COUNT * self.saturation_delay;
         let mut failed_members = Vec::new();
         self.members.retain(|_, member| {
             if member.liveness == Liveness::Suspected
-                && now >= member.changed_at + SUSPICION_TIMEOUT
+                && now >= member.changed_at + suspicion_timeout
             {
                 member.liveness = Liveness::Offline;
                 member.changed_at = now;

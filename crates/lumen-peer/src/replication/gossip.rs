@@ -43,7 +43,8 @@ pub(super) async fn run_gossip_loop(node: Arc<Node>) {
             &mut received_count,
             node.replication.get_status().records_received,
         );
-        interval = if has_sent || received_count > previous_count {
+        let has_transferred = has_sent || received_count > previous_count;
+        interval = if has_transferred && !node.network.is_saturated() {
             MIN_CYCLE_INTERVAL
         } else {
             MAX_CYCLE_INTERVAL.min(2 * interval)
