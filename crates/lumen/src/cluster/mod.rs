@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 /// The most peers that start at the same time.
 const MAX_CONCURRENT_STARTS: usize = 16;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -127,6 +128,15 @@ impl LocalCluster {
                 ..self.spec.build_peer_spec(index)
             });
             let peers = start_peers(specs.collect()).await?;
+            if self.peers.len() + peers.len() < final_count {
+                // A start takes far less CPU than its join, so unpaced starts overload the machine.
+                for peer in &peers {
+                    peer.wait_for_status(JOIN_TIMEOUT, |status| {
+                        status.state != ChunkState::Syncing
+                    })
+                    .await?;
+                }
+            }
             self.peers.extend(peers);
             if last_report.elapsed() >= PROGRESS_INTERVAL {
                 tracing::info!("started {} of {final_count} peers", self.peers.len());
