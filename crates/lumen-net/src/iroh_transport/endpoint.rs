@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use iroh::dns::DnsResolver;
 use iroh::endpoint::{
-    BindError, NetReportConfig, PortmapperConfig, QuicTransportConfig, VarInt, presets,
+    BindError, NetReportConfig, PortmapperConfig, QuicTransportConfig, QuicTransportConfigBuilder,
+    VarInt, presets,
 };
 use iroh::{Endpoint, RelayMap, RelayMode};
+use noq_proto::TransportConfig;
 use tokio::time::{Instant, sleep};
 
 use super::IrohOptions;
@@ -50,7 +52,7 @@ pub(super) async fn bind_endpoint(
             .alpns(vec![ALPN.to_vec()])
             .crypto_provider(create_crypto_provider())
             .ca_tls_config(create_relay_trust(relays.clone()))
-            .transport_config(create_transport_config(options))
+            .transport_config(configure_transport(options).build())
             .relay_mode(RelayMode::Custom(RelayMap::empty()))
             .clear_address_lookup()
             .portmapper_config(PortmapperConfig::Disabled)
@@ -76,7 +78,20 @@ pub(super) async fn bind_endpoint(
     }
 }
 
-fn create_transport_config(options: &IrohOptions) -> QuicTransportConfig {
+/// The settings of a dial without a relay, which yields a direct connection or none. They disable
+/// NAT traversal, whose probes would double the datagrams of such a connection: see
+/// `journal/datagram-budget.md`.
+pub(super) fn create_direct_dial_config(options: &IrohOptions) -> QuicTransportConfig {
+    // SAFETY: in iroh 1.7.0, the builder's only field is a `TransportConfig`, and `transmute` checks
+    // that the sizes are equal. The builder's own setter ignores the value 0.
+    unsafe {
+        let mut config: TransportConfig = std::mem::transmute(configure_transport(options));
+        config.max_remote_nat_traversal_addresses(0);
+        std::mem::transmute::<TransportConfig, QuicTransportConfigBuilder>(config).build()
+    }
+}
+
+fn configure_transport(options: &IrohOptions) -> QuicTransportConfigBuilder {
     let stream_window =
         (options.download_bytes_per_second.unwrap_or(u64::MAX) / STREAM_WINDOWS_PER_SECOND)
             .clamp(MIN_STREAM_WINDOW_BYTES.into(), STREAM_WINDOW_BYTES.into()) as u32;
@@ -92,7 +107,6 @@ fn create_transport_config(options: &IrohOptions) -> QuicTransportConfig {
         .stream_receive_window(stream_window.into())
         .receive_window(UNAUTHENTICATED_WINDOW_BYTES.into())
         .send_window(CONNECTION_WINDOW_BYTES.into())
-        .build()
 }
 
 /// The QUIC datagram bytes of `endpoint`, direct and relayed.

@@ -14,12 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use iroh::endpoint::{ConnectError, ConnectOptions, QuicTransportConfig};
 use iroh::{Endpoint, EndpointAddr, EndpointId, TransportAddr};
 use lumen_core::SecretKey;
 use tokio::sync::{Mutex, Notify, mpsc, watch};
 
 use self::connection::IrohConnection;
-use self::endpoint::{ALPN, bind_endpoint, read_traffic};
+use self::endpoint::{ALPN, bind_endpoint, create_direct_dial_config, read_traffic};
 pub use self::relay_server::{RelayOptions, RelayServer};
 use self::relay_table::RelayTable;
 use self::supervisor::Supervisor;
@@ -63,6 +64,7 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
     let (incoming_sender, incoming) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
     let transport = IrohTransport {
         last_address: describe_address(&endpoint, &relays).into(),
+        direct_dial_config: create_direct_dial_config(&options),
         binding,
         mode,
         relays: relays.clone(),
@@ -106,6 +108,7 @@ impl Binding {
 }
 
 struct IrohTransport {
+    direct_dial_config: QuicTransportConfig,
     binding: watch::Receiver<Binding>,
     last_address: parking_lot::Mutex<PeerAddress>,
     mode: watch::Sender<Mode>,
@@ -147,14 +150,22 @@ impl Transport for IrohTransport {
             .learn_relays(address.relay_urls.iter().take(MAX_RELAYS_PER_DIAL));
         self.relays.update_endpoint(&endpoint).await;
         let relay_urls = self.relays.rank_relays(&address.relay_urls);
-        let dial_through = |relay_count: usize| {
+        let dial_through = async |relay_count: usize| {
             let socket_addresses = address.socket_addresses.iter().take(MAX_SOCKET_ADDRESSES);
             let relay_urls = relay_urls.iter().take(relay_count).cloned();
             let destinations = socket_addresses
                 .copied()
                 .map(TransportAddr::Ip)
                 .chain(relay_urls.map(TransportAddr::Relay));
-            endpoint.connect(EndpointAddr::from_parts(endpoint_id, destinations), ALPN)
+            let destination = EndpointAddr::from_parts(endpoint_id, destinations);
+            let mut options = ConnectOptions::new();
+            if destination.relay_urls().next().is_none() {
+                options = options.with_transport_config(self.direct_dial_config.clone());
+            }
+            let connecting = endpoint
+                .connect_with_opts(destination, ALPN, options)
+                .await?;
+            Ok::<_, ConnectError>(connecting.await?)
         };
         // A peer that changed relays may have had no way to announce that.
         let fallback_dial = async {
