@@ -3,7 +3,7 @@
 use lumen_core::{Address, ChunkState, RecordId};
 
 use super::admission::get_admission_bounds;
-use super::timeline::{Interval, PeerTimeline, Timeline};
+use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, ReadOutcome, Report, WriteOutcome};
 
 const MIN_SAVED_PERCENT: u64 = 99;
@@ -80,9 +80,11 @@ fn is_savable(
             && peer.machine != author.machine
             && peer.is_healthy_throughout(interval)
     };
+    let holders = timeline.iter_possible_holders(address);
     author.is_healthy_throughout(interval)
         && !timeline.is_partitioned_during(interval)
-        && 1 + timeline.count_machines(|_, peer| is_usable_holder(peer)) >= REQUIRED_MACHINE_COUNT
+        && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
+            >= REQUIRED_MACHINE_COUNT
 }
 
 /// Every pending write is saved by the end, if its author ends online with an intact disk.
@@ -124,7 +126,7 @@ pub(super) fn check_final_reads(timeline: &Timeline, report: &mut Report) {
         } = &event.observation
             && *started_at >= load_ended_at.saturating_add(convergence_time)
             && timeline.get_peer(peer_id).is_online_throughout(interval)
-            && timeline.peers.values().any(|peer| {
+            && timeline.iter_possible_holders(id.address()).any(|peer| {
                 peer.is_online_throughout(interval)
                     && peer.has_record_at_end(id)
                     && peer

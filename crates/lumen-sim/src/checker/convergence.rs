@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use lumen_core::{Address, ChunkState, RecordId, Timestamp};
 
-use super::timeline::{Interval, PeerTimeline, RING_MERGE_TIME, RecordTimeline, Save, Timeline};
+use super::timeline::{
+    Interval, PeerTimeline, RING_MERGE_TIME, RecordTimeline, Save, Timeline,
+    count_distinct_machines,
+};
 use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
 
 /// A record is due at a peer that was online and covered its address throughout the last 10 minutes
@@ -84,6 +87,7 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
     }
 }
 
+/// `records` are in ID order.
 fn find_missing_records(
     peer: &PeerTimeline,
     inventory: &Inventory,
@@ -97,8 +101,15 @@ fn find_missing_records(
                 .all(|state| state.is_some())
             && !inventory.valid_ids.contains(id)
     };
-    records
-        .iter()
+    let find_index =
+        |address: u64| records.partition_point(|(id, _)| u64::from(id.address()) < address);
+    let first_slice = peer.slices.get_values(interval).take(1);
+    first_slice
+        .flat_map(|slice| slice.range().split_at_zero())
+        .flat_map(|range| {
+            let start = u64::from(range.start());
+            &records[find_index(start)..find_index(start + range.length())]
+        })
         .filter(is_missing)
         .map(|(id, _)| *id)
         .collect()
@@ -129,9 +140,9 @@ fn is_copy_online(
                 && (peer.has_record_at_end(id) || peer.has_lost_data_since(record.submitted_at))
         })
     };
-    timeline.peers.iter().any(|(peer_id, peer)| {
+    timeline.get_final_copies(id).iter().any(|peer_id| {
+        let peer = timeline.get_peer(peer_id);
         peer.is_online_at_end()
-            && peer.has_record_at_end(id)
             && (*peer_id != save.author_id
                 || get_final_state(peer, id.address()).is_some()
                 || count_possible_machines() < REQUIRED_MACHINE_COUNT)
@@ -156,9 +167,11 @@ pub(super) fn check_coverage(timeline: &Timeline, report: &mut Report) {
         .chain([0])
         .collect();
     for address in addresses {
-        let machine_count = timeline.count_machines(|_, peer| {
-            get_final_state(peer, address) >= Some(ChunkState::Partial) && peer.is_online_at_end()
-        });
+        let machine_count =
+            count_distinct_machines(timeline.iter_possible_holders(address).filter(|peer| {
+                get_final_state(peer, address) >= Some(ChunkState::Partial)
+                    && peer.is_online_at_end()
+            }));
         if machine_count < REQUIRED_MACHINE_COUNT {
             let time = timeline
                 .events

@@ -2,7 +2,7 @@
 
 use lumen_core::{PeerId, RecordId};
 
-use super::timeline::{Interval, Save, Timeline};
+use super::timeline::{Interval, Save, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
 
 /// Every `saved` response names replicas on 3 machines other than the author's.
@@ -20,8 +20,12 @@ pub(super) fn check_acknowledgements(timeline: &Timeline, report: &mut Report) {
         } = &event.observation
             && let WriteOutcome::Saved(replica_ids) = outcome
         {
-            let machine_count = timeline
-                .count_machines(|peer_id, _| peer_id == author_id || replica_ids.contains(peer_id));
+            let machine_count = count_distinct_machines(
+                replica_ids
+                    .iter()
+                    .chain([author_id])
+                    .filter_map(|peer_id| timeline.peers.get(peer_id)),
+            );
             if machine_count < REQUIRED_MACHINE_COUNT {
                 let message = format!(
                     "author {author_id:?} and replicas {replica_ids:?} of a saved write are on {machine_count} machines"
@@ -118,23 +122,19 @@ pub(super) fn check_survival(timeline: &Timeline, report: &mut Report) {
                 .get_peer(peer_id)
                 .has_lost_data_since(record.submitted_at)
         };
-        let message = if save.get_peer_ids().any(is_intact)
-            && !timeline
-                .peers
-                .values()
-                .any(|peer| peer.has_record_at_end(id))
-        {
-            format!("saved record {id:?} is on no disk")
-        } else if is_intact(&save.author_id)
-            && !timeline.get_peer(&save.author_id).has_record_at_end(id)
-        {
-            format!(
-                "saved record {id:?} is not on the intact disk of its author {:?}",
-                save.author_id
-            )
-        } else {
-            continue;
-        };
+        let message =
+            if save.get_peer_ids().any(is_intact) && timeline.get_final_copies(id).is_empty() {
+                format!("saved record {id:?} is on no disk")
+            } else if is_intact(&save.author_id)
+                && !timeline.get_peer(&save.author_id).has_record_at_end(id)
+            {
+                format!(
+                    "saved record {id:?} is not on the intact disk of its author {:?}",
+                    save.author_id
+                )
+            } else {
+                continue;
+            };
         report.add_violation(Property::Durability, save.time, message);
     }
 }

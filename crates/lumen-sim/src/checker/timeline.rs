@@ -13,6 +13,9 @@ use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
 /// Two rings merge within this time after a heal. Until then, the partition still has effects.
 pub(super) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 
+/// Holders are indexed by the address without this many low bits.
+const ADDRESS_BUCKET_BITS: u32 = 22;
+
 /// A closed time interval.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Interval {
@@ -126,6 +129,12 @@ impl PeerTimeline<'_> {
     }
 }
 
+pub(super) fn count_distinct_machines<'a>(
+    peers: impl Iterator<Item = &'a PeerTimeline<'a>>,
+) -> usize {
+    BTreeSet::from_iter(peers.map(|peer| peer.machine)).len()
+}
+
 pub(super) struct Partition<'a> {
     /// From the start until the rings have had time to merge.
     pub interval: Interval,
@@ -170,6 +179,10 @@ pub(super) struct Timeline<'a> {
     pub load_ended_at: Option<Timestamp>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
+    /// The peers whose slice ever overlapped each address bucket.
+    holders_by_bucket: BTreeMap<Address, Vec<PeerId>>,
+    /// The peers whose last inventory has each record.
+    final_copies: BTreeMap<RecordId, Vec<PeerId>>,
 }
 
 impl<'a> Timeline<'a> {
@@ -178,7 +191,58 @@ impl<'a> Timeline<'a> {
         events.sort_by_key(|event| event.time);
         let mut timeline = Self::default();
         events.iter().for_each(|event| timeline.add_event(event));
+        timeline.build_indexes();
         Self { events, ..timeline }
+    }
+
+    fn build_indexes(&mut self) {
+        for (peer_id, peer) in &self.peers {
+            let slices = peer.slices.get_values(Interval::from_start(Timestamp::MIN));
+            let ranges = slices.flat_map(|slice| slice.range().split_at_zero());
+            let bucket_bounds: BTreeSet<_> = ranges
+                .map(|range| {
+                    [range.start(), range.end().wrapping_sub(1)]
+                        .map(|address| address >> ADDRESS_BUCKET_BITS)
+                })
+                .collect();
+            for bucket in BTreeSet::from_iter(
+                bucket_bounds
+                    .into_iter()
+                    .flat_map(|[first, last]| first..=last),
+            ) {
+                self.holders_by_bucket
+                    .entry(bucket)
+                    .or_default()
+                    .push(*peer_id);
+            }
+            for id in peer
+                .inventories
+                .last()
+                .into_iter()
+                .flat_map(|(_, inventory)| &inventory.valid_ids)
+            {
+                self.final_copies.entry(*id).or_default().push(*peer_id);
+            }
+        }
+    }
+
+    /// A superset of the peers whose slice ever contained `address`.
+    pub fn iter_possible_holders(
+        &self,
+        address: Address,
+    ) -> impl Iterator<Item = &PeerTimeline<'a>> {
+        let peer_ids = self
+            .holders_by_bucket
+            .get(&(address >> ADDRESS_BUCKET_BITS));
+        peer_ids
+            .into_iter()
+            .flatten()
+            .map(|peer_id| self.get_peer(peer_id))
+    }
+
+    /// The peers that have the record `id` at the end.
+    pub fn get_final_copies(&self, id: &RecordId) -> &[PeerId] {
+        self.final_copies.get(id).map_or(&[], Vec::as_slice)
     }
 
     /// A peer that the history does not mention is never online and has an empty machine name.
@@ -192,10 +256,7 @@ impl<'a> Timeline<'a> {
             .peers
             .iter()
             .filter(|(peer_id, peer)| predicate(peer_id, peer));
-        peers
-            .map(|(_, peer)| peer.machine)
-            .collect::<BTreeSet<_>>()
-            .len()
+        count_distinct_machines(peers.map(|(_, peer)| peer))
     }
 
     pub fn get_partitions(&self, interval: Interval) -> impl Iterator<Item = &Partition<'a>> {
