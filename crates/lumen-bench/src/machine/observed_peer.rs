@@ -85,7 +85,7 @@ impl<'a> ObservedPeer<'a> {
 
     /// Starts the process. Without a ticket, it founds the network.
     pub async fn start_process(&mut self) -> anyhow::Result<()> {
-        self.spec.ticket = self.collect_tickets().await;
+        self.spec.ticket = self.choose_ticket().await;
         let started_at = get_true_time();
         let process = self
             .process
@@ -102,17 +102,28 @@ impl<'a> ObservedPeer<'a> {
         self.record_online(started_at).await
     }
 
-    /// A peer that first starts under load also gets a new ticket, because the founder may be gone.
-    async fn collect_tickets(&self) -> Option<String> {
+    /// A new peer is invited by one of its machine that has joined. The contacts of the machine's
+    /// ticket may be gone, and each of them can take only about 10 joins per second on a shared core.
+    async fn choose_ticket(&self) -> Option<String> {
         let ticket = self.machine.ticket.get()?;
-        if self.peer_id.is_none()
-            && get_true_time() > self.machine.arguments.plan.get_load_start()
-            && let Some((_, client)) = self.machine.choose_peer(|_| 0)
-            && let Ok(Ok(new_ticket)) = timeout(TICKET_TIMEOUT, client.create_ticket()).await
-        {
-            return Some(format!("{ticket},{new_ticket}"));
+        if self.peer_id.is_some() {
+            return Some(self.spec.ticket.as_ref().unwrap_or(ticket).clone());
         }
-        Some(ticket.clone())
+        let online_peers = self.machine.online_peers.borrow().clone();
+        let invitation = async {
+            for (_, client) in online_peers.values().rev() {
+                if client
+                    .get_status()
+                    .await
+                    .is_ok_and(|status| status.neighbor_count > 0)
+                {
+                    return client.create_ticket().await.ok();
+                }
+            }
+            None
+        };
+        let invitation = timeout(TICKET_TIMEOUT, invitation).await.ok().flatten();
+        Some(invitation.unwrap_or_else(|| ticket.clone()))
     }
 
     pub fn kill_process(&mut self) -> anyhow::Result<()> {
