@@ -19,6 +19,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(65);
 /// One that is not retained, and was not used after this age, is drained after this long without a
 /// stream.
 const TRANSIENT_PERIOD: Duration = Duration::from_secs(3);
+/// A connection is retained if the previous one to its peer was drained this recently.
+const REDIAL_PERIOD: Duration = Duration::from_secs(15);
 /// Beyond this count, the least recently used connections get [`SURPLUS_IDLE_TIMEOUT`].
 const TARGET_CONNECTIONS: usize = 24;
 const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -100,6 +102,8 @@ pub(crate) struct Pool {
     /// Each peer's connections, ordered by their latest evidence of liveness: the last is preferred.
     connections: BTreeMap<PeerId, Vec<Entry>>,
     dials: Vec<Dial>,
+    /// When each peer's connection began to drain, within [`REDIAL_PERIOD`].
+    drained_peers: BTreeMap<PeerId, Instant>,
     pub is_paused: bool,
     pub is_closed: bool,
 }
@@ -187,7 +191,7 @@ impl Pool {
             phase: Phase::Unauthenticated,
             phase_started_at: Instant::now(),
             is_replacement: false,
-            is_retained: false,
+            is_retained: self.drained_peers.contains_key(&connection.remote_id),
         });
         Ok(())
     }
@@ -247,6 +251,8 @@ impl Pool {
     pub fn evict_connections(&mut self) -> Vec<Arc<PooledConnection>> {
         self.close_matching(Entry::is_expired);
         self.dials.shrink_to_fit();
+        self.drained_peers
+            .retain(|_, time| time.elapsed() < REDIAL_PERIOD);
         let entries = self.connections.values_mut().flatten();
         let mut active: Vec<_> = entries
             .filter(|entry| entry.is_active())
@@ -282,9 +288,13 @@ impl Pool {
     pub fn close_connection(&mut self, connection: &Arc<PooledConnection>) {
         connection.transport.close();
         if let Some((entries, index)) = self.find_entry(connection) {
-            entries.remove(index);
+            let entry = entries.remove(index);
             if entries.is_empty() {
                 self.connections.remove(&connection.remote_id);
+            }
+            if entry.phase == Phase::Draining && self.drained_peers.len() < MAX_CONNECTIONS {
+                self.drained_peers
+                    .insert(connection.remote_id, entry.phase_started_at);
             }
         }
     }

@@ -107,7 +107,10 @@ async fn silent_connections_are_bounded_expire_and_do_not_exclude_members() {
     join_all(mocks.iter().map(|mock| mock.connect(&address))).await;
     assert_eq!(switch.count_open_connections(), 256);
     assert_eq!(server.get_connected_peers(), []);
-    request_echo(&switch.start_peer(3), &address).await.unwrap();
+    let member = switch.start_peer(3);
+    request_echo(&member, &address).await.unwrap();
+    member.retain_connections(&address.peer_id);
+    server.retain_connections(&get_address(&member).peer_id);
     sleep(Duration::from_secs(15)).await;
     assert_eq!(switch.count_open_connections(), 1);
 }

@@ -72,6 +72,8 @@ async fn simultaneous_dials_converge_on_one_connection() {
         request_echo(&second, &addresses[0])
     )
     .unwrap();
+    first.retain_connections(&addresses[1].peer_id);
+    second.retain_connections(&addresses[0].peer_id);
     for _ in 0..20 {
         request_echo(&first, &addresses[1]).await.unwrap();
         request_echo(&second, &addresses[0]).await.unwrap();
@@ -162,6 +164,10 @@ async fn connection_that_is_used_once_closes_before_a_reused_one() {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(client.get_connected_peers(), [reused.peer_id]);
     assert_eq!(switch.count_open_connections(), 1);
+
+    request_echo(&client, &transient).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(switch.count_open_connections(), 2, "a redial is retained");
 }
 
 #[tokio::test(start_paused = true)]
