@@ -42,6 +42,13 @@ is now multiplied while that many are active. Over 16 seeds:
 | 2 | 5.2 s | 5.5 s | 2 | 59.7 MB |
 | 4 (chosen) | 5.1 s | 5.3 s | 0 | 58.7 MB |
 
+## Catch-up under a download limit
+
+A round counted the wait in its own limiter as a stall of the source. For 6.7 MB from 11 sources at 200 kB/s, a peer needed 118 s and
+received 22 MB. With catch-up aware of throttling (8eee793), it needs 39 s and 6.9 MB. At 20 kB/s the simulated peer still stores
+nothing in 1,500 s, probably because simulated stream windows do not shrink under a limit. Real processes at that limit fetched 2.0 MB
+from 11 sources with 2.5 MB received and no failed round (one run).
+
 ## Not changed
 
 These were judged by reading only.
