@@ -55,7 +55,8 @@ These were judged by reading only.
 
 - **`not_found` just after a small group's partition heals.** The larger side lost too few machines to suspect a partition, and
   cannot know of the heal before the rings merge. The window then lasts until handoff or the author's recheck delivers the record.
-  Handoff treats one holder range after another, so for many scattered records in a large ring it can exceed 2 minutes.
+  Handoff treated one holder range after another. It now works on 8 arcs of the ring at once (gain not measured); for many
+  scattered records in a large ring, the window can still exceed 2 minutes.
 - **A physically full disk cannot delete.** Tombstones, the slice state and compaction all need space. The records reach their new
   holders first, so nothing is lost. A fix needs a preallocated reserve of one log file, up to 64 MiB per peer.
 - **A peer whose disk fills stays `complete`.** It acknowledges no new record, and its rounds fail, so it stops confirming absence

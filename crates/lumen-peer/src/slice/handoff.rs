@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, ChunkState, IdPrefix};
+use futures::future::join_all;
+use lumen_core::{AddressRange, ChunkState, IdPrefix, RING_LENGTH};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use rand::seq::SliceRandom;
@@ -24,7 +25,10 @@ use crate::replication::{RoundKind, run_round};
 const HANDOFF_INTERVAL: Duration = Duration::from_secs(20);
 /// Lets a withdrawal reach the neighbors, and coalesces slice changes, before a pass starts.
 const SETTLING_DELAY: Duration = Duration::from_secs(1);
-const MAX_BATCH_RECORD_COUNT: usize = 65_536;
+/// The parts of the ring that are handed off side by side. A peer of a small cut-off group holds
+/// replicas for the whole ring, which nobody else can read until they are delivered.
+const CONCURRENT_ARC_COUNT: u64 = 8;
+const MAX_BATCH_RECORD_COUNT: usize = 16_384;
 const LEAVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What remains before a peer can leave. Both counts are zero once it can.
@@ -53,9 +57,11 @@ pub(super) async fn run_handoff_loop(node: Arc<Node>) {
             && node.membership.get_neighborhood().is_known
             && node.store.get_index().count_range(outside) > 0
         {
-            for range in outside.split_at_zero() {
-                Box::pin(hand_off_range(&node, range, version)).await;
-            }
+            let arc_length = RING_LENGTH / CONCURRENT_ARC_COUNT;
+            let arcs = (0..CONCURRENT_ARC_COUNT)
+                .map(|index| AddressRange::new((index * arc_length) as u32, arc_length));
+            let ranges = arcs.flat_map(|arc| arc.intersect(outside));
+            join_all(ranges.map(|range| hand_off_range(&node, range, version))).await;
         }
     }
 }
@@ -169,12 +175,12 @@ async fn delete_replicas(
         if state.chunks.has_grown_since(version) {
             return Ok(());
         }
-        state.is_deleting = true;
+        state.running_deletion_count += 1;
     }
     let result = node
         .run_store_job(move |store| store.delete_records(&ids))
         .await;
-    node.slice.lock_state().is_deleting = false;
+    node.slice.lock_state().running_deletion_count -= 1;
     let deleted_count = result?;
     tracing::debug!(deleted_count, "handed off");
     Ok(())

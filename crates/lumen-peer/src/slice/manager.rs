@@ -60,8 +60,8 @@ pub(super) struct SliceState {
     pub reach_reduced_at: Instant,
     pub chunks: ChunkTable,
     pub is_leaving: bool,
-    /// Set while handed-off records are deleted. Growth waits, or it could count them as present.
-    pub is_deleting: bool,
+    /// Growth waits for deletions of handed-off records, or it could count those as present.
+    pub running_deletion_count: usize,
     pub has_possible_loss: bool,
     /// The ranges that nothing but ring merges has reset since they were complete.
     pub complete_before_merge: RingMap<()>,
@@ -115,7 +115,7 @@ impl SliceManager {
             reach_reduced_at: Instant::now(),
             chunks: ChunkTable::default(),
             is_leaving: false,
-            is_deleting: false,
+            running_deletion_count: 0,
             has_possible_loss: false,
             complete_before_merge: RingMap::default(),
             epoch: membership.get_neighborhood().epoch,

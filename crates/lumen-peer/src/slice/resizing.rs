@@ -202,7 +202,7 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         reach,
         is_syncing,
     });
-    let mut new_length = if state.is_deleting {
+    let mut new_length = if state.running_deletion_count > 0 {
         length
     } else {
         length.max(target_length)
