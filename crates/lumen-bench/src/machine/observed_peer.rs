@@ -109,21 +109,31 @@ impl<'a> ObservedPeer<'a> {
         if self.peer_id.is_some() {
             return Some(self.spec.ticket.as_ref().unwrap_or(ticket).clone());
         }
-        let online_peers = self.machine.online_peers.borrow().clone();
-        let invitation = async {
-            for (_, client) in online_peers.values().rev() {
-                if client
-                    .get_status()
-                    .await
-                    .is_ok_and(|status| status.neighbor_count > 0)
-                {
-                    return client.create_ticket().await.ok();
-                }
+        loop {
+            if let Ok(Some(invitation)) = timeout(TICKET_TIMEOUT, self.request_invitation()).await {
+                return Some(invitation);
             }
-            None
-        };
-        let invitation = timeout(TICKET_TIMEOUT, invitation).await.ok().flatten();
-        Some(invitation.unwrap_or_else(|| ticket.clone()))
+            if self.slot_index == 0
+                || get_true_time() > self.machine.arguments.plan.get_load_start()
+            {
+                return Some(ticket.clone());
+            }
+            tokio::time::sleep(SAMPLING_INTERVAL).await;
+        }
+    }
+
+    async fn request_invitation(&self) -> Option<String> {
+        let online_peers = self.machine.online_peers.borrow().clone();
+        for (_, client) in online_peers.values().rev() {
+            if client
+                .get_status()
+                .await
+                .is_ok_and(|status| !status.slice.is_empty())
+            {
+                return client.create_ticket().await.ok();
+            }
+        }
+        None
     }
 
     pub fn kill_process(&mut self) -> anyhow::Result<()> {
