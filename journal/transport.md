@@ -59,6 +59,7 @@ One stream from one 100 Mbit/s source, BBRv3:
 
 The guess that a larger window is always faster was wrong: without loss it lets BBR overrun the queue (up to 1.23
 bytes sent per payload byte, against 1.03). Each blocked stream also holds its window in memory.
+The window is now 512 KiB, which saved 23 MiB in a catch-up on loopback (catch-up-memory.md).
 
 ## Rate limits
 

@@ -169,15 +169,17 @@ fn full_disk_never_reports_complete() {
 
 #[test]
 fn download_limit_causes_no_repeated_transfer() {
-    run_simulation(7, async |simulation| {
-        let fixture = Fixture::create(simulation, 3000).await;
-        fixture
-            .returning
-            .configure(|config| config.limits.download_bytes_per_second = Some(200_000));
-        let peer = fixture.returning.start().await;
-        fixture.wait_for_catch_up().await;
-        assert!(peer.get_status().bytes_received < 3000 * 4600);
-    });
+    for (limit, record_count) in [(200_000, 3000), (20_000, 200)] {
+        run_simulation(7, async |simulation| {
+            let fixture = Fixture::create(simulation, record_count).await;
+            fixture
+                .returning
+                .configure(|config| config.limits.download_bytes_per_second = Some(limit));
+            let peer = fixture.returning.start().await;
+            fixture.wait_for_catch_up().await;
+            assert!(peer.get_status().bytes_received < record_count as u64 * 4400 + 200_000);
+        });
+    }
 }
 
 #[test]
