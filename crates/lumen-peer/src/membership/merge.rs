@@ -23,6 +23,11 @@ const ROUNDS_PER_CONTACT_PROBE: usize = 4;
 const ROUNDS_PER_DISTANT_PROBE: usize = 60;
 /// A large network as a whole probes a permanent contact about every 5 s.
 const PERMANENT_PROBE_FACTOR: f64 = 0.125;
+/// A peer that knows this much of the ring may hold the only surviving address of another ring, so
+/// it probes every stored contact. In a larger ring, many peers share each contact.
+const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
+const ROUNDS_PER_SWEEP: usize = 24;
+const ROUNDS_PER_SWEEP_IN_PARTITION: usize = 8;
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;
 
@@ -110,6 +115,17 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
         {
             let permanent = contacts.from_tickets.iter().chain(&contacts.public);
             addresses.extend(select_in_rotation(state, permanent, cycle));
+        }
+        if state.view.known_range().length() >= MIN_KNOWN_LENGTH_FOR_SWEEP {
+            let period = if is_partition_suspected {
+                ROUNDS_PER_SWEEP_IN_PARTITION
+            } else {
+                ROUNDS_PER_SWEEP
+            };
+            addresses.extend(contacts.list_seeds().into_iter().filter(|address| {
+                usize::from(address.peer_id.0[0]) % period == round % period
+                    && !state.view.is_online(address.peer_id)
+            }));
         }
         if round.is_multiple_of(ROUNDS_PER_DISTANT_PROBE) {
             let route = environment.with_rng(|rng| state.table.iter().choose(rng));
