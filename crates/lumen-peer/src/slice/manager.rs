@@ -22,6 +22,9 @@ const STATE_FILE: &str = "slice";
 const FORMAT_VERSION: u16 = 2;
 /// How recently an address must have been reconciled to confirm the absence of a record.
 const MAX_RECONCILIATION_AGE: Duration = Duration::from_secs(300);
+/// How far a round's time bound may lie before its start. With clocks 4 minutes off either way, two
+/// medians can differ by 8 minutes, which puts the bound 3 minutes in the past.
+const MAX_TIME_BOUND_LAG: Duration = Duration::from_secs(210);
 /// With fewer neighbors than this, peers cannot agree on network time.
 const MIN_NEIGHBORS_FOR_NETWORK_TIME: usize = 3;
 
@@ -196,7 +199,7 @@ impl SliceManager {
             .membership
             .get_network_time()
             .saturating_sub(version.time.elapsed());
-        if outcome.time_bound < started_at
+        if outcome.time_bound < started_at.saturating_sub(MAX_TIME_BOUND_LAG)
             && self.membership.get_neighborhood().neighbors.len() >= MIN_NEIGHBORS_FOR_NETWORK_TIME
         {
             tracing::debug!(
