@@ -57,6 +57,9 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
                     id,
                     save,
                 };
+                if miss.is_record_destroyed() {
+                    continue;
+                }
                 if miss.is_excused() {
                     report.excused_read_count += 1;
                 } else {
@@ -88,6 +91,23 @@ struct Miss<'a> {
 }
 
 impl Miss<'_> {
+    /// Whether the absence is true: faults hit all 4 original disks, and no disk has the record.
+    fn is_record_destroyed(&self) -> bool {
+        let interval = Interval::new(
+            self.timeline.records[self.id].submitted_at,
+            self.interval.end,
+        );
+        self.save.get_peer_ids().all(|peer_id| {
+            self.timeline
+                .get_peer(peer_id)
+                .has_lost_data_during(interval)
+        }) && !self
+            .timeline
+            .peers
+            .values()
+            .any(|peer| peer.has_record_at_end(self.id))
+    }
+
     /// The one exception: every copy is beyond a partition that cannot be told from churn.
     fn is_excused(&self) -> bool {
         let is_out_of_reach = |peer_id| {

@@ -155,6 +155,10 @@ impl<'a> Cluster<'a> {
             self.simulation
                 .record_observation(Observation::PeerFailed { message });
         }
+        // An erased peer has a new ID but keeps its lowered quota.
+        if self.impaired_peers.borrow().contains(&peer.index()) {
+            self.mark_disk_impaired(peer);
+        }
     }
 
     /// Starts each of `peers` after its own random delay in `seconds`.

@@ -33,7 +33,7 @@ impl ContactGraph {
             [peer, contact]
                 .iter()
                 .all(|side| side.process().started_at <= *seen_at)
-                || is_contact_stored(peer, contact_id)
+                || is_contact_stored(peer, contact)
         })
     }
 
@@ -55,15 +55,21 @@ impl ContactGraph {
     }
 }
 
-/// Whether the contacts file of `peer` has an intact copy and names `contact_id`.
-fn is_contact_stored(peer: &SimulatedPeer, contact_id: PeerId) -> bool {
+/// Whether the contacts file of `peer` has an intact copy with the current address of `contact`.
+fn is_contact_stored(peer: &SimulatedPeer, contact: &SimulatedPeer) -> bool {
+    let mut encoded_address = Vec::new();
+    postcard::to_extend(
+        &(contact.peer_id(), vec![contact.address()]),
+        &mut encoded_address,
+    )
+    .expect("an address serializes");
     let image = peer.disk().clone_image();
     // An intact copy gives a version error, because no format has version 0.
     let result = StateFiles::new(image.mount()).read_value::<()>("contacts", 0);
     matches!(result, Err(StoreError::UnsupportedVersion { .. }))
         && image.read_files()["contacts.state"]
-            .array_windows()
-            .any(|bytes| *bytes == contact_id.0)
+            .windows(encoded_address.len())
+            .any(|bytes| bytes == encoded_address)
 }
 
 pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
