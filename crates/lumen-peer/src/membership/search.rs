@@ -16,7 +16,7 @@ use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, s
 use super::view::MAX_MEMBERS;
 
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_PARALLEL_QUERIES: usize = 8;
+const MAX_PARALLEL_QUERIES: usize = 12;
 /// The routes nearest to the target with which a search starts.
 const INITIAL_ROUTE_COUNT: usize = 16;
 /// A query on a new connection takes 2.2 round trips. After 3, a further peer is asked.
