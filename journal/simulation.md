@@ -41,7 +41,7 @@ it: a withdrawal itself waits for 4 complete holders, so no sampled record fell 
 
 The aim was 1 to 2 CPU-seconds per seed. The first profile was flat: libc 19% (mostly malloc), Ed25519 15%, tokio 12%, BLAKE3 8%, the
 simulated network 6%. With mimalloc, 11 fixed seeds took 19.7 CPU-seconds instead of 28.5 (one run each on a loaded machine, with other
-commits in between). The mean over 100 consecutive seeds is 2.5 s, so the aim is missed. Caching signature verdicts across peers could
+commits in between). The mean over 9,375 seeds is 3.1 s, so the aim is missed. Caching signature verdicts across peers could
 save at most 15% and would change the code under test, so it was not built.
 
 ## Bugs in the product
@@ -50,8 +50,14 @@ save at most 15% and would change the code under test, so it was not built.
 |---|---|---|---|
 | 1306 | Holders never got a saved record | Disabling push also disabled the author's recheck. All 3 replicas stopped 6 s after the save. | The recheck always runs. Without push it only restores the quorum. |
 | 11, 173, 740 | A range stayed `partial` with every peer online, which blocks handoff and `not_found` for 24 hours | Holders that left or lowered their quotas at one instant each counted the others' old records, and all withdrew the range with its history. | No history is withdrawn for 3 s after the own reach falls. 14 of 30 such seeds were affected before, and 0 after. |
+| 224 | A peer was found 713 s after a heal | Contacts were probed one per 40 s or slower, and former neighbors never, so a single surviving address went unused. | A peer that knows a quarter of the ring probes every stored contact within 4 minutes, or 80 s while it suspects a partition. The seed then converges in 203 s. |
+| 7600 | A peer stayed `syncing` for good | Half of the clocks were about 4 minutes slow and the others fast. Its median fell in the fast half, so every round's time bound lay in its past and the round did not count. | The bound may lag by 210 s. |
 
-The second bug broke no promise. It was found by temporarily requiring every chunk to end `complete`. That is not a predicate,
+Probing only the contacts inside the known range would be cheaper, but left seed 224 failing. The full sweep costs about 1.8 kB/s per 60
+dead contacts (arithmetic), in networks of up to a few hundred peers. It also exposed a look-up whose 8 best candidates were all dead and
+filled its parallel queries for 4 s; the limit is now 12.
+
+The withdrawal bug broke no promise. It was found by temporarily requiring every chunk to end `complete`. That is not a predicate,
 because a range rightly stays `partial` when most of its holders are gone.
 
 ## Bugs in the tests
@@ -65,3 +71,16 @@ because a range rightly stays `partial` when most of its holders are gone.
 | 192 | A resumed peer never reconnected | The connection pool was suspected first. In fact a canceled shutdown had closed the network without ending the process. | The shutdown task ends its own process. |
 | 117, 685, 2654, 3869, 4255 | Agreeing rounds of 17 to 65 kB | The count covers the whole connection. A per-stream trace showed one round trip, and a concurrent stream of 15 to 61 kB. | A round is judged only if no other stream carried data; 8 rounds are tried instead of 4. |
 | Unrecorded | Campaigns slowed down without any failure | The load awaited a response from a peer that stayed suspended until the load ended. Such seeds occupied one thread after another, so the first large campaign covered an unknown part of its 4,800 seeds. | Suspensions end with the fault phase, and a run has a limit in virtual time. |
+| 54 and 11 more | Savable writes failed | An erased peer kept its lowered quota, but its new ID was not marked as impaired. | It is marked again at each start. |
+| 1662, 5874, 8493, 9465 | Rings never merged | A contacts file had the peer ID, but with an earlier address. | The stored address must be the current one. |
+| 8736 | `not_found` for an old record | Faults had erased every copy, so the answer was true. | Not a violation if all 4 original disks were hit and no disk has the record. |
+
+## The campaign at `2323aa6`
+
+Of 16 ranges of 625 seeds, one was stopped by a time limit after at least 600 had started. In all, 19 seeds failed. Any code change
+gives a seed a different run, so the fixes were applied to that commit, with the contact sweep enabled only from the end of the
+faults. All 19 then passed. The whole campaign was not repeated.
+
+Seeds 2335 and 8110 passed with a convergence time of 600 s. In 2335, the only online copies of 4 records were at authors that had
+finished rechecking, while 7 other copies were offline. P2 does not cover that, but the scenario waits for such records before it
+inspects a disk, so the time is only an upper bound.
