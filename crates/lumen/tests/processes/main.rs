@@ -3,6 +3,7 @@
 mod api;
 mod cluster_commands;
 mod commands;
+mod compatibility;
 mod import_export;
 mod invalid_input;
 mod promises;

@@ -1,0 +1,69 @@
+//! Data directories written by earlier releases. Never regenerate them. Their keys are for tests only.
+
+use anyhow::Result;
+use lumen::api::WriteStatus;
+use lumen::cluster::{PeerProcess, PeerSpec};
+
+use crate::support::BINARY;
+
+/// The peer was killed with two records in its index snapshot and a pending write after it.
+#[tokio::test]
+async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let data_directory = directory.path().join("peer");
+    std::fs::create_dir(&data_directory)?;
+    for entry in std::fs::read_dir(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/data/release-0.1.0"
+    ))? {
+        let entry = entry?;
+        std::fs::copy(entry.path(), data_directory.join(entry.file_name()))?;
+    }
+    let peer = PeerProcess::start(PeerSpec::new(BINARY, data_directory, "machine-1")).await?;
+
+    let status = peer.client().get_status().await?;
+    assert_eq!(
+        status.peer_id.to_string(),
+        "642bd26f8c8d963ca7df5d43fa847dde2f461357df941d0f766a4b54f991e4b5"
+    );
+    assert_eq!(
+        status.author.to_string(),
+        "2766627b0734f1b23183d048110a1ebe2a3570342dce061d8d3ab6d05347f637"
+    );
+    assert_eq!(
+        (
+            status.record_count,
+            status.pending_write_count,
+            status.store.damaged_record_count
+        ),
+        (3, 1, 0)
+    );
+    let expected_records = [
+        (
+            "740eabc66f421830cb289ac7ed6ca3e692761ec861c0b82a98f774afa2b65a4e",
+            "saved",
+            Some(WriteStatus::Saved),
+        ),
+        (
+            "da6d931204713a8b3b9ee77be22ce0664d9e0e66fa1311c2582a3de26ad01472",
+            "replica",
+            None,
+        ),
+        (
+            "7d6ee9dc623ae177c4b4cda43adeb4ec3d39880b462b93c955f536c7c083ac5c",
+            "pending",
+            Some(WriteStatus::Pending),
+        ),
+    ];
+    for (id, expected_payload, expected_status) in expected_records {
+        let record = peer.client().read_local_record(id.parse()?).await?;
+        assert_eq!(record.unwrap().payload(), expected_payload.as_bytes());
+        let write_result = peer.client().get_write_result(id.parse()?).await?;
+        assert_eq!(write_result.map(|result| result.status), expected_status);
+    }
+    let ticket: lumen_net::Ticket = peer.client().create_ticket().await?.parse()?;
+    assert!(ticket.contacts.len() > 1, "the stored contacts are lost");
+    let log = std::fs::read_to_string(peer.spec.get_log_path())?;
+    assert!(!log.contains("unreadable"), "{log}");
+    Ok(())
+}
