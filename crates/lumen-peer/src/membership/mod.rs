@@ -29,6 +29,7 @@ mod view;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use extent::MAX_REQUIRED_PEERS;
 use futures::future::join_all;
 pub use holders::{Freshness, Holders};
 use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};

@@ -19,7 +19,7 @@ use super::sizing::{
     SizingInput, Successor, compute_chunk_length, compute_reach, compute_required_length,
     round_outward,
 };
-use crate::membership::{Neighborhood, PeerRecord};
+use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use crate::node::Node;
 
 /// Coalesces bursts of neighborhood changes.
@@ -207,10 +207,21 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     } else {
         length.max(target_length)
     };
+    // A view of the maximum size never extends to the holders beyond it, so waiting for them would
+    // keep the slice forever. Handoff still deletes nothing before they have confirmed it.
+    let successor_count = (neighborhood.neighbors.iter())
+        .filter(|peer| u64::from(peer.position().wrapping_sub(position)) < known_length)
+        .count();
+    let observable_range = if successor_count >= MAX_REQUIRED_PEERS {
+        neighborhood.known_range
+    } else {
+        AddressRange::FULL
+    };
     while new_length > target_length {
         let shorter_length = target_length.max(new_length - compute_chunk_length(new_length));
-        let mut released =
-            round_outward(position, new_length).subtract(round_outward(position, shorter_length));
+        let mut released = round_outward(position, new_length)
+            .subtract(round_outward(position, shorter_length))
+            .flat_map(|range| range.intersect(observable_range));
         if !released.all(|range| can_withdraw(&state, position, range, &others)) {
             break;
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use lumen_core::RING_LENGTH;
 use lumen_peer::slice::LeaveProgress;
 use lumen_sim::run_simulation;
 use tokio::time::{Instant, sleep};
@@ -63,5 +64,23 @@ fn author_releases_replicas_to_make_room_for_its_own_records() {
                 sleep(Duration::from_secs(5)).await;
             }
         }
+    });
+}
+
+#[test]
+fn early_peer_shrinks_a_slice_that_extends_beyond_the_largest_view() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let early_peer = simulation.add_peers(5).await.remove(4);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(early_peer.peer().get_status().slice.length(), RING_LENGTH);
+        early_peer.shut_down().await;
+        simulation.add_peers(600).await;
+        let peer = early_peer.start().await;
+        let has_shrunk = || (1..RING_LENGTH / 20).contains(&peer.get_status().slice.length());
+        simulation
+            .wait_until("the slice has shrunk", Duration::from_secs(60), has_shrunk)
+            .await;
+        simulation.wait_until_complete().await;
     });
 }
