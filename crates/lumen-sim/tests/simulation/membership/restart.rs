@@ -118,3 +118,23 @@ fn peer_that_has_reached_nobody_repairs_its_contacts_file() {
         ring.wait_until_exact(Duration::from_secs(10)).await;
     });
 }
+
+#[test]
+fn ring_finds_a_returning_peer_whose_contacts_have_all_moved() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 20).await;
+        // A late joiner that announces its departure is neither a permanent contact nor a lost one.
+        let peer = ring.add_peer(simulation.allocate_machine()).await;
+        sleep_seconds(310).await;
+        peer.membership.announce_departure().await;
+        peer.process.kill();
+        for other in ring.list_online_peers() {
+            let address = simulation.network().allocate_address();
+            other.process.change_address(address);
+            sleep_seconds(20).await;
+        }
+        ring.wait_until_exact(Duration::from_secs(30)).await;
+        ring.restart_peer(20).await;
+        ring.wait_until_exact(Duration::from_secs(180)).await;
+    });
+}
