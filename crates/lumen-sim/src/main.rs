@@ -5,7 +5,7 @@ use std::io::BufWriter;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
@@ -19,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PROGRESS_SEED_COUNT: usize = 100;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 3;
+/// A passing seed that converges more slowly than this is printed.
+const CONVERGENCE_TARGET: Duration = Duration::from_secs(180);
 
 /// Deterministic simulator and history checker. Exits with 1 on any violation.
 #[derive(Parser)]
@@ -115,6 +117,13 @@ fn run_seed(seed: u64) -> Option<(Scenario, Report)> {
             );
         }
         println!("{text}");
+    } else if let Some(time) = report.convergence_time
+        && time > CONVERGENCE_TARGET
+    {
+        println!(
+            "slow: {seed} converged in {time:.0?}: {:?}",
+            scenario.faults
+        );
     }
     Some((scenario, report))
 }
