@@ -148,7 +148,7 @@ impl SliceManager {
             range: AddressRange::FULL,
             state: ChunkState::Complete,
         };
-        self.promote_chunks([whole_ring], self.get_version());
+        self.promote_chunks([whole_ring], self.get_version(), Instant::now());
         self.persist_state(environment).await
     }
 
@@ -213,13 +213,16 @@ impl SliceManager {
             .iter()
             .copied()
             .filter(|chunk| chunk.state == ChunkState::Complete);
+        // A round with a lagging bound proves only as much as one that started at that bound.
+        let lag = started_at.saturating_duration_since(outcome.time_bound);
+        let reconciled_at = version.time - lag.min(MAX_TIME_BOUND_LAG);
         let mut state = self.lock_state();
         for chunk in complete_chunks.clone() {
-            state.reconciled_at.insert(chunk.range, version.time);
+            state.reconciled_at.insert(chunk.range, reconciled_at);
         }
         drop(state);
         if matches!(kind, RoundKind::Full) {
-            self.promote_chunks(complete_chunks, version);
+            self.promote_chunks(complete_chunks, version, reconciled_at);
         }
     }
 
@@ -297,11 +300,12 @@ impl SliceManager {
         &self,
         chunks: impl IntoIterator<Item = Chunk>,
         version: SliceVersion,
+        reconciled_at: Instant,
     ) {
         let mut state = self.lock_state();
         for chunk in chunks {
             state.chunks.promote_chunk(chunk, version);
-            state.reconciled_at.insert(chunk.range, version.time);
+            state.reconciled_at.insert(chunk.range, reconciled_at);
         }
         for range in iter_complete_ranges(&state.chunks.build_slice(state.range)) {
             state.persisted.partial_seconds.remove(range);

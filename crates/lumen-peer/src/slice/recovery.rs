@@ -204,7 +204,7 @@ async fn recover_ranges(
         }
     }
     drop(state);
-    node.slice.promote_chunks(promotions, version);
+    node.slice.promote_chunks(promotions, version, version.time);
 }
 
 async fn collect_reports(

@@ -84,3 +84,29 @@ fn early_peer_shrinks_a_slice_that_extends_beyond_the_largest_view() {
         simulation.wait_until_complete().await;
     });
 }
+
+#[test]
+fn replica_outside_the_slice_is_deleted_only_after_four_machines_confirm_it() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let mut holders = simulation.add_peers(30).await;
+        let source = holders.remove(29);
+        sleep(Duration::from_secs(60)).await;
+        let mut records = simulation.create_records(20, 100);
+        records.retain(|record| !source.peer().get_status().slice.contains(record.address()));
+        records.truncate(1);
+        let id = records[0].id();
+        holders.retain(|peer| peer.peer().get_status().slice.contains(id.address()));
+        for holder in &holders[3..] {
+            holder.disk().set_capacity(Some(0));
+        }
+        append_records(std::slice::from_ref(&source), &records);
+        let count_copies = || holders.iter().filter(|peer| peer.has_record(id)).count();
+
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!((count_copies(), source.has_record(id)), (3, true));
+        holders[3].disk().set_capacity(None);
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!((count_copies(), source.has_record(id)), (4, false));
+    });
+}
