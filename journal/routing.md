@@ -55,3 +55,9 @@ iteratively and 1.01 recursively.
 
 Recursive routing has the better p99 from 16 connections up, because an open connection rarely leads to a dead peer, while 9%
 of the table's routes do. The estimate before measuring was 3%. Not tried: recursive forwarding with a direct reply from a holder.
+
+## Arc connections removed
+
+On real processes, the arc connections were 192 of an idle peer's 518 datagrams per minute, to save about 2 handshakes at 4.5
+look-ups per minute. Commit 3f1c5a0 removed them, so the product is now the first row of the model's table. See
+[datagram-budget.md](datagram-budget.md).

@@ -1,5 +1,5 @@
 //! Membership, routing and slices without stores, for networks too large to simulate whole.
-//! docs/scale.md has the results.
+//! docs/performance/membership.md has the results.
 
 mod membership_run;
 mod peer;
