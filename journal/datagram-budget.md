@@ -44,7 +44,7 @@ joins it every 6 s. That is about 175 per write with its third of a read, and 5,
 ## What failed on 100 machines
 
 1. **All 4,000 peers joined through the founder.** Its machine saturated within 30 s, and retries kept it so. About a fifth had
-   not joined when the load began, and 212 never did. Falling back to the founder only when no local peer had joined failed in the
+   not joined when the load began, and about 200 never did. Falling back to the founder only when no local peer had joined failed in the
    same way. Now each machine's first peer invites the others (1df738f). The product still has no admission control for joins.
 2. **One late joiner took the whole ring as its slice and kept it.** A withdrawal waited for 4 visible complete holders, and
    a view ends after 256 peers. An early member that returns to a grown network gets stuck in the same way, which is now a test.
