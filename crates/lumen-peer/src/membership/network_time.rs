@@ -2,7 +2,7 @@
 //!
 //! A sample is a remote clock minus the own monotonic clock, so a step of the own wall clock leaves
 //! the samples valid. A suspend stops the monotonic clock and makes them all too low by its length.
-//! Locally both look like a forward jump of the wall clock; the next sample tells them apart.
+//! Locally both look like a forward jump of the wall clock; the next samples tell them apart.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +22,8 @@ const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(2);
 const MIN_JUMP: Duration = Duration::from_secs(1);
 /// A jump that no sample has explained within this time counts as a suspend until one does.
 pub(super) const JUMP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The explanation of a jump is final once this many machines have voted on it.
+const MAX_JUMP_VOTES: usize = 15;
 
 struct Sample {
     offset_us: i64,
@@ -33,6 +35,28 @@ struct Jump {
     detected_at: Instant,
 }
 
+/// The majority vote on whether a jump was a suspend. One machine cannot decide that, because its
+/// own clock may be wrong or may have stepped too.
+struct JumpVote {
+    jump: Jump,
+    /// The median offset before the jump.
+    median_us: Option<i64>,
+    /// For each machine sampled since the jump, whether its first sample showed a suspend.
+    votes: BTreeMap<MachineHash, bool>,
+}
+
+impl JumpVote {
+    /// How far the samples from before the jump are advanced under the current majority.
+    fn get_correction_us(&self) -> i64 {
+        let suspend_count = self.votes.values().filter(|vote| **vote).count();
+        if 2 * suspend_count > self.votes.len() {
+            self.jump.length_us
+        } else {
+            0
+        }
+    }
+}
+
 pub(super) struct NetworkTime {
     origin: Instant,
     /// The own wall clock minus the monotonic time since `origin`.
@@ -41,6 +65,7 @@ pub(super) struct NetworkTime {
     /// The two sample offsets between which the own clock is the median.
     median_bounds_us: Option<(i64, i64)>,
     unexplained_jump: Option<Jump>,
+    jump_vote: Option<JumpVote>,
 }
 
 impl NetworkTime {
@@ -51,6 +76,7 @@ impl NetworkTime {
             samples: BTreeMap::new(),
             median_bounds_us: None,
             unexplained_jump: None,
+            jump_vote: None,
         }
     }
 
@@ -85,8 +111,9 @@ impl NetworkTime {
         sent_at: Instant,
         now: Instant,
     ) {
-        let spans_jump =
-            (self.unexplained_jump.as_ref()).is_some_and(|jump| sent_at < jump.detected_at);
+        let spans_jump = (self.unexplained_jump.as_ref())
+            .or(self.jump_vote.as_ref().map(|vote| &vote.jump))
+            .is_some_and(|jump| sent_at < jump.detected_at);
         if spans_jump || now - sent_at > MAX_SAMPLE_ROUND_TRIP {
             return;
         }
@@ -94,8 +121,13 @@ impl NetworkTime {
             .0
             .saturating_sub(self.get_elapsed_us(sent_at + (now - sent_at) / 2));
         if let Some(jump) = self.unexplained_jump.take() {
-            self.explain_jump(&jump, machine, offset_us);
+            self.jump_vote = Some(JumpVote {
+                jump,
+                median_us: self.median_bounds_us.map(|(low, _)| low),
+                votes: BTreeMap::new(),
+            });
         }
+        self.add_jump_vote(machine, offset_us);
         self.samples.insert(
             machine,
             Sample {
@@ -122,16 +154,32 @@ impl NetworkTime {
         self.median_bounds_us = (middle > 0).then(|| (offsets[middle - 1], offsets[middle]));
     }
 
-    /// Advances the samples by `jump` if the first offset measured after it shows a suspend.
-    fn explain_jump(&mut self, jump: &Jump, machine: MachineHash, offset_us: i64) {
-        let previous_us = self.samples.get(&machine).map(|sample| sample.offset_us);
-        let Some(previous_us) = previous_us.or(self.median_bounds_us.map(|(low, _)| low)) else {
-            self.samples.clear();
+    /// Counts the first `offset_us` of `machine` after a jump, and keeps the earlier samples advanced
+    /// by the jump exactly while most votes show a suspend.
+    fn add_jump_vote(&mut self, machine: MachineHash, offset_us: i64) {
+        let Some(vote) = &mut self.jump_vote else {
             return;
         };
-        if offset_us.saturating_sub(previous_us) > jump.length_us / 2 {
-            for sample in self.samples.values_mut() {
-                sample.offset_us = sample.offset_us.saturating_add(jump.length_us);
+        if vote.votes.len() >= MAX_JUMP_VOTES || vote.votes.contains_key(&machine) {
+            return;
+        }
+        let applied_us = vote.get_correction_us();
+        let previous_us =
+            (self.samples.get(&machine)).map(|sample| sample.offset_us.saturating_sub(applied_us));
+        let Some(previous_us) = previous_us.or(vote.median_us) else {
+            self.samples
+                .retain(|machine, _| vote.votes.contains_key(machine));
+            self.jump_vote = None;
+            return;
+        };
+        let length_us = vote.jump.length_us;
+        let error_us = offset_us.abs_diff(previous_us.saturating_add(length_us));
+        vote.votes
+            .insert(machine, error_us < length_us.unsigned_abs() / 2);
+        let change_us = vote.get_correction_us() - applied_us;
+        for (machine, sample) in &mut self.samples {
+            if !vote.votes.contains_key(machine) {
+                sample.offset_us = sample.offset_us.saturating_add(change_us);
             }
         }
     }

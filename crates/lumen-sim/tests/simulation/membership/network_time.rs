@@ -80,3 +80,25 @@ fn peers_on_one_machine_give_one_sample() {
         }
     });
 }
+
+#[test]
+fn step_is_not_taken_for_a_suspend_when_another_clock_steps_too() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 18).await;
+        sleep_seconds(200).await;
+        // Most samples are now of machines that never replace them.
+        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(60).await;
+        let peer = &ring.peers[0];
+        for other in &ring.peers[1..6] {
+            for offset_us in [DAY_US, 0] {
+                for machine in [peer.setup.machine, other.setup.machine] {
+                    simulation.get_clock(machine).set_offset_us(offset_us);
+                }
+                sleep_seconds(2).await;
+                assert_network_time(peer, simulation.get_true_time());
+                sleep_seconds(20).await;
+            }
+        }
+    });
+}
