@@ -22,7 +22,9 @@ The first version already met the four time targets (journal/baseline.md). All l
 2. **A stall is a connection without bytes** (63e9356): 59.3 MB and 6.0 s. The undisturbed run went the other way with this
    seed, from 52.2 MB and 4.8 s to 55.6 MB and 5.3 s. The simulated link is one queue with large bursts; on emulated packet
    links the wire ratio is 0.44 against 0.42 on loopback, loss included. A four times higher threshold while 8 sources are
-   active later cut the simulated maximum over 16 seeds from 6.0 s to 5.3 s.
+   active later cut the simulated maximum over 16 seeds from 6.0 s to 5.3 s. On real processes it gained nothing undisturbed
+   (median 8.44 s against 8.35 s), and a dying source took 8.65 to 9.15 s against 8.28 and 8.38 s. With a dying source,
+   `ordinary_week` took 0.85 to 0.94 s against 0.92 and 1.51 s. These runs did not alternate, and other commits lay between them.
 3. **Stragglers** (d05cbc7). A unit of `ordinary_week` is two batches, too few for a rate estimate, so a 20 times slower source
    was never preempted. Comparing a unit's age with the finished units gave, alternately on real processes, 1.44, 1.31 and
    1.39 s against 2.90, 2.63 and 2.81 s. The wire ratio rose from 0.525 to 0.544.
