@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::bail;
 use lumen::api::WriteStatus;
 use lumen::client::Client;
 use lumen::workload::Workload;
@@ -66,12 +66,12 @@ impl Writer {
                 results => break results?,
             }
         };
-        ensure!(
-            results
-                .iter()
-                .all(|result| result.status == WriteStatus::Saved),
-            "a write was not saved within {WRITE_TIMEOUT:?}"
-        );
+        if let Some(result) = results
+            .iter()
+            .find(|result| result.status != WriteStatus::Saved)
+        {
+            bail!("a write was not saved: {result:?}");
+        }
         let mut ledger = self.ledger.lock();
         ledger
             .saved_ids
