@@ -7,18 +7,27 @@ use bytes::Bytes;
 use kitsune2_api::*;
 
 pub const OP_BYTES: u32 = 400;
+const SECTOR_MASK: u32 = !0 << 23;
 
 #[derive(Debug, Default)]
 pub struct Tables {
     pub ops: HashMap<OpId, Bytes>,
     /// Ops of which the space has yet to be informed.
     pub unreported: Vec<StoredOp>,
-    by_creation_time: BTreeSet<(Timestamp, OpId)>,
+    /// Keyed by the first address of a sector. Kitsune2 queries whole sectors.
+    by_creation_time: BTreeMap<u32, BTreeSet<(Timestamp, OpId)>>,
     by_storage_time: Vec<(Timestamp, OpId)>,
     slice_hashes: HashMap<DhtArc, BTreeMap<u64, Bytes>>,
 }
 
 impl Tables {
+    fn iter_sectors(&self, arc: DhtArc) -> impl Iterator<Item = &BTreeSet<(Timestamp, OpId)>> {
+        self.by_creation_time
+            .iter()
+            .filter(move |(start, _)| arc.contains(**start))
+            .map(|(_, ops)| ops)
+    }
+
     /// Inserts an op whose first 8 bytes are its creation time. `stored_at` must not decrease.
     pub fn insert_op(&mut self, data: Bytes, stored_at: Timestamp) -> OpId {
         let op_id = OpId::from(Bytes::copy_from_slice(blake3::hash(&data).as_bytes()));
@@ -26,7 +35,10 @@ impl Tables {
             *data.first_chunk().expect("an op has 400 bytes"),
         ));
         if self.ops.insert(op_id.clone(), data).is_none() {
-            self.by_creation_time.insert((created_at, op_id.clone()));
+            self.by_creation_time
+                .entry(op_id.loc() & SECTOR_MASK)
+                .or_default()
+                .insert((created_at, op_id.clone()));
             self.by_storage_time.push((stored_at, op_id.clone()));
             self.unreported.push(StoredOp {
                 op_id: op_id.clone(),
@@ -85,14 +97,16 @@ impl OpStore for IndexedOpStore {
         end: Timestamp,
     ) -> Response<'_, (Vec<OpId>, u32)> {
         self.run_query(|tables| {
-            let in_time = tables
-                .by_creation_time
-                .range((start, OpId::from(Bytes::new()))..)
-                .take_while(|(time, _)| *time < end);
-            let ids: Vec<_> = in_time
-                .filter(|(_, id)| arc.contains(id.loc()))
-                .map(|(_, id)| id.clone())
+            let lower_bound = (start, OpId::from(Bytes::new()));
+            let mut ops: Vec<_> = tables
+                .iter_sectors(arc)
+                .flat_map(|ops| {
+                    ops.range(&lower_bound..)
+                        .take_while(|(time, _)| *time < end)
+                })
                 .collect();
+            ops.sort_by_key(|(time, _)| *time);
+            let ids: Vec<_> = ops.into_iter().map(|(_, id)| id.clone()).collect();
             let total_bytes = ids.len() as u32 * OP_BYTES;
             (ids, total_bytes)
         })
@@ -149,10 +163,9 @@ impl OpStore for IndexedOpStore {
     fn earliest_timestamp_in_arc(&self, arc: DhtArc) -> Response<'_, Option<Timestamp>> {
         self.run_query(|tables| {
             tables
-                .by_creation_time
-                .iter()
-                .find(|(_, id)| arc.contains(id.loc()))
-                .map(|(time, _)| *time)
+                .iter_sectors(arc)
+                .filter_map(|ops| Some(ops.first()?.0))
+                .min()
         })
     }
 

@@ -1,0 +1,20 @@
+# Timing Kitsune2 fairly
+
+Kitsune2's test store scans every op for each query, so the comparison brings its own. The first version indexed ops by
+creation time only. It gave 19,700 records/s at 100,000 records, but did not finish 1,000,000 within 200 s under any of four
+settings. Kitsune2 queries each of its 512 sectors separately, so that index made it scan each time range 512 times: the
+harness was measuring itself. With one index per sector, at 1,000,000 records (five runs at once on 10 cores):
+
+| Op bytes per round | Interval | Records/s |
+|---|---|---|
+| 400,000 | 50 ms | 19,161 |
+| 400,000 | 30 ms | 18,487 |
+| 400,000 | 80 ms | 12,166 |
+| 1,600,000 | 110 ms | Not finished in 75 s |
+| 100,000 | 5 ms | Not finished in 75 s |
+
+The first setting caps the rate at 20,000 records/s, but the second, with a higher cap, was no faster. The timer starts when
+the first op arrives, which leaves out Kitsune2's start-up.
+
+lumen needs about 290,000 records/s for 15 times this rate, and reaches 195,000 to 227,000 on 8 cores. It keeps 5.5 of them busy.
+The next thing to try is to hash index entries outside the store's serial commit.
