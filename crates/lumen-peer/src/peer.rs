@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{PeerId, Record, RecordId, Timestamp};
+use lumen_core::{PeerId, Record, RecordId, Slice, Timestamp};
 use lumen_net::{Network, Ticket, Transport};
 use lumen_store::{ScrubReport, Store, StoreError};
+use tokio::sync::watch;
 
 use crate::identity::NetworkParameters;
 use crate::membership::{Membership, MembershipConfig, PeerRecord};
@@ -191,6 +192,11 @@ impl Peer {
     /// The records that sync has fetched so far, counted by address and time.
     pub fn get_region_progress(&self) -> replication::RegionProgress {
         self.node.replication.get_region_progress()
+    }
+
+    /// Reports changes of the slice. Call no other method while holding a borrow of the receiver.
+    pub fn watch_slice(&self) -> watch::Receiver<Slice> {
+        self.node.slice.watch_slice()
     }
 
     /// The online neighbors.

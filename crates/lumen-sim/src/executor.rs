@@ -37,6 +37,7 @@ struct ExecutorState {
     tasks: Slab<AbortHandle>,
     /// The tasks woken during a suspend, by their key in `tasks`.
     deferred_wakers: BTreeMap<usize, Waker>,
+    poll_hook: Option<Box<dyn FnMut() + Send>>,
     disk_latency: Duration,
     rng: Xoshiro256PlusPlus,
 }
@@ -47,6 +48,7 @@ impl SimulatedExecutor {
             run_state: RunState::Running,
             tasks: Slab::new(),
             deferred_wakers: BTreeMap::new(),
+            poll_hook: None,
             disk_latency: DEFAULT_DISK_LATENCY,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         };
@@ -77,6 +79,12 @@ impl SimulatedExecutor {
             .for_each(Waker::wake);
     }
 
+    /// Calls `hook` after each poll of a task. Unlike a task, it does not affect the schedule.
+    /// It must not use the executor.
+    pub fn set_poll_hook(&self, hook: impl FnMut() + Send + 'static) {
+        self.state.lock().poll_hook = Some(Box::new(hook));
+    }
+
     pub fn set_disk_latency(&self, disk_latency: Duration) {
         self.state.lock().disk_latency = disk_latency;
     }
@@ -102,8 +110,13 @@ impl Executor for SimulatedExecutor {
                     return Poll::Pending;
                 }
                 RunState::Running => {
-                    std::task::ready!(executor.span.in_scope(|| future.as_mut().poll(context)));
-                    executor.state.lock().tasks.try_remove(key);
+                    let poll = executor.span.in_scope(|| future.as_mut().poll(context));
+                    let mut state = executor.state.lock();
+                    if let Some(hook) = &mut state.poll_hook {
+                        hook();
+                    }
+                    std::task::ready!(poll);
+                    state.tasks.try_remove(key);
                 }
             }
             Poll::Ready(())

@@ -212,6 +212,9 @@ impl SimulatedPeer {
             state.has_joined = true;
             state.config.network = NetworkChoice::Stored;
         });
+        self.0
+            .simulation
+            .record_slice_changes(peer_id, &peer, &process);
         Ok(peer)
     }
 

@@ -121,6 +121,11 @@ impl Process {
         }
     }
 
+    /// See [`SimulatedExecutor::set_poll_hook`].
+    pub(crate) fn set_poll_hook(&self, hook: impl FnMut() + Send + 'static) {
+        self.executor.set_poll_hook(hook);
+    }
+
     /// Sets the mean delay of a disk job; the default is 2 ms. Each job takes up to twice the mean,
     /// so concurrent jobs run in any order.
     pub fn set_disk_latency(&self, disk_latency: Duration) {

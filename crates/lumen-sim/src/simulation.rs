@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{ChunkState, PeerId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::Ticket;
-use lumen_peer::{NetworkChoice, PeerConfig};
+use lumen_peer::{NetworkChoice, Peer, PeerConfig};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
@@ -69,7 +69,7 @@ impl Simulation {
         peers.iter().for_each(|peer| peer.disk().cancel_crash());
     }
 
-    /// Adds `observation` to the history. Starts, stops and lost disks of peers are added
+    /// Adds `observation` to the history. Starts, stops, slices and lost disks of peers are added
     /// automatically.
     pub fn record_observation(&self, observation: Observation) {
         if !matches!(
@@ -83,6 +83,24 @@ impl Simulation {
         self.history.lock().push(Event {
             time: self.get_true_time(),
             observation,
+        });
+    }
+
+    /// Adds every slice of `peer` to the history, however briefly it lasts.
+    pub(crate) fn record_slice_changes(&self, peer_id: PeerId, peer: &Peer, process: &Process) {
+        // Capturing the whole simulation would form a reference cycle through `process`.
+        let (history, start) = (self.history.clone(), self.start);
+        let mut slices = peer.watch_slice();
+        slices.mark_changed();
+        process.set_poll_hook(move || {
+            let slice = slices.borrow_and_update();
+            if slice.has_changed() {
+                let slice = slice.clone();
+                let observation = Observation::SliceChanged { peer_id, slice };
+                tracing::debug!(?observation);
+                let time = START_TIME.saturating_add(start.elapsed());
+                history.lock().push(Event { time, observation });
+            }
         });
     }
 

@@ -99,8 +99,7 @@ fn find_invalid_acknowledgement(
     save.replica_ids.iter().find_map(|peer_id| {
         let peer = timeline.get_peer(peer_id);
         let mut states = peer.get_states(id.address(), interval);
-        // The last slice of a killed peer may not have been sampled.
-        if !states.any(|state| state.is_some()) && peer.is_online_throughout(interval) {
+        if !states.any(|state| state.is_some()) {
             Some(format!(
                 "saved record {id:?} is outside the slice of its replica {peer_id:?}"
             ))

@@ -34,7 +34,8 @@ pub enum Observation {
     PeerOffline { peer_id: PeerId },
     /// A peer with a writable disk exited by itself or refused to start.
     PeerFailed { message: String },
-    /// The peer's status showed a new slice. Sample it about once a second.
+    /// The peer's status showed a new slice. Sample it about once a second; a history with
+    /// `SaveInspected` needs every change.
     SliceChanged { peer_id: PeerId, slice: Slice },
     /// The peer's disk was destroyed, erased or replaced by an old image.
     DiskLost { peer_id: PeerId },

@@ -1,10 +1,10 @@
-//! Records slices, and inspects disks at saves, at deletions and at the end.
+//! Inspects disks at saves, at deletions and at the end.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lumen_core::{IdPrefix, PeerId, RecordId, Slice};
+use lumen_core::{IdPrefix, PeerId, RecordId};
 use lumen_store::{Store, StoreOptions};
 use lumen_sync::RegionIndex;
 use tokio::time::sleep;
@@ -18,7 +18,7 @@ const MAX_INSPECTED_DELETION_COUNT: usize = 16;
 
 pub(super) struct Observer<'a> {
     simulation: &'a Simulation,
-    samples: RefCell<BTreeMap<PeerId, (Slice, RegionIndex)>>,
+    samples: RefCell<BTreeMap<PeerId, RegionIndex>>,
     saved_ids: RefCell<BTreeMap<IdPrefix, RecordId>>,
     inspector: RefCell<DiskInspector>,
 }
@@ -95,19 +95,9 @@ impl<'a> Observer<'a> {
 
     fn sample_peer(&self, peer: &SimulatedPeer) {
         let (status, index) = (peer.peer().get_status(), peer.peer().store().get_index());
-        let (peer_id, slice) = (status.peer_id, Slice::from_chunks(status.chunks));
-        let previous = self
-            .samples
-            .borrow_mut()
-            .insert(peer_id, (slice.clone(), index.clone()));
-        if previous
-            .as_ref()
-            .is_none_or(|(previous_slice, _)| *previous_slice != slice)
-        {
-            self.simulation
-                .record_observation(Observation::SliceChanged { peer_id, slice });
-        }
-        if let Some((_, previous_index)) = previous {
+        let peer_id = status.peer_id;
+        let previous_index = self.samples.borrow_mut().insert(peer_id, index.clone());
+        if let Some(previous_index) = previous_index {
             let saved_ids = self.saved_ids.borrow();
             let deleted_ids: Vec<_> = previous_index
                 .iter_range(status.slice.complement())

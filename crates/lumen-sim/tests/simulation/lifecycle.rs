@@ -6,6 +6,7 @@ use lumen_core::{AddressRange, ChunkState, Timestamp};
 use lumen_peer::NetworkChoice;
 use lumen_peer::slice::LeaveProgress;
 use lumen_peer::writes::WriteStatus;
+use lumen_sim::checker::Observation;
 use lumen_sim::disk::CrashKind;
 use lumen_sim::{Direction, SimulatedPeer, run_simulation};
 use lumen_store::Origin;
@@ -151,5 +152,24 @@ fn peer_completes_from_sources_whose_network_time_is_eight_minutes_behind() {
         }
         assert_eq!(status.state, ChunkState::Complete);
         assert_eq!(returning_peer.count_missing_records(&records), 0);
+    });
+}
+
+#[test]
+fn history_has_a_slice_that_lasts_under_a_second() {
+    run_simulation(1, async |simulation| {
+        simulation.add_peers(2).await;
+        let peer = simulation.add_peer(simulation.allocate_machine()).await;
+        assert!(simulation.wait_until_complete().await < Duration::from_secs(1));
+        let mut states = Vec::new();
+        for event in simulation.take_history() {
+            if let Observation::SliceChanged { peer_id, slice } = event.observation
+                && peer_id == peer.peer_id()
+            {
+                states.extend(slice.get_state_at(peer_id.position()));
+            }
+        }
+        states.dedup();
+        assert_eq!(states, [ChunkState::Syncing, ChunkState::Complete]);
     });
 }
