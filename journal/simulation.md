@@ -84,3 +84,35 @@ faults. All 19 then passed. The whole campaign was not repeated.
 Seeds 2335 and 8110 passed with a convergence time of 600 s. In 2335, the only online copies of 4 records were at authors that had
 finished rechecking, while 7 other copies were offline. P2 does not cover that, but the scenario waits for such records before it
 inspects a disk, so the time is only an upper bound.
+
+## The campaign at `4f51233`
+
+Of 2,030 seeds from 200000, run just before this commit, one failed. Of seeds `100000..110000`, two failed.
+
+**201819, a product bug.** A peer stayed `syncing` with its network time an hour ahead. Its clock had stepped forward by an hour,
+3 s after another machine's had stepped by a day. One sample decided between step and suspend, so the peer advanced all its samples.
+Half of the peers were gone, and their samples were never replaced. Now up to 15 machines vote, a vote for a suspend must match the
+jump's length, and the correction follows the current majority. With that, the seed's trace is unchanged up to the step, and it passes.
+A first responder that stepped by the same amount still misleads the peer until the second response.
+
+**101941 and 107313, a test bug.** A replica seemed to have acknowledged a record outside its slice. In both traces the chunk was
+complete between two samples of the slice, for 0.33 s and 0.57 s, before the slice shrank. Faster sampling would only make that
+rarer, and a task that watches the slice could shift the schedule and hide the failure. The executor now checks the slice after
+every poll and records each change. Both seeds then pass on the same commit, with traces that are identical but for the recorded
+slices. Killed replicas are no longer exempt from the check. In those two runs, 40 more writes count as savable, which enlarges
+the denominator of the 99% rule.
+
+Seed 201819 and the earlier 224 and 7600 now have directed tests, each of which fails with its fix reverted.
+
+### Passing seeds that take over 180 s
+
+| Seeds of the 10,000 | Time | Cause |
+|---|---|---|
+| 69, all with skewed clocks | Up to 259 s | Real. Peers sample different clocks, so some medians are up to 4 minutes slow, and P4 makes those peers refuse a record dated +4:59 for that long. |
+| 104714 | 228 s | Real. One peer had no neighbor for over 200 s, which fits the contact sweep's period of 240 s. |
+| 100434, 102123 | Reported as 600 s | Outside P2, like 2335: half of the peers were gone, and the only online copies were at authors that had finished rechecking. Those records were not restored. |
+
+The first guess for the large group was the contact sweep, because the times end near 240 s. Eight such seeds from 200000 were
+traced. In seven, every late peer was `complete` with all its neighbors, and all 17 sampled missing records were dated +4:59. In
+the eighth, 201004, every peer had been inspected as converged by 110 s, but the checker used a final inspection, so its 236 s
+is only an upper bound. Nothing was changed: a shorter wait needs peers to agree on one median, which is a redesign of network time.
