@@ -115,4 +115,4 @@ Seed 201819 and the earlier 224 and 7600 now have directed tests, each of which 
 The first guess for the large group was the contact sweep, because the times end near 240 s. Eight such seeds from 200000 were
 traced. In seven, every late peer was `complete` with all its neighbors, and all 17 sampled missing records were dated +4:59. In
 the eighth, 201004, every peer had been inspected as converged by 110 s, but the checker used a final inspection, so its 236 s
-is only an upper bound. Nothing was changed: a shorter wait needs peers to agree on one median, which is a redesign of network time.
+is only an upper bound. Nothing was changed: a shorter wait needs closer medians, and sampling more peers was not tried.
