@@ -287,6 +287,9 @@ impl<'a> ObservedPeer<'a> {
         }
         if is_inspection_due {
             self.inspect_disk().await?;
+            // The peer can release a range during a slow inspection and be killed right after it.
+            let status = self.get_status().await?;
+            self.record_slice(&status)?;
             self.samples.inspection =
                 (now >= plan.get_load_end()).then(|| (Instant::now(), counts));
         }
