@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The promises were listed, the checker was reviewed, and real clients were recorded while machines failed, all without a part in
-writing the peer. The two fixes below were then written as part of the check, so they still need an independent one.
+writing the peer. The two fixes below were then written as part of the check, so [a second check](final-check.md) followed.
 
 ## Promises and evidence
 
@@ -62,11 +62,11 @@ The parts were measured only together, on the same machines, seed and faults:
 
 ## Finding 2: recovery does not finish on saturated machines
 
-The repeated run still failed; [docs/fault-testing.md](../docs/fault-testing.md) has its figures. A ring merge returns every holder
+The repeated run still failed; [final-check.md](final-check.md) has its figures. A ring merge returns every holder
 to `syncing`. Where none stays `complete`, each holder runs a round with every other, and repeated all of them in each attempt.
 After two heals, some address had no `complete` holder for 250 s and for over 150 s, and peers still sent 111 kB/s with no client
 load. By reading, an attempt with refused dials counts those holders as missing, and the next attempt started from nothing.
-Recovery now keeps its successful rounds for 4 minutes. **That change has not been measured on saturated machines.**
+Recovery now keeps its successful rounds for 4 minutes. The second check measured it together with later changes.
 
 The 11 expensive round probes fell in this period. They probably counted recovery rounds on the same connection; that is not confirmed.
 
