@@ -32,3 +32,16 @@ in jobs of at least 256 rows, gave this for a dry run over 150,000 published row
 | After | 3.0, 3.6, 3.3 s | 3.1, 3.4, 3.1 s |
 
 The two changes were not measured separately.
+
+## Parallel CSV encoding did not help
+
+A CSV export runs at about half the rate of a records export, and its conversion is on one thread. Commit 4bc4661 encoded the
+rows in parallel. Rates vary twofold between runs, so each figure is the CSV rate over the records rate of the same run:
+
+| Encoding | Three runs, not alternated |
+|---|---|
+| One thread | 0.54, 0.49, 0.47 |
+| Parallel | 0.50, 0.52, 0.42 |
+
+It was reverted. Both passes still read and hash every record on one thread, and the first also parses it; collecting the
+columns during the download is untried.

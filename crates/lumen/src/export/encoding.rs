@@ -7,7 +7,6 @@ use std::io::{self, BufReader, Seek, Write};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use indexmap::IndexSet;
 use lumen_core::{PublicKey, Record, RecordId};
-use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
@@ -27,10 +26,6 @@ pub(crate) const CSV_METADATA_COLUMNS: [&str; 5] = [
 /// With the metadata, the most columns that spreadsheets open.
 const MAX_PAYLOAD_COLUMN_COUNT: usize = 16_384 - CSV_METADATA_COLUMNS.len();
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
-/// About this much CSV is encoded in parallel before it is written.
-const MAX_BATCH_BYTES: usize = 4 << 20;
-const EMPTY_CELL_BYTES: usize = "\"\",".len();
-const ROWS_PER_JOB: usize = 256;
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 #[derive(Serialize)]
@@ -100,38 +95,21 @@ pub(super) fn convert_to_csv(records: &File, output: &mut impl Write) -> anyhow:
         }
         Ok(())
     })?;
-    output.write_all(&encode_rows([build_header(&columns)])?)?;
-    let mut write_batch = |batch: Vec<Record>| {
-        let encode_part =
-            |part: &[Record]| encode_rows(part.iter().map(|record| build_row(record, &columns)));
-        let parts: Vec<_> = batch.par_chunks(ROWS_PER_JOB).map(encode_part).collect();
-        parts
-            .into_iter()
-            .try_for_each(|part| output.write_all(&part?))
-    };
-    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-    visit_records(records, |record| {
-        batch.push(record.clone());
-        batch_bytes += record.bytes().len() + EMPTY_CELL_BYTES * columns.len();
-        if batch_bytes >= MAX_BATCH_BYTES {
-            batch_bytes = 0;
-            write_batch(std::mem::take(&mut batch))?;
-        }
-        Ok(())
-    })?;
-    write_batch(batch)?;
-    Ok(output.flush()?)
-}
-
-fn encode_rows<'a>(rows: impl IntoIterator<Item = Vec<Cow<'a, str>>>) -> io::Result<Vec<u8>> {
     // Quotes keep a cell whole in a spreadsheet that also splits at semicolons or tabs.
     let mut writer = csv::WriterBuilder::new()
         .quote_style(csv::QuoteStyle::Always)
-        .from_writer(Vec::new());
-    for cells in rows {
-        writer.write_record(cells.iter().map(|cell| cell.as_bytes()))?;
-    }
-    writer.into_inner().map_err(csv::IntoInnerError::into_error)
+        .from_writer(output);
+    let mut write_row = |cells: Vec<Cow<str>>| {
+        writer
+            .write_record(cells.iter().map(|cell| cell.as_bytes()))
+            .map_err(|error| match error.into_kind() {
+                csv::ErrorKind::Io(error) => error,
+                kind => io::Error::other(format!("{kind:?}")),
+            })
+    };
+    write_row(build_header(&columns))?;
+    visit_records(records, |record| write_row(build_row(record, &columns)))?;
+    Ok(writer.flush()?)
 }
 
 fn visit_records(
