@@ -3,6 +3,7 @@
 mod address;
 mod identifier;
 mod key;
+mod multiscalar;
 mod record;
 mod record_stream;
 mod slice;

@@ -3,14 +3,14 @@
 use std::ops::Deref;
 
 use bytes::Bytes;
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
-use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use sha2::{Digest, Sha512};
 
+use crate::multiscalar::{Term, is_small_order_sum};
 use crate::record::SIGNATURE_CONTEXT;
 use crate::{Record, RecordError, SecretKey, Timestamp};
 
@@ -48,7 +48,7 @@ impl Deref for VerifiedRecord {
 }
 
 /// Gives the result of [`VerifiedRecord::verify`] for each input, in order. Batches of 512 to
-/// 4,096 valid records cost about a third as much as single verification.
+/// 4,096 valid records cost about a third as much as single verification, or an eighth with AVX-512 IFMA.
 pub fn verify_batch(
     encoded_records: impl IntoIterator<Item = Bytes>,
 ) -> Vec<Result<VerifiedRecord, RecordError>> {
@@ -85,11 +85,11 @@ fn verify_signature(record: Record) -> Result<VerifiedRecord, RecordError> {
 /// choose records that cancel each other. `ed25519_zebra::batch` checks the same equation, but its
 /// allocation per author makes the threads contend for the heap.
 fn check_batch_equation<'a>(records: impl Iterator<Item = &'a Record>) -> bool {
-    compute_batch_sum(records.collect()).is_some_and(|sum| sum.mul_by_cofactor().is_identity())
+    compute_batch_terms(records.collect()).is_some_and(|terms| is_small_order_sum(&terms))
 }
 
-/// `None` if a key, point or scalar is invalid.
-fn compute_batch_sum(mut records: Vec<&Record>) -> Option<EdwardsPoint> {
+/// `None` if a key has small order or a scalar is not canonical.
+fn compute_batch_terms(mut records: Vec<&Record>) -> Option<Vec<Term>> {
     records.sort_by_cached_key(|record| record.author());
     let mut transcript = blake3::Hasher::new();
     for record in &records {
@@ -116,19 +116,17 @@ fn compute_batch_sum(mut records: Vec<&Record>) -> Option<EdwardsPoint> {
                 coefficient * Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
             basepoint_scalar -=
                 coefficient * Scalar::from_canonical_bytes(s_bytes).into_option()?;
-            terms.push((coefficient, CompressedEdwardsY(r_bytes).decompress()?));
+            terms.push((coefficient, CompressedEdwardsY(r_bytes)));
         }
-        terms.push((author_scalar, CompressedEdwardsY(author.0).decompress()?));
+        terms.push((author_scalar, CompressedEdwardsY(author.0)));
     }
-    terms.push((basepoint_scalar, ED25519_BASEPOINT_POINT));
-    Some(EdwardsPoint::vartime_multiscalar_mul(
-        terms.iter().map(|(scalar, _)| scalar),
-        terms.iter().map(|(_, point)| point),
-    ))
+    terms.push((basepoint_scalar, ED25519_BASEPOINT_COMPRESSED));
+    Some(terms)
 }
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::EdwardsPoint;
     use curve25519_dalek::constants::EIGHT_TORSION;
 
     use super::*;
@@ -174,6 +172,7 @@ mod tests {
             bytes[1 + index % 104] ^= 0x80;
             let altered = Record::decode(bytes.into()).unwrap();
             assert!(!check_batch_equation([record, &altered].into_iter()));
+            assert!(!check_batch_equation(records.iter().chain([&altered])));
             assert!(verify_signature(altered).is_err());
         }
     }
