@@ -59,7 +59,13 @@ async fn dispatch_stream(
         (StreamKind::Service(service), halves) => {
             network.pool.lock().prefer_connection(connection);
             let meter = TrafficMeter::new(&connection.transport, is_first_stream);
-            let stream = Stream::new(service, halves, meter, &network.rate_limits);
+            let stream = Stream::new(
+                connection.remote_id,
+                service,
+                halves,
+                meter,
+                &network.rate_limits,
+            );
             let sender = network
                 .incoming_sender
                 .lock()

@@ -54,21 +54,22 @@ pub struct FrameSender {
     preamble: Vec<u8>,
     /// Set during a write, so it stays set if the write is canceled or fails.
     has_partial_write: bool,
-    lease: Arc<StreamLease>,
+    /// `None` in an exchange, which has no connection.
+    lease: Option<Arc<StreamLease>>,
 }
 
 impl FrameSender {
     pub(crate) fn new(
         writer: Box<dyn StreamWriter>,
         preamble: Vec<u8>,
-        lease: Arc<StreamLease>,
+        lease: impl Into<Option<Arc<StreamLease>>>,
     ) -> Self {
         Self {
             writer,
             throttle: Throttle::default(),
             preamble,
             has_partial_write: false,
-            lease,
+            lease: lease.into(),
         }
     }
 
@@ -91,7 +92,9 @@ impl FrameSender {
             self.throttle.charge_bytes(chunk.len()).await;
             while !chunk.is_empty() {
                 chunk = &chunk[await_progress(self.writer.write(chunk)).await?..];
-                self.lease.record_write();
+                if let Some(lease) = &self.lease {
+                    lease.record_write();
+                }
             }
         }
         self.has_partial_write = false;
@@ -121,14 +124,15 @@ pub struct FrameReceiver {
     buffer: Vec<u8>,
     /// Bytes that were read but not yet charged to `throttle`.
     uncharged_bytes: usize,
-    lease: Arc<StreamLease>,
+    /// `None` in an exchange, which has no connection.
+    lease: Option<Arc<StreamLease>>,
 }
 
 impl FrameReceiver {
     pub(crate) fn new(
         reader: Box<dyn AsyncRead + Send + Unpin>,
         expects_proof: bool,
-        lease: Arc<StreamLease>,
+        lease: impl Into<Option<Arc<StreamLease>>>,
     ) -> Self {
         Self {
             reader,
@@ -140,7 +144,7 @@ impl FrameReceiver {
             },
             buffer: Vec::new(),
             uncharged_bytes: 0,
-            lease,
+            lease: lease.into(),
         }
     }
 
@@ -152,7 +156,9 @@ impl FrameReceiver {
             let target_length = match self.element {
                 Element::Proof => match Proof::from_slice(&self.buffer) {
                     Ok(proof) => {
-                        self.lease.connection.verify_response_proof(proof)?;
+                        if let Some(lease) = &self.lease {
+                            lease.connection.verify_response_proof(proof)?;
+                        }
                         self.start_element(Element::LengthPrefix);
                         continue;
                     }
@@ -176,7 +182,9 @@ impl FrameReceiver {
                         self.uncharged_bytes = 0;
                     }
                     if self.buffer.len() == length {
-                        self.lease.release_buffer();
+                        if let Some(lease) = &self.lease {
+                            lease.release_buffer();
+                        }
                         return Ok(self.start_element(Element::LengthPrefix).into());
                     }
                     length
@@ -206,8 +214,10 @@ impl FrameReceiver {
     async fn read_bytes(&mut self, max_bytes: usize) -> Result<(), NetError> {
         if self.buffer.len() == self.buffer.capacity() {
             let growth_bytes = max_bytes.min(self.buffer.len().max(INITIAL_BUFFER_BYTES));
-            if self.buffer.len() >= INITIAL_BUFFER_BYTES {
-                self.lease.reserve_buffer(growth_bytes)?;
+            if self.buffer.len() >= INITIAL_BUFFER_BYTES
+                && let Some(lease) = &self.lease
+            {
+                lease.reserve_buffer(growth_bytes)?;
             }
             self.buffer.reserve_exact(growth_bytes);
         }

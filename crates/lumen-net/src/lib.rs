@@ -7,6 +7,7 @@
 mod batch;
 mod connection_task;
 mod error;
+mod exchange;
 mod executor;
 mod frame;
 mod header;
@@ -27,9 +28,13 @@ pub use header::{NetworkSecret, Service};
 pub use network::{Network, NetworkOptions};
 pub use stream::{Stream, TrafficMeter};
 pub use ticket::{Ticket, TicketError};
-pub use transport::{ByteStream, Connection, PeerAddress, StreamWriter, Traffic, Transport};
+pub use transport::{
+    ByteStream, Connection, Datagram, DatagramSocket, PeerAddress, StreamWriter, Traffic, Transport,
+};
 
 #[cfg(feature = "iroh")]
 mod iroh_transport;
 #[cfg(feature = "iroh")]
-pub use iroh_transport::{IrohOptions, RelayOptions, RelayServer, bind_iroh_transport};
+pub use iroh_transport::{
+    IrohOptions, RelayOptions, RelayServer, bind_iroh_transport, toggle_datagram_port,
+};

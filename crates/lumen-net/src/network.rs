@@ -12,17 +12,19 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::connection_task::{drain_connection, serve_connection};
+use crate::exchange::Exchanges;
 use crate::header::StreamKind;
 use crate::pool::{DialFailure, Pool};
 use crate::pooled_connection::{NetworkQuotas, PooledConnection, StreamLease, StreamRole};
 use crate::queuing_delay::QueuingDelayEstimator;
 use crate::rate_limit::RateLimits;
 use crate::{
-    Connection, Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream,
-    TrafficMeter, Transport,
+    Connection, Executor, FrameReceiver, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress,
+    Service, Stream, TrafficMeter, Transport,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
 const ACCEPT_QUEUE_LENGTH: usize = 256;
 
@@ -52,8 +54,10 @@ impl Network {
         options: NetworkOptions,
     ) -> Arc<Self> {
         let (incoming_sender, incoming_receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
+        let local_id = transport.get_local_address().peer_id;
         let state = Arc::new(NetworkState {
-            local_id: transport.get_local_address().peer_id,
+            local_id,
+            exchanges: Exchanges::new(transport.get_datagram_socket(), secret, local_id).into(),
             rate_limits: RateLimits::new(&options, &transport),
             transport,
             executor,
@@ -64,6 +68,9 @@ impl Network {
             incoming_sender: Mutex::new(Some(incoming_sender)),
         });
         state.executor.spawn_detached(state.clone().maintain_pool());
+        let receiver = state.clone();
+        (state.executor)
+            .spawn_detached(async move { receiver.exchanges.receive_packets(&receiver).await });
         Arc::new(Self {
             state,
             incoming_receiver: incoming_receiver.into(),
@@ -77,14 +84,7 @@ impl Network {
         address: &PeerAddress,
         service: Service,
     ) -> Result<Stream, NetError> {
-        let opening = async {
-            let (lease, meter) = self.state.lease_connection(address).await?;
-            let halves = lease.open_stream(StreamKind::Service(service)).await?;
-            Ok(Stream::new(service, halves, meter, &self.state.rate_limits))
-        };
-        timeout(DIAL_TIMEOUT, opening)
-            .await
-            .unwrap_or(Err(NetError::Timeout))
+        self.state.open_stream(address, service).await
     }
 
     /// One message and its response on a new stream, all within `timeout`.
@@ -97,14 +97,8 @@ impl Network {
     ) -> Result<Response, NetError> {
         // Boxing keeps the futures of callers small while they are not in a request.
         let exchange = Box::pin(async {
-            let Stream {
-                mut sender,
-                mut receiver,
-                ..
-            } = self.open_stream(address, service).await?;
-            sender.send_message(request).await?;
-            // The end of the stream shares the request's packet.
-            drop(sender);
+            let frame = postcard::to_vec(request)?;
+            let mut receiver = self.state.send_on_stream(address, service, &frame).await?;
             receiver.receive_message(MAX_FRAME_BYTES).await
         });
         tokio::time::timeout(timeout, exchange)
@@ -112,7 +106,64 @@ impl Network {
             .unwrap_or(Err(NetError::Timeout))
     }
 
-    /// The next authenticated incoming stream; `None` after `close`.
+    /// One message and its response within `timeout`, in datagrams if the path and the sizes allow
+    /// it, and otherwise on a stream. The handler may run more than once.
+    ///
+    /// The request is padded to a third of `expected_response_bytes`. A response that is larger than
+    /// expected, or than 7,680 bytes, takes one more round trip.
+    pub async fn send_short_request<Request: Serialize + Sync, Response: DeserializeOwned>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        request: &Request,
+        expected_response_bytes: usize,
+        timeout: Duration,
+    ) -> Result<Response, NetError> {
+        let frame = postcard::to_vec(request)?;
+        let exchange =
+            (self.state).exchange_frames(address, service, &frame, expected_response_bytes);
+        let response = tokio::time::timeout(timeout, Box::pin(exchange)).await;
+        Ok(postcard::from_bytes_exact(
+            &response.unwrap_or(Err(NetError::Timeout))?,
+        )?)
+    }
+
+    /// Sends a message that has no response and may be lost. Without a datagram path, or beyond
+    /// 10 kB, it uses a stream and waits up to 10 s for the handler to end.
+    pub async fn send_notification<Message: Serialize + Sync>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        message: &Message,
+    ) -> Result<(), NetError> {
+        let frame = postcard::to_vec(message)?;
+        let sending = self.state.send_one_way_frame(address, service, &frame);
+        timeout(NOTIFICATION_TIMEOUT, sending)
+            .await
+            .unwrap_or(Err(NetError::Timeout))
+    }
+
+    /// Whether short requests and notifications to `address` need no connection.
+    pub fn has_datagram_path(&self, address: &PeerAddress) -> bool {
+        self.state.exchanges.has_path(address)
+    }
+
+    /// Whether `peer_id` is connected or sent a datagram in the last 30 s. A short request to such
+    /// a peer needs only its ID.
+    pub fn is_recent_peer(&self, peer_id: &PeerId) -> bool {
+        self.state.is_connected(peer_id) || self.state.exchanges.is_recent_sender(peer_id)
+    }
+
+    /// The peers that satisfy [`Self::is_recent_peer`], in ID order.
+    pub fn get_recent_peers(&self) -> Vec<PeerId> {
+        let mut peer_ids = self.get_connected_peers();
+        peer_ids.extend(self.state.exchanges.list_recent_senders());
+        peer_ids.sort();
+        peer_ids.dedup();
+        peer_ids
+    }
+
+    /// The next authenticated incoming stream or exchange; `None` after `close`.
     pub async fn accept_stream(&self) -> Option<Stream> {
         self.incoming_receiver
             .lock()
@@ -151,7 +202,7 @@ impl Network {
 
     /// How much longer than usual a round trip takes; zero unless [`Network::is_saturated`].
     pub fn get_queuing_delay(&self) -> Duration {
-        self.state.queuing_delay.lock().get_queuing_delay()
+        self.state.get_queuing_delay()
     }
 
     /// Whether most responses are late. Then few dials run at once, further ones fail with
@@ -173,6 +224,7 @@ impl Network {
         pool.is_paused = is_paused;
         if is_paused {
             pool.close_all();
+            self.state.exchanges.cancel_requests();
         }
         self.state.transport.set_paused(is_paused);
     }
@@ -193,6 +245,7 @@ impl Network {
             let mut pool = self.state.pool.lock();
             pool.is_closed = true;
             pool.close_all();
+            self.state.exchanges.cancel_requests();
         }
         self.state.incoming_sender.lock().take();
         self.state.transport.close().await;
@@ -208,12 +261,54 @@ pub(crate) struct NetworkState {
     quotas: Arc<NetworkQuotas>,
     pub rate_limits: RateLimits,
     pub pool: Mutex<Pool>,
+    pub exchanges: Arc<Exchanges>,
     queuing_delay: Mutex<QueuingDelayEstimator>,
     /// `None` once the network is closed. Boxing keeps the empty queue small.
     pub incoming_sender: Mutex<Option<mpsc::Sender<Box<Stream>>>>,
 }
 
 impl NetworkState {
+    pub fn get_queuing_delay(&self) -> Duration {
+        self.queuing_delay.lock().get_queuing_delay()
+    }
+
+    pub fn is_connected(&self, peer_id: &PeerId) -> bool {
+        self.pool.lock().get_preferred_connection(peer_id).is_some()
+    }
+
+    async fn open_stream(
+        self: &Arc<Self>,
+        address: &PeerAddress,
+        service: Service,
+    ) -> Result<Stream, NetError> {
+        let opening = async {
+            let (lease, meter) = self.lease_connection(address).await?;
+            let halves = lease.open_stream(StreamKind::Service(service)).await?;
+            Ok(Stream::new(
+                address.peer_id,
+                service,
+                halves,
+                meter,
+                &self.rate_limits,
+            ))
+        };
+        timeout(DIAL_TIMEOUT, opening)
+            .await
+            .unwrap_or(Err(NetError::Timeout))
+    }
+
+    /// Sends `frame` as the only one of a new stream. The end of the stream shares its packet.
+    pub async fn send_on_stream(
+        self: &Arc<Self>,
+        address: &PeerAddress,
+        service: Service,
+        frame: &[u8],
+    ) -> Result<FrameReceiver, NetError> {
+        let mut stream = self.open_stream(address, service).await?;
+        stream.sender.send_frame(frame).await?;
+        Ok(stream.receiver)
+    }
+
     /// Accepts and evicts connections until the transport closes.
     async fn maintain_pool(self: Arc<Self>) {
         let accepting = async {
@@ -227,6 +322,7 @@ impl NetworkState {
             loop {
                 sleep(EVICTION_INTERVAL).await;
                 self.evict_connections();
+                self.exchanges.expire_entries();
             }
         };
         tokio::select! {
@@ -271,7 +367,7 @@ impl NetworkState {
     ) -> Result<(StreamLease, TrafficMeter), NetError> {
         let mut has_dialed = false;
         loop {
-            let queuing_delay = self.queuing_delay.lock().get_queuing_delay();
+            let queuing_delay = self.get_queuing_delay();
             let (failure, is_new_dial) = {
                 let mut pool = self.pool.lock();
                 pool.check_running()?;

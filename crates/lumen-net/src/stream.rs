@@ -25,6 +25,7 @@ pub struct Stream {
 impl Stream {
     /// Applies the priority and the rate limits of `service` to both halves.
     pub(crate) fn new(
+        remote_id: PeerId,
         service: Service,
         (mut sender, mut receiver): (FrameSender, FrameReceiver),
         meter: TrafficMeter,
@@ -36,7 +37,7 @@ impl Stream {
         sender.throttle = Throttle::new(&rate_limits.upload, service);
         receiver.throttle = Throttle::new(&rate_limits.download, service);
         Self {
-            remote_id: meter.connection.remote_id(),
+            remote_id,
             service,
             sender,
             receiver,
@@ -46,17 +47,17 @@ impl Stream {
 }
 
 /// Measures a connection's transport bytes since a stream was requested, any handshake included.
-/// Concurrent streams on the same connection count too.
-#[derive(Clone)]
+/// Concurrent streams on the same connection count too. An exchange has no connection and counts 0.
+#[derive(Clone, Default)]
 pub struct TrafficMeter {
-    connection: Arc<dyn Connection>,
+    connection: Option<Arc<dyn Connection>>,
     baseline: Traffic,
 }
 
 impl TrafficMeter {
     pub(crate) fn new(connection: &Arc<dyn Connection>, includes_handshake: bool) -> Self {
         Self {
-            connection: connection.clone(),
+            connection: Some(connection.clone()),
             baseline: if includes_handshake {
                 Traffic::default()
             } else {
@@ -67,7 +68,10 @@ impl TrafficMeter {
 
     /// The traffic so far.
     pub fn get_traffic(&self) -> Traffic {
-        let total = self.connection.get_traffic();
+        let total = self
+            .connection
+            .as_deref()
+            .map_or(self.baseline, Connection::get_traffic);
         Traffic {
             bytes_sent: total.bytes_sent.saturating_sub(self.baseline.bytes_sent),
             bytes_received: total

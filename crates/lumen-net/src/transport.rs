@@ -31,6 +31,17 @@ pub struct Traffic {
     pub bytes_received: u64,
 }
 
+impl std::ops::Add for Traffic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            bytes_sent: self.bytes_sent + other.bytes_sent,
+            bytes_received: self.bytes_received + other.bytes_received,
+        }
+    }
+}
+
 /// The two halves of a reliable, ordered, flow-controlled byte stream. Dropping the writer ends
 /// the stream after the bytes already written; dropping the reader fails the remote writer.
 pub type ByteStream = (Box<dyn StreamWriter>, Box<dyn AsyncRead + Send + Unpin>);
@@ -52,7 +63,9 @@ pub trait Transport: Send + Sync + 'static {
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError>;
     /// Waits for an established incoming connection; `None` after [`Transport::close`].
     async fn accept(&self) -> Option<Arc<dyn Connection>>;
-    /// The traffic of all connections since the endpoint was created.
+    /// The endpoint's socket for datagrams outside connections.
+    fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket>;
+    /// The traffic of all connections and datagrams since the endpoint was created.
     fn get_traffic(&self) -> Traffic;
     /// Offers relays learned from a ticket or from other peers.
     async fn add_relays(&self, relay_urls: &[String]);
@@ -62,6 +75,29 @@ pub trait Transport: Send + Sync + 'static {
     fn set_paused(&self, _is_paused: bool) {}
     /// Closes every connection and the endpoint.
     async fn close(&self);
+}
+
+/// A message outside any connection.
+#[derive(Clone, Debug)]
+pub struct Datagram {
+    /// The authenticated sender, or the only receiver that can decrypt it.
+    pub remote_id: PeerId,
+    /// The source or the destination, in the form of [`PeerAddress::socket_addresses`].
+    pub remote_address: SocketAddr,
+    /// At most 1,400 bytes.
+    pub payload: Vec<u8>,
+}
+
+/// Sends encrypted datagrams between authenticated peer IDs, without a handshake. They may be lost,
+/// reordered, duplicated or replayed.
+#[async_trait]
+pub trait DatagramSocket: Send + Sync + 'static {
+    /// A key that no other peer and no other process of this peer knows.
+    fn generate_random_key(&self) -> [u8; 32];
+    /// Sends or drops `datagram`, without blocking.
+    fn send_datagram(&self, datagram: Datagram);
+    /// Waits for a datagram; `None` after [`Transport::close`].
+    async fn receive_datagram(&self) -> Option<Datagram>;
 }
 
 /// A connection that multiplexes streams.

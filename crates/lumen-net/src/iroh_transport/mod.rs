@@ -2,6 +2,7 @@
 
 mod congestion;
 mod connection;
+mod datagram_socket;
 mod endpoint;
 mod relay_address;
 mod relay_server;
@@ -20,12 +21,16 @@ use lumen_core::SecretKey;
 use tokio::sync::{Mutex, Notify, mpsc, watch};
 
 use self::connection::IrohConnection;
+use self::datagram_socket::UdpDatagramSocket;
+pub use self::datagram_socket::toggle_datagram_port;
 use self::endpoint::{ALPN, bind_endpoint, create_direct_dial_config, read_traffic};
 pub use self::relay_server::{RelayOptions, RelayServer};
 use self::relay_table::RelayTable;
 use self::supervisor::Supervisor;
-use crate::{Connection, NetError, PeerAddress, Traffic, Transport};
+use crate::{Connection, DatagramSocket, NetError, PeerAddress, Traffic, Transport};
 
+/// How often port 0 picks another port because the matching datagram port is in use.
+const MAX_BIND_RETRIES: usize = 16;
 const ACCEPT_QUEUE_LENGTH: usize = 64;
 /// The bound on the socket addresses that a peer advertises or that one dial contacts.
 const MAX_SOCKET_ADDRESSES: usize = 8;
@@ -52,7 +57,7 @@ pub struct IrohOptions {
 /// the current tokio runtime until the transport is closed or dropped.
 pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Transport>, NetError> {
     let relays = Arc::new(RelayTable::new(&options.relay_urls)?);
-    let endpoint = bind_endpoint(&options, &relays).await?;
+    let (endpoint, datagram_socket) = bind_sockets(&options, &relays).await?;
     if let Some(bound_address) = endpoint.bound_sockets().first() {
         options.listen_address.set_port(bound_address.port());
     }
@@ -65,6 +70,7 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
     let transport = IrohTransport {
         last_address: describe_address(&endpoint, &relays).into(),
         direct_dial_config: create_direct_dial_config(&options),
+        datagram_socket: Arc::new(datagram_socket),
         binding,
         mode,
         relays: relays.clone(),
@@ -81,6 +87,33 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
     };
     tokio::spawn(supervisor.run_endpoints(endpoint));
     Ok(Arc::new(transport))
+}
+
+/// Binds the listen port and its datagram port.
+async fn bind_sockets(
+    options: &IrohOptions,
+    relays: &Arc<RelayTable>,
+) -> Result<(Endpoint, UdpDatagramSocket), NetError> {
+    let mut retries = 0..MAX_BIND_RETRIES;
+    loop {
+        let endpoint = bind_endpoint(options, relays).await?;
+        let bound_address = endpoint.bound_sockets().first().copied();
+        let mut address = toggle_datagram_port(bound_address.unwrap_or(options.listen_address));
+        let result = match UdpDatagramSocket::bind(address, &options.peer_key).await {
+            Err(_) if options.listen_address.port() == 0 && retries.next().is_some() => {
+                endpoint.close().await;
+                continue;
+            }
+            Err(error) => {
+                tracing::warn!(%address, %error, "cannot bind the datagram port: first requests of other peers will be slower");
+                address.set_port(0);
+                UdpDatagramSocket::bind(address, &options.peer_key).await
+            }
+            result => result,
+        };
+        let socket = result.map_err(|error| NetError::Setup(error.to_string()))?;
+        return Ok((endpoint, socket));
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,14 +133,12 @@ struct Binding {
 impl Binding {
     fn get_traffic(&self) -> Traffic {
         let current = self.endpoint.as_ref().map(read_traffic).unwrap_or_default();
-        Traffic {
-            bytes_sent: self.earlier_traffic.bytes_sent + current.bytes_sent,
-            bytes_received: self.earlier_traffic.bytes_received + current.bytes_received,
-        }
+        self.earlier_traffic + current
     }
 }
 
 struct IrohTransport {
+    datagram_socket: Arc<UdpDatagramSocket>,
     direct_dial_config: QuicTransportConfig,
     binding: watch::Receiver<Binding>,
     last_address: parking_lot::Mutex<PeerAddress>,
@@ -191,8 +222,12 @@ impl Transport for IrohTransport {
         )))
     }
 
+    fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket> {
+        self.datagram_socket.clone()
+    }
+
     fn get_traffic(&self) -> Traffic {
-        self.binding.borrow().get_traffic()
+        self.binding.borrow().get_traffic() + self.datagram_socket.get_traffic()
     }
 
     async fn add_relays(&self, relay_urls: &[String]) {
@@ -222,6 +257,7 @@ impl Transport for IrohTransport {
     async fn close(&self) {
         self.mode.send_replace(Mode::Closed);
         self.mode.closed().await;
+        self.datagram_socket.close().await;
     }
 }
 

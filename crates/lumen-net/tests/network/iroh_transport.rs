@@ -5,9 +5,10 @@ use std::time::Duration;
 use lumen_core::SecretKey;
 use lumen_net::{
     IrohOptions, MAX_FRAME_BYTES, NetError, Network, PeerAddress, RelayOptions, RelayServer,
-    Service, bind_iroh_transport,
+    Service, bind_iroh_transport, toggle_datagram_port,
 };
 
+use crate::exchanges::{request_bytes, serve_bytes};
 use crate::support::{get_address, request_echo, serve_echo, start_network, wait_until};
 
 fn create_options(key_byte: u8) -> IrohOptions {
@@ -63,6 +64,62 @@ async fn handshake_and_small_round_cost_under_16_kilobytes() {
     eprintln!("{costs:?} {total:?}");
     assert!(total.bytes_sent + total.bytes_received >= costs[0] + costs[1]);
     assert!(client.get_round_trip_time(&address.peer_id).is_some());
+}
+
+#[tokio::test]
+async fn exchange_needs_no_connection() {
+    let transport = bind_iroh_transport(create_options(1)).await.unwrap();
+    let (address, _) = serve_bytes(start_network(transport, Default::default()), Duration::ZERO);
+    let client = start_peer(2).await;
+    request_bytes(&client, &address, [3000, 0, 30_000])
+        .await
+        .unwrap();
+    assert!(client.has_datagram_path(&address));
+    assert!(client.is_recent_peer(&address.peer_id));
+    assert!(client.transport().get_traffic().bytes_received > 30_000);
+}
+
+#[tokio::test]
+async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
+    let mut peers = Vec::new();
+    for key_byte in 1..=3 {
+        let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        peers.push((
+            transport.get_datagram_socket(),
+            transport.get_local_address(),
+            transport,
+        ));
+    }
+    let proxy = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+        .await
+        .unwrap();
+    let capture_datagram = async |sender: usize, receiver: usize, payload: &[u8]| {
+        peers[sender].0.send_datagram(lumen_net::Datagram {
+            remote_id: peers[receiver].1.peer_id,
+            remote_address: toggle_datagram_port(proxy.local_addr().unwrap()),
+            payload: payload.to_vec(),
+        });
+        let mut bytes = Vec::with_capacity(1500);
+        proxy.recv_buf(&mut bytes).await.unwrap();
+        assert!(!bytes.windows(payload.len()).any(|window| window == payload));
+        bytes
+    };
+    let original = capture_datagram(0, 1, b"first payload").await;
+    for (receiver, (socket, address, _)) in peers.iter().enumerate() {
+        let destination = toggle_datagram_port(address.socket_addresses[0]);
+        for index in 0..original.len() {
+            let mut bytes = original.clone();
+            bytes[index] ^= u8::from(receiver == 1);
+            proxy.send_to(&bytes, destination).await.unwrap();
+            proxy.send_to(&bytes[..index], destination).await.unwrap();
+        }
+        let sender = (receiver + 1) % peers.len();
+        let valid = capture_datagram(sender, receiver, b"second payload").await;
+        proxy.send_to(&valid, destination).await.unwrap();
+        let datagram = socket.receive_datagram().await.unwrap();
+        assert_eq!(datagram.remote_id, peers[sender].1.peer_id);
+        assert_eq!(datagram.payload, b"second payload");
+    }
 }
 
 #[tokio::test]

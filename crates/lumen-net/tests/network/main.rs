@@ -2,6 +2,7 @@
 
 mod authentication;
 mod codecs;
+mod exchanges;
 mod executor;
 mod framing;
 #[cfg(feature = "iroh")]

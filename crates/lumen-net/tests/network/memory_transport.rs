@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use lumen_core::PeerId;
-use lumen_net::{ByteStream, Connection, NetError, Network, PeerAddress, Traffic, Transport};
+use lumen_net::{
+    ByteStream, Connection, Datagram, DatagramSocket, NetError, Network, PeerAddress, Traffic,
+    Transport,
+};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
@@ -48,6 +52,8 @@ impl<T> Queue<T> {
 pub struct Switch {
     transports: Mutex<BTreeMap<SocketAddr, MemoryTransport>>,
     connections: Mutex<Vec<CancellationToken>>,
+    datagrams: Mutex<Vec<Datagram>>,
+    dropped_indexes: Mutex<Range<usize>>,
 }
 
 impl Switch {
@@ -63,6 +69,7 @@ impl Switch {
             peer_id: PeerId(blake3::hash(&peer_number.to_be_bytes()).into()),
             socket_address: (Ipv4Addr::LOCALHOST, transports.len() as u16 + 1).into(),
             incoming: Queue::new(),
+            datagrams: Queue::new(),
             traffic: Arc::default(),
             closed: CancellationToken::new(),
         };
@@ -72,6 +79,16 @@ impl Switch {
 
     pub fn start_peer(self: &Arc<Self>, peer_number: u16) -> Arc<Network> {
         start_network(self.bind_transport(peer_number), Default::default())
+    }
+
+    /// Every datagram sent so far.
+    pub fn list_datagrams(&self) -> Vec<Datagram> {
+        self.datagrams.lock().clone()
+    }
+
+    /// Drops the datagrams at `indexes` of [`Self::list_datagrams`].
+    pub fn drop_datagrams(&self, indexes: Range<usize>) {
+        *self.dropped_indexes.lock() = indexes;
     }
 
     pub fn count_handshakes(&self) -> usize {
@@ -93,12 +110,50 @@ pub struct MemoryTransport {
     peer_id: PeerId,
     socket_address: SocketAddr,
     incoming: Arc<Queue<Arc<dyn Connection>>>,
+    datagrams: Arc<Queue<Datagram>>,
     traffic: Arc<Mutex<Traffic>>,
     closed: CancellationToken,
 }
 
 #[async_trait]
+impl DatagramSocket for MemoryTransport {
+    fn generate_random_key(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn send_datagram(&self, mut datagram: Datagram) {
+        let mut history = self.switch.datagrams.lock();
+        let is_dropped = self.switch.dropped_indexes.lock().contains(&history.len());
+        history.push(datagram.clone());
+        let remote = self
+            .switch
+            .transports
+            .lock()
+            .get(&datagram.remote_address)
+            .cloned();
+        let Some(remote) = remote.filter(|_| !is_dropped) else {
+            return;
+        };
+        self.traffic.lock().bytes_sent += datagram.payload.len() as u64;
+        remote.traffic.lock().bytes_received += datagram.payload.len() as u64;
+        (datagram.remote_id, datagram.remote_address) = (self.peer_id, self.socket_address);
+        tokio::spawn(async move {
+            sleep(LATENCY).await;
+            remote.datagrams.sender.send(datagram).unwrap();
+        });
+    }
+
+    async fn receive_datagram(&self) -> Option<Datagram> {
+        self.datagrams.receive_item(&self.closed).await
+    }
+}
+
+#[async_trait]
 impl Transport for MemoryTransport {
+    fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket> {
+        Arc::new(self.clone())
+    }
+
     fn get_local_address(&self) -> PeerAddress {
         PeerAddress {
             peer_id: self.peer_id,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use lumen_core::PeerId;
-use lumen_net::{Connection, NetError, PeerAddress, Traffic, Transport};
+use lumen_net::{Connection, Datagram, DatagramSocket, NetError, PeerAddress, Traffic, Transport};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -30,12 +30,14 @@ pub(crate) struct Endpoint {
     pub(super) peer_id: PeerId,
     pub(super) state: Mutex<EndpointState>,
     pub(super) accept_notify: Notify,
+    pub(super) datagram_notify: Notify,
 }
 
 pub(super) struct EndpointState {
     pub address: SocketAddr,
     pub run_state: RunState,
     pub incoming_links: VecDeque<Arc<Link>>,
+    pub incoming_datagrams: VecDeque<Datagram>,
     pub traffic: Traffic,
     pub upload_free_at: Instant,
     pub download_free_at: Instant,
@@ -81,6 +83,7 @@ impl Endpoint {
                 address,
                 run_state: RunState::Running,
                 incoming_links: VecDeque::new(),
+                incoming_datagrams: VecDeque::new(),
                 traffic: Traffic::default(),
                 upload_free_at: now,
                 download_free_at: now,
@@ -89,6 +92,7 @@ impl Endpoint {
                 link_count_changed_at: now,
             }),
             accept_notify: Notify::new(),
+            datagram_notify: Notify::new(),
         });
         network
             .state
@@ -110,6 +114,7 @@ impl Endpoint {
             }
             self.state.lock().incoming_links.clear();
             self.accept_notify.notify_waiters();
+            self.datagram_notify.notify_waiters();
         }
         self.refresh_links();
     }
@@ -167,7 +172,7 @@ impl Endpoint {
         })
     }
 
-    fn check_open(&self) -> Result<(), NetError> {
+    pub(super) fn check_open(&self) -> Result<(), NetError> {
         match self.state.lock().run_state {
             RunState::Killed => Err(NetError::Closed),
             _ => Ok(()),
@@ -222,6 +227,10 @@ impl Transport for SimulatedTransport {
             }
             self.0.accept_notify.notified().await;
         }
+    }
+
+    fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket> {
+        Arc::new(Self(self.0.clone()))
     }
 
     fn get_traffic(&self) -> Traffic {

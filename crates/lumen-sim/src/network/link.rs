@@ -332,7 +332,7 @@ impl Link {
 }
 
 /// Occupies a link of `bytes_per_second` with `byte_count` bytes and returns when they have left.
-fn reserve_capacity(
+pub(super) fn reserve_capacity(
     free_at: &mut Instant,
     now: Instant,
     byte_count: u64,

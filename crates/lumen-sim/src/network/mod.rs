@@ -5,6 +5,7 @@
 //! flow control and link rates, but no congestion control, stream limit, NAT or relay.
 
 mod connection;
+mod datagram;
 mod endpoint;
 mod link;
 mod stream;

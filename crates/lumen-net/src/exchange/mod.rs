@@ -1,0 +1,144 @@
+//! Exchanges: one request and at most one response, in datagrams and without a connection.
+//!
+//! An exchange costs 2 datagrams and one round trip with any peer. The protocol is specified in
+//! `docs/protocol/transport.md`.
+
+mod packet;
+mod paths;
+mod requester;
+mod responder;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use lumen_core::PeerId;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use self::packet::{Body, Packet, Reply, Token};
+use self::paths::PathTable;
+use self::responder::IncomingExchanges;
+use crate::network::NetworkState;
+use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
+
+/// The exchanges of one network, in both roles.
+pub(crate) struct Exchanges {
+    socket: Arc<dyn DatagramSocket>,
+    secret: NetworkSecret,
+    local_id: PeerId,
+    token_key: [u8; 32],
+    token_count: AtomicU64,
+    paths: Mutex<PathTable>,
+    outgoing: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(SocketAddr, Reply)>>>,
+    incoming: Mutex<IncomingExchanges>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ExchangeKey {
+    remote_id: PeerId,
+    exchange_id: Token,
+}
+
+impl Exchanges {
+    pub fn new(socket: Arc<dyn DatagramSocket>, secret: NetworkSecret, local_id: PeerId) -> Self {
+        Self {
+            token_key: socket.generate_random_key(),
+            socket,
+            secret,
+            local_id,
+            token_count: AtomicU64::new(0),
+            paths: Mutex::default(),
+            outgoing: Mutex::default(),
+            incoming: Mutex::default(),
+        }
+    }
+
+    pub fn has_path(&self, address: &PeerAddress) -> bool {
+        address.peer_id != self.local_id && self.paths.lock().has_path(address)
+    }
+
+    /// Whether a datagram of `peer_id` recently arrived.
+    pub fn is_recent_sender(&self, peer_id: &PeerId) -> bool {
+        self.paths.lock().get_source(peer_id).is_some()
+    }
+
+    pub fn list_recent_senders(&self) -> Vec<PeerId> {
+        self.paths.lock().iter_senders().collect()
+    }
+
+    pub fn expire_entries(&self) {
+        self.paths.lock().expire_paths();
+        self.incoming.lock().evict_exchanges();
+    }
+
+    /// Fails every running request.
+    pub fn cancel_requests(&self) {
+        self.outgoing.lock().clear();
+    }
+
+    /// Handles incoming datagrams until the transport closes.
+    pub async fn receive_packets(self: &Arc<Self>, network: &NetworkState) {
+        while let Some(datagram) = self.socket.receive_datagram().await {
+            if network.pool.lock().check_running().is_ok() {
+                self.handle_datagram(network, datagram);
+            }
+        }
+    }
+
+    /// A sender without the network secret gets no reply.
+    fn handle_datagram(self: &Arc<Self>, network: &NetworkState, datagram: Datagram) {
+        let (remote_id, source) = (datagram.remote_id, datagram.remote_address);
+        let Ok(packet) = postcard::from_bytes_exact::<Packet>(&datagram.payload) else {
+            return;
+        };
+        // Integers are compared in constant time.
+        let expected_proof = self.compute_proof(&remote_id, &self.local_id);
+        if u128::from_le_bytes(packet.proof) != u128::from_le_bytes(expected_proof) {
+            return;
+        }
+        self.paths.lock().record_arrival(remote_id, source);
+        let key = ExchangeKey {
+            remote_id,
+            exchange_id: packet.exchange_id,
+        };
+        match packet.body {
+            Body::Request {
+                service,
+                expects_response,
+                fragment,
+            } => self.handle_request(network, key, source, service, expects_response, fragment),
+            Body::Resume { token, missing } => self.resume_response(key, source, token, missing),
+            Body::Reply(reply) => {
+                if let Some(sender) = self.outgoing.lock().get(&key) {
+                    sender.try_send((source, reply)).ok();
+                }
+            }
+        }
+    }
+
+    fn send_packet(&self, key: ExchangeKey, destination: SocketAddr, body: Body) {
+        let packet = Packet {
+            proof: self.compute_proof(&self.local_id, &key.remote_id),
+            exchange_id: key.exchange_id,
+            body,
+        };
+        self.socket.send_datagram(Datagram {
+            remote_id: key.remote_id,
+            remote_address: destination,
+            payload: postcard::to_vec(&packet).expect("a packet is serializable"),
+        });
+    }
+
+    fn compute_proof(&self, sender_id: &PeerId, receiver_id: &PeerId) -> [u8; 16] {
+        let proof = self.secret.compute_proof(sender_id, receiver_id);
+        std::array::from_fn(|index| proof.as_bytes()[index])
+    }
+
+    fn generate_token(&self) -> Token {
+        let count = self.token_count.fetch_add(1, Ordering::Relaxed);
+        let hash = blake3::keyed_hash(&self.token_key, &count.to_le_bytes());
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}

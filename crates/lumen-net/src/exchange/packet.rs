@@ -1,0 +1,113 @@
+//! The wire format of exchanges, and the fragmentation of their messages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Service;
+
+/// With [`PACKET_OVERHEAD_BYTES`], a fragment fits a WireGuard or PPPoE path.
+pub(super) const FRAGMENT_BYTES: usize = 1280;
+/// An upper bound on what encryption and [`Packet`] add to a fragment.
+pub(super) const PACKET_OVERHEAD_BYTES: usize = 100;
+pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
+/// Half of QUIC's initial congestion window.
+pub(super) const MAX_RESPONSE_FRAGMENTS: usize = FragmentSet::BITS as usize;
+/// A source address may be forged, so it receives at most this multiple of the bytes that it sent
+/// until it returns a token. QUIC has the same limit.
+pub(super) const AMPLIFICATION_FACTOR: usize = 3;
+
+/// A value that only the receiver of a packet can know.
+pub(super) type Token = [u8; 8];
+/// Bit `i` stands for fragment `i`.
+pub(super) type FragmentSet = u32;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Packet {
+    /// The first half of the sender's proof of the network secret.
+    pub proof: [u8; 16],
+    /// Chosen by the requester.
+    pub exchange_id: Token,
+    pub body: Body,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// A part of a length-prefixed frame, which zeros may follow.
+    Request {
+        service: Service,
+        expects_response: bool,
+        fragment: Fragment,
+    },
+    /// Asks for fragments of a response that were withheld or lost.
+    Resume {
+        token: Token,
+        missing: FragmentSet,
+    },
+    Reply(Reply),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Reply {
+    /// A part of a length-prefixed frame. Only the first `initial_count` fragments are sent without
+    /// a [`Body::Resume`]. If that is 0, one empty fragment delivers the token.
+    Response {
+        token: Token,
+        initial_count: u8,
+        fragment: Fragment,
+    },
+    /// Answers a retransmitted request whose handler is still running.
+    Pending,
+    /// The handler ended without a frame, or the responder has no capacity.
+    Closed,
+    /// The response is too large or no longer stored, so the request needs a stream.
+    StreamRequired,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Fragment {
+    pub index: u8,
+    pub count: u8,
+    pub data: Bytes,
+}
+
+pub(super) fn split_message(message: &Bytes) -> impl Iterator<Item = Fragment> {
+    let chunks = message.chunks(FRAGMENT_BYTES);
+    let count = chunks.len() as u8;
+    (0..count).zip(chunks).map(move |(index, chunk)| Fragment {
+        index,
+        count,
+        data: message.slice_ref(chunk),
+    })
+}
+
+/// The UDP payload of all fragments of a message of `message_bytes`.
+pub(super) fn compute_wire_bytes(message_bytes: usize) -> usize {
+    message_bytes + message_bytes.div_ceil(FRAGMENT_BYTES) * PACKET_OVERHEAD_BYTES
+}
+
+/// The received fragments of one message.
+#[derive(Default)]
+pub(super) struct Reassembly(Vec<Bytes>);
+
+impl Reassembly {
+    /// Returns the message once it is complete. Ignores a fragment whose count exceeds `max_count`
+    /// or differs from that of the first one.
+    pub fn insert_fragment(&mut self, fragment: Fragment, max_count: usize) -> Option<Vec<u8>> {
+        let count = usize::from(fragment.count);
+        if self.0.is_empty() && count <= max_count {
+            self.0.resize(count, Bytes::new());
+        }
+        if count != self.0.len() || fragment.data.len() > FRAGMENT_BYTES {
+            return None;
+        }
+        let slot = self.0.get_mut(usize::from(fragment.index))?;
+        if slot.is_empty() {
+            *slot = fragment.data;
+        }
+        (self.get_missing_set() == 0).then(|| self.0.concat())
+    }
+
+    pub fn get_missing_set(&self) -> FragmentSet {
+        (self.0.iter().rev()).fold(0, |set, data| set << 1 | FragmentSet::from(data.is_empty()))
+    }
+}

@@ -1,0 +1,114 @@
+//! What is known about the datagram path to each recently contacted peer. No I/O.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use crate::PeerAddress;
+
+/// NATs and firewalls keep an idle UDP mapping for at least this long.
+const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
+/// How long streams replace datagrams to a peer that answered only on a stream.
+const BLOCKED_LIFETIME: Duration = Duration::from_secs(600);
+const MAX_PATHS: usize = 4096;
+const MAX_DESTINATIONS: usize = 8;
+
+enum Path {
+    /// A datagram arrived from `source`.
+    Open {
+        source: SocketAddr,
+        /// A moving average that starts at zero.
+        response_time: Duration,
+    },
+    Blocked,
+}
+
+/// Each path with the time at which it expires.
+#[derive(Default)]
+pub(super) struct PathTable(BTreeMap<PeerId, (Path, Instant)>);
+
+impl PathTable {
+    fn get_path(&self, peer_id: &PeerId) -> Option<&Path> {
+        self.0.get(peer_id).map(|(path, _)| path)
+    }
+
+    fn insert_path(&mut self, peer_id: PeerId, path: Path, lifetime: Duration) {
+        if self.0.len() < MAX_PATHS || self.0.contains_key(&peer_id) {
+            self.0.insert(peer_id, (path, Instant::now() + lifetime));
+        }
+    }
+
+    pub fn expire_paths(&mut self) {
+        let now = Instant::now();
+        self.0.retain(|_, (_, expires_at)| now < *expires_at);
+    }
+
+    pub fn record_arrival(&mut self, peer_id: PeerId, source: SocketAddr) {
+        let path = Path::Open {
+            source,
+            response_time: self.get_response_time(&peer_id),
+        };
+        self.insert_path(peer_id, path, SOURCE_LIFETIME);
+    }
+
+    pub fn record_response_time(&mut self, peer_id: &PeerId, sample: Duration) {
+        if let Some((Path::Open { response_time, .. }, _)) = self.0.get_mut(peer_id) {
+            *response_time = (*response_time + sample) / 2;
+        }
+    }
+
+    pub fn mark_blocked(&mut self, peer_id: PeerId) {
+        self.insert_path(peer_id, Path::Blocked, BLOCKED_LIFETIME);
+    }
+
+    /// The address from which a datagram of `peer_id` recently arrived.
+    pub fn get_source(&self, peer_id: &PeerId) -> Option<SocketAddr> {
+        match self.get_path(peer_id)? {
+            Path::Open { source, .. } => Some(*source),
+            Path::Blocked => None,
+        }
+    }
+
+    pub fn get_response_time(&self, peer_id: &PeerId) -> Duration {
+        match self.get_path(peer_id) {
+            Some(Path::Open { response_time, .. }) => *response_time,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// The peers from which a datagram recently arrived.
+    pub fn iter_senders(&self) -> impl Iterator<Item = PeerId> {
+        (self.0.iter())
+            .filter(|(_, (path, _))| matches!(path, Path::Open { .. }))
+            .map(|(peer_id, _)| *peer_id)
+    }
+
+    /// A peer that advertises a relay may be behind a NAT, which only a connection traverses.
+    pub fn has_path(&self, address: &PeerAddress) -> bool {
+        address.relay_urls.is_empty()
+            && match self.get_path(&address.peer_id) {
+                Some(path) => matches!(path, Path::Open { .. }),
+                None => !address.socket_addresses.is_empty(),
+            }
+    }
+
+    /// The advertised addresses and the latest source. A source replaces the others only if it is
+    /// advertised, so a datagram that is replayed from elsewhere diverts nothing.
+    pub fn list_destinations(
+        &self,
+        address: &PeerAddress,
+        is_retransmission: bool,
+    ) -> Vec<SocketAddr> {
+        let advertised = address.socket_addresses.iter().take(MAX_DESTINATIONS);
+        let mut destinations: Vec<_> = advertised.copied().collect();
+        match self.get_source(&address.peer_id) {
+            Some(source) if !destinations.contains(&source) => destinations.push(source),
+            Some(source) if !is_retransmission => destinations = vec![source],
+            _ => {}
+        }
+        destinations
+    }
+}

@@ -1,0 +1,347 @@
+//! The responder's side of an exchange. Its handler sees a [`Stream`] with one frame.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Cursor};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_core::PeerId;
+use tokio::io::AsyncWrite;
+use tokio::time::Instant;
+
+use super::packet::{
+    AMPLIFICATION_FACTOR, Body, FRAGMENT_BYTES, Fragment, FragmentSet, MAX_REQUEST_FRAGMENTS,
+    MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, Token, compute_wire_bytes, split_message,
+};
+use super::{ExchangeKey, Exchanges};
+use crate::network::NetworkState;
+use crate::{FrameReceiver, FrameSender, Service, Stream, StreamWriter, TrafficMeter};
+
+/// How long an exchange is stored, so that a retransmission does not run its handler again.
+const EXCHANGE_LIFETIME: Duration = Duration::from_secs(10);
+/// Beyond either bound, the oldest exchanges are evicted.
+const MAX_STORED_EXCHANGES: usize = 4096;
+const MAX_STORED_BYTES: usize = 4 << 20;
+const MAX_HANDLERS: usize = 1024;
+/// A peer's handlers are limited to this fraction of the unused ones, so that a peer with many is
+/// refused long before one with few.
+const HANDLER_SHARE_DIVISOR: usize = 8;
+
+struct Response {
+    token: Token,
+    message: Bytes,
+}
+
+enum Phase {
+    Receiving(Reassembly),
+    /// The request has arrived, and this packet answers a retransmission.
+    Replying(Reply),
+    Responding(Response),
+}
+
+struct Exchange {
+    /// The only address that is answered. Otherwise the token would not validate it.
+    source: SocketAddr,
+    phase: Phase,
+    /// The bytes that may still be sent without a token.
+    allowance_bytes: usize,
+}
+
+impl Exchange {
+    fn get_stored_bytes(&self) -> usize {
+        match &self.phase {
+            Phase::Receiving(_) => MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES,
+            Phase::Replying(_) => 0,
+            Phase::Responding(response) => response.message.len(),
+        }
+    }
+
+    /// The packets that answer the request, which use up the allowance.
+    fn take_replies(&mut self) -> Vec<Reply> {
+        let Response { token, message } = match &self.phase {
+            Phase::Receiving(_) => return Vec::new(),
+            Phase::Replying(reply) => return vec![reply.clone()],
+            Phase::Responding(response) => response,
+        };
+        let allowance_bytes = std::mem::take(&mut self.allowance_bytes);
+        let mut fragments: Vec<_> = split_message(message).collect();
+        let mut initial_count = fragments.len();
+        if compute_wire_bytes(message.len()) > allowance_bytes {
+            initial_count = allowance_bytes / compute_wire_bytes(FRAGMENT_BYTES);
+            fragments.truncate(initial_count.max(1));
+            if initial_count == 0 {
+                fragments[0].data.clear();
+            }
+        }
+        let create_reply = |fragment| Reply::Response {
+            token: *token,
+            initial_count: initial_count as u8,
+            fragment,
+        };
+        fragments.into_iter().map(create_reply).collect()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct IncomingExchanges {
+    exchanges: BTreeMap<ExchangeKey, Exchange>,
+    /// Oldest first.
+    arrivals: VecDeque<(Instant, ExchangeKey)>,
+    stored_bytes: usize,
+    handler_counts: BTreeMap<PeerId, usize>,
+    handler_count: usize,
+}
+
+impl IncomingExchanges {
+    pub fn evict_exchanges(&mut self) {
+        while let Some((_, key)) = self.arrivals.pop_front_if(|(time, _)| {
+            time.elapsed() >= EXCHANGE_LIFETIME
+                || self.exchanges.len() > MAX_STORED_EXCHANGES
+                || self.stored_bytes > MAX_STORED_BYTES
+        }) {
+            let exchange = self.exchanges.remove(&key);
+            self.stored_bytes -= exchange.map_or(0, |exchange| exchange.get_stored_bytes());
+        }
+    }
+
+    /// Runs `update` on the exchange of `key`, which is created if needed.
+    fn update_exchange<T>(
+        &mut self,
+        key: ExchangeKey,
+        source: SocketAddr,
+        update: impl FnOnce(&mut Exchange) -> T,
+    ) -> T {
+        self.evict_exchanges();
+        let exchange = self.exchanges.entry(key).or_insert_with(|| {
+            let exchange = Exchange {
+                source,
+                phase: Phase::Receiving(Reassembly::default()),
+                allowance_bytes: 0,
+            };
+            self.arrivals.push_back((Instant::now(), key));
+            self.stored_bytes += exchange.get_stored_bytes();
+            exchange
+        });
+        self.stored_bytes -= exchange.get_stored_bytes();
+        let result = update(exchange);
+        self.stored_bytes += exchange.get_stored_bytes();
+        result
+    }
+}
+
+/// Counts a handler until it has dropped both halves of its stream.
+struct HandlerPermit {
+    exchanges: Arc<Exchanges>,
+    key: ExchangeKey,
+}
+
+impl HandlerPermit {
+    fn acquire(exchanges: &Arc<Exchanges>, key: ExchangeKey) -> Option<Arc<Self>> {
+        let incoming = &mut *exchanges.incoming.lock();
+        let own_count = (incoming.handler_counts.get(&key.remote_id)).map_or(0, |count| *count);
+        if incoming.handler_count + own_count * HANDLER_SHARE_DIVISOR >= MAX_HANDLERS {
+            return None;
+        }
+        incoming.handler_counts.insert(key.remote_id, own_count + 1);
+        incoming.handler_count += 1;
+        let exchanges = exchanges.clone();
+        Some(Arc::new(Self { exchanges, key }))
+    }
+}
+
+impl Drop for HandlerPermit {
+    fn drop(&mut self) {
+        let incoming = &mut *self.exchanges.incoming.lock();
+        incoming.handler_count -= 1;
+        if let Some(count @ 2..) = incoming.handler_counts.remove(&self.key.remote_id) {
+            incoming
+                .handler_counts
+                .insert(self.key.remote_id, count - 1);
+        }
+    }
+}
+
+struct RequestBuffer {
+    message: Vec<u8>,
+    _permit: Arc<HandlerPermit>,
+}
+
+impl AsRef<[u8]> for RequestBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
+}
+
+/// Sends the first frame written to it as the response, and discards the others.
+struct ResponseWriter {
+    permit: Arc<HandlerPermit>,
+    /// `None` for a notification, and after the response.
+    destination: Option<SocketAddr>,
+    message: Vec<u8>,
+}
+
+impl ResponseWriter {
+    fn finish_exchange(&mut self, phase: Phase) {
+        if let Some(destination) = self.destination.take() {
+            (self.permit.exchanges).finish_exchange(self.permit.key, destination, phase);
+        }
+    }
+}
+
+impl AsyncWrite for ResponseWriter {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        if self.message.len() + bytes.len() > MAX_RESPONSE_FRAGMENTS * FRAGMENT_BYTES {
+            self.finish_exchange(Phase::Replying(Reply::StreamRequired));
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        }
+        if self.destination.is_some() {
+            self.message.extend_from_slice(bytes);
+            if find_frame_end(&self.message).is_some() {
+                let response = Response {
+                    token: self.permit.exchanges.generate_token(),
+                    message: std::mem::take(&mut self.message).into(),
+                };
+                self.finish_exchange(Phase::Responding(response));
+            }
+        }
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl StreamWriter for ResponseWriter {}
+
+impl Drop for ResponseWriter {
+    fn drop(&mut self) {
+        self.finish_exchange(Phase::Replying(Reply::Closed));
+    }
+}
+
+/// The length of the first length-prefixed frame of `message`; `None` if it is incomplete.
+fn find_frame_end(message: &[u8]) -> Option<usize> {
+    let (_, rest) = postcard::take_from_bytes::<&[u8]>(message).ok()?;
+    Some(message.len() - rest.len())
+}
+
+impl Exchanges {
+    /// Passes a complete request to its handler, and answers a retransmitted one from the store.
+    pub(super) fn handle_request(
+        self: &Arc<Self>,
+        network: &NetworkState,
+        key: ExchangeKey,
+        source: SocketAddr,
+        service: Service,
+        expects_response: bool,
+        fragment: Fragment,
+    ) {
+        let mut replies = Vec::new();
+        let message = self
+            .incoming
+            .lock()
+            .update_exchange(key, source, |exchange| {
+                if exchange.source != source {
+                    return None;
+                }
+                exchange.allowance_bytes +=
+                    AMPLIFICATION_FACTOR * compute_wire_bytes(fragment.data.len());
+                let Phase::Receiving(reassembly) = &mut exchange.phase else {
+                    if expects_response && fragment.index == fragment.count.wrapping_sub(1) {
+                        replies = exchange.take_replies();
+                    }
+                    return None;
+                };
+                let mut message = reassembly.insert_fragment(fragment, MAX_REQUEST_FRAGMENTS)?;
+                message.truncate(find_frame_end(&message)?);
+                exchange.phase = Phase::Replying(Reply::Pending);
+                Some(message)
+            });
+        self.send_replies(key, source, replies);
+        let Some(message) = message else { return };
+        let Some(permit) = HandlerPermit::acquire(self, key) else {
+            if expects_response {
+                self.finish_exchange(key, source, Phase::Replying(Reply::Closed));
+            }
+            return;
+        };
+        let writer = ResponseWriter {
+            permit: permit.clone(),
+            destination: expects_response.then_some(source),
+            message: Vec::new(),
+        };
+        let reader = Cursor::new(RequestBuffer {
+            message,
+            _permit: permit,
+        });
+        let halves = (
+            FrameSender::new(Box::new(writer), Vec::new(), None),
+            FrameReceiver::new(Box::new(reader), false, None),
+        );
+        let meter = TrafficMeter::default();
+        let stream = Stream::new(key.remote_id, service, halves, meter, &network.rate_limits);
+        let queue = network.incoming_sender.lock().clone();
+        if let Some(queue) = queue {
+            // A full queue drops the stream, which closes the exchange.
+            queue.try_send(Box::new(stream)).ok();
+        }
+    }
+
+    /// Sends the `missing` fragments to a requester that has received the response's token.
+    pub(super) fn resume_response(
+        &self,
+        key: ExchangeKey,
+        source: SocketAddr,
+        token: Token,
+        missing: FragmentSet,
+    ) {
+        let replies = match self.incoming.lock().exchanges.get(&key) {
+            Some(Exchange {
+                phase: Phase::Responding(response),
+                source: request_source,
+                ..
+            }) if response.token == token && *request_source == source => {
+                split_message(&response.message)
+                    .filter(|fragment| missing >> fragment.index & 1 == 1)
+                    .map(|fragment| Reply::Response {
+                        token,
+                        initial_count: 0,
+                        fragment,
+                    })
+                    .collect()
+            }
+            _ => vec![Reply::StreamRequired],
+        };
+        self.send_replies(key, source, replies);
+    }
+
+    fn finish_exchange(&self, key: ExchangeKey, destination: SocketAddr, phase: Phase) {
+        let replies = self
+            .incoming
+            .lock()
+            .update_exchange(key, destination, |exchange| {
+                (exchange.source, exchange.phase) = (destination, phase);
+                exchange.take_replies()
+            });
+        self.send_replies(key, destination, replies);
+    }
+
+    fn send_replies(&self, key: ExchangeKey, destination: SocketAddr, replies: Vec<Reply>) {
+        for reply in replies {
+            self.send_packet(key, destination, Body::Reply(reply));
+        }
+    }
+}

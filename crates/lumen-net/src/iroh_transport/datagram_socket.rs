@@ -1,0 +1,162 @@
+//! The [`DatagramSocket`] over UDP. iroh does not share its socket, so this one has its own port.
+//!
+//! Two peers derive their keys from their peer keys alone, so the first datagram needs no handshake.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use lru::LruCache;
+use lumen_core::{PeerId, SecretKey};
+use parking_lot::Mutex;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use socket2::SockRef;
+use tokio::net::UdpSocket;
+use tokio::sync::watch;
+
+use crate::{Datagram, DatagramSocket, Traffic};
+
+const WIRE_VERSION: u8 = 1;
+const KEY_CONTEXT: &str = "lumen datagram key v1";
+/// The datagram port is the listen port with this bit flipped. Consecutive listen ports then do
+/// not collide, and an ephemeral port maps to a port above 32767.
+const PORT_BIT: u16 = 0x4000;
+const MAX_DATAGRAM_BYTES: usize = 1472;
+/// Several neighborhoods. A miss costs one X25519 operation.
+const MAX_CACHED_KEYS: NonZero<usize> = NonZero::new(512).unwrap();
+/// The operating system may grant less.
+const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
+
+/// Converts a listen address to its datagram address, and back.
+pub fn toggle_datagram_port(mut address: SocketAddr) -> SocketAddr {
+    address.set_port(address.port() ^ PORT_BIT);
+    address
+}
+
+pub(super) struct UdpDatagramSocket {
+    /// `None` after [`Self::close`].
+    socket: watch::Sender<Option<Arc<UdpSocket>>>,
+    local_id: PeerId,
+    secret_scalar: [u8; 32],
+    keys: Mutex<LruCache<PeerId, [u8; 32]>>,
+    traffic: Mutex<Traffic>,
+}
+
+impl UdpDatagramSocket {
+    pub async fn bind(address: SocketAddr, peer_key: &SecretKey) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address).await?;
+        (SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)).ok();
+        Ok(Self {
+            socket: watch::Sender::new(Some(Arc::new(socket))),
+            local_id: peer_key.peer_id(),
+            secret_scalar: SigningKey::from_bytes(&peer_key.to_bytes()).to_scalar_bytes(),
+            keys: Mutex::new(LruCache::new(MAX_CACHED_KEYS)),
+            traffic: Mutex::default(),
+        })
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        *self.traffic.lock()
+    }
+
+    /// Releases the port.
+    pub async fn close(&self) {
+        self.socket.send_replace(None);
+        self.socket.closed().await;
+    }
+
+    /// The key shared with `remote_id`; `None` unless that is a public key of large order.
+    fn get_key(&self, remote_id: PeerId) -> Option<LessSafeKey> {
+        let derive_key = || {
+            let public_key = VerifyingKey::from_bytes(&remote_id.0).ok();
+            let public_key = public_key.filter(|key| !key.is_weak()).ok_or(())?;
+            let shared_point = public_key.to_montgomery().mul_clamped(self.secret_scalar);
+            let (low_id, high_id) = (self.local_id.min(remote_id), self.local_id.max(remote_id));
+            let material = [shared_point.0, low_id.0, high_id.0];
+            Ok::<_, ()>(blake3::derive_key(KEY_CONTEXT, material.as_flattened()))
+        };
+        let key = *(self.keys.lock().try_get_or_insert(remote_id, derive_key)).ok()?;
+        Some(LessSafeKey::new(
+            UnboundKey::new(&CHACHA20_POLY1305, &key).ok()?,
+        ))
+    }
+
+    /// The sender's ID is authenticated, so a datagram cannot be reflected to its sender.
+    fn encrypt_payload(&self, remote_id: PeerId, mut payload: Vec<u8>) -> Option<Vec<u8>> {
+        let nonce_bytes: [u8; NONCE_LEN] = rand::random();
+        let nonce = Nonce::assume_unique_for_key(nonce_bytes);
+        self.get_key(remote_id)?
+            .seal_in_place_append_tag(nonce, Aad::from(self.local_id.0), &mut payload)
+            .ok()?;
+        Some(
+            [
+                &[WIRE_VERSION],
+                &self.local_id.0[..],
+                &nonce_bytes,
+                &payload,
+            ]
+            .concat(),
+        )
+    }
+
+    fn decrypt_payload(&self, bytes: &mut [u8]) -> Option<(PeerId, Vec<u8>)> {
+        let [WIRE_VERSION, rest @ ..] = bytes else {
+            return None;
+        };
+        let (&mut sender_id, rest) = rest.split_first_chunk_mut()?;
+        let (&mut nonce_bytes, ciphertext) = rest.split_first_chunk_mut()?;
+        let nonce = Nonce::assume_unique_for_key(nonce_bytes);
+        let key = self.get_key(PeerId(sender_id))?;
+        let payload = key.open_in_place(nonce, Aad::from(sender_id), ciphertext);
+        Some((PeerId(sender_id), payload.ok()?.to_vec()))
+    }
+
+    async fn receive_valid_datagram(&self, socket: &UdpSocket) -> Datagram {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        loop {
+            // An error reports the failure of an earlier datagram, not of the socket.
+            let Ok((length, source)) = socket.recv_from(&mut buffer).await else {
+                continue;
+            };
+            self.traffic.lock().bytes_received += length as u64;
+            if let Some((remote_id, payload)) = self.decrypt_payload(&mut buffer[..length]) {
+                return Datagram {
+                    remote_id,
+                    remote_address: toggle_datagram_port(source),
+                    payload,
+                };
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl DatagramSocket for UdpDatagramSocket {
+    fn generate_random_key(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn send_datagram(&self, datagram: Datagram) {
+        let destination = toggle_datagram_port(datagram.remote_address).into();
+        // tokio's `try_send_to` would fail until the reactor has first polled the socket.
+        if let Some(bytes) = self.encrypt_payload(datagram.remote_id, datagram.payload)
+            && let Some(socket) = self.socket.borrow().as_deref()
+            && let Ok(length) = SockRef::from(socket).send_to(&bytes, &destination)
+        {
+            self.traffic.lock().bytes_sent += length as u64;
+        }
+    }
+
+    async fn receive_datagram(&self) -> Option<Datagram> {
+        let mut changes = self.socket.subscribe();
+        let socket = changes.borrow_and_update().clone()?;
+        tokio::select! {
+            biased;
+            datagram = self.receive_valid_datagram(&socket) => Some(datagram),
+            _ = changes.changed() => None,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Datagrams outside connections. Unlike frames, they are really lost, duplicated and reordered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use lumen_net::{Datagram, DatagramSocket};
+use rand::RngExt;
+use tokio::time::{Instant, sleep_until};
+
+use super::endpoint::{Endpoint, SimulatedTransport};
+use super::link::reserve_capacity;
+use super::{NetworkState, SimulatedNetwork};
+use crate::executor::RunState;
+
+/// The version, sender ID, nonce and authentication tag.
+const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
+
+#[async_trait]
+impl DatagramSocket for SimulatedTransport {
+    fn generate_random_key(&self) -> [u8; 32] {
+        self.0.network.state.lock().rng.random()
+    }
+
+    fn send_datagram(&self, datagram: Datagram) {
+        let (sender, network, now) = (&self.0, &self.0.network, Instant::now());
+        let wire_bytes = datagram.payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
+        let mut departed_at = now;
+        let source = {
+            let mut state = sender.state.lock();
+            if state.run_state != RunState::Running {
+                return;
+            }
+            state.traffic.bytes_sent += wire_bytes;
+            if let Some(rate) = (network.get_link_profile(sender.machine)).upload_bytes_per_second {
+                departed_at = reserve_capacity(&mut state.upload_free_at, now, wire_bytes, rate);
+            }
+            state.address
+        };
+        let Some(receiver) = network.find_endpoint(&datagram.remote_address) else {
+            return;
+        };
+        if let Some(rate) = (network.get_link_profile(receiver.machine)).download_bytes_per_second {
+            let free_at = &mut receiver.state.lock().download_free_at;
+            departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
+        }
+        for delay in network.draw_copy_delays() {
+            let arrival = departed_at + sender.get_latency_to(&receiver) + delay;
+            let (sender, receiver, datagram) = (sender.clone(), receiver.clone(), datagram.clone());
+            tokio::spawn(async move {
+                sleep_until(arrival).await;
+                if receiver.peer_id == datagram.remote_id
+                    && receiver.is_listening_at(datagram.remote_address)
+                    && sender
+                        .network
+                        .is_path_open(sender.machine, receiver.machine)
+                {
+                    let datagram = Datagram {
+                        remote_id: sender.peer_id,
+                        remote_address: source,
+                        ..datagram
+                    };
+                    deliver_datagram(&receiver, datagram, wire_bytes).await;
+                }
+            });
+        }
+    }
+
+    async fn receive_datagram(&self) -> Option<Datagram> {
+        loop {
+            self.0.check_open().ok()?;
+            if let Some(datagram) = self.0.state.lock().incoming_datagrams.pop_front() {
+                return Some(datagram);
+            }
+            self.0.datagram_notify.notified().await;
+        }
+    }
+}
+
+async fn deliver_datagram(receiver: &Arc<Endpoint>, datagram: Datagram, wire_bytes: u64) {
+    let mut state = receiver.state.lock();
+    state.traffic.bytes_received += wire_bytes;
+    state.incoming_datagrams.push_back(datagram);
+    receiver.datagram_notify.notify_waiters();
+}
+
+impl SimulatedNetwork {
+    /// Draws the extra delay of each copy of a datagram that arrives.
+    fn draw_copy_delays(&self) -> Vec<Duration> {
+        let NetworkState { rng, faults, .. } = &mut *self.state.lock();
+        let copy_count = usize::from(!rng.random_bool(faults.loss_probability))
+            * (1 + usize::from(rng.random_bool(faults.duplication_probability)));
+        (0..copy_count)
+            .map(|_| faults.jitter.mul_f64(rng.random()))
+            .collect()
+    }
+}
