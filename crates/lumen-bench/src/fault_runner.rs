@@ -1,13 +1,15 @@
-//! `lumen-bench faults`: a fault test on one host, with one `machine` process per emulated machine.
+//! `lumen-bench faults`: a fault test on one host. `lumen cluster up` starts the peers, and one
+//! `machine` process per emulated machine takes them over.
 
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use lumen::cluster::poll_until;
+use lumen::client::Client;
+use lumen::cluster::{compute_clock_offset_ms, poll_until};
 use lumen::runtime::listen_for_termination;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -16,11 +18,13 @@ use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::check::{self, ExternalFaults, MachineSet, Partition};
 use crate::link_shaper::enter_network_namespace;
-use crate::machine::TICKET_FILE;
 use crate::plan::{convert_unix_seconds, format_machine_name, get_true_time, sleep_until};
 use crate::summary::{SUMMARY_FILE, write_summary};
 
-/// How long founding the network, or finishing after the convergence phase, may take.
+const MAX_CLOCK_OFFSET_MS: u32 = 240_000;
+/// Partitions select peers by port. In the test's own network namespace, every port is free.
+const FIRST_PORT: u32 = 10_000;
+/// How long finishing after the convergence phase may take.
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
@@ -37,9 +41,9 @@ pub struct Arguments {
     /// The replication parameter. A low one gives a small network partial slices
     #[arg(long, default_value_t = 5)]
     replication: u8,
-    /// The time for the network to form before the load
+    /// The time between the network's formation and the load
     #[arg(long, default_value_t = 10)]
-    formation_seconds: u32,
+    idle_seconds: u32,
     /// The duration of the load and the faults
     #[arg(long, default_value_t = 660)]
     load_seconds: u32,
@@ -49,6 +53,12 @@ pub struct Arguments {
     /// The writes per second of the whole network
     #[arg(long, default_value_t = 50)]
     write_rate: u32,
+    /// Departures per 100 peers and hour [default: half a departure per peer in the whole run]
+    #[arg(long)]
+    churn_percent: Option<f64>,
+    /// Other faults per 100 peers and hour [default: one per peer during the load]
+    #[arg(long)]
+    fault_percent: Option<f64>,
     /// Also partition the network, in a network namespace of its own. Needs root and nftables
     #[arg(long)]
     partitions: bool,
@@ -78,18 +88,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut runner = Runner {
         arguments: &arguments,
         directory,
-        start_time: get_true_time().0 / 1_000_000 + i64::from(arguments.formation_seconds),
-        ticket: None,
+        start_time: 0,
+        ticket: String::new(),
         processes: (0..arguments.machine_count).map(|_| None).collect(),
         faults: ExternalFaults::default(),
     };
-    lumen::runtime::build_runtime()?.block_on(async {
+    let result = lumen::runtime::build_runtime()?.block_on(async {
         let termination = listen_for_termination()?;
         tokio::select! {
             result = runner.run_machines() => result,
             () = termination => bail!("interrupted"),
         }
-    })?;
+    });
+    runner.processes.clear();
+    let stop_result = runner.run_cluster_command(["stop".into(), "--kill".into()]);
+    result.and(stop_result)?;
     let summaries =
         (0..arguments.machine_count).map(|index| runner.get_directory(index).join(SUMMARY_FILE));
     check::run_command(check::Arguments {
@@ -104,7 +117,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A `machine` process. Dropping it kills the process and its peers at once.
+/// A `machine` process. Dropping it kills the process and the peers that it started.
 struct MachineProcess(Child);
 
 impl Drop for MachineProcess {
@@ -121,23 +134,18 @@ struct Runner<'a> {
     arguments: &'a Arguments,
     directory: PathBuf,
     start_time: i64,
-    ticket: Option<String>,
+    ticket: String,
     processes: Vec<Option<MachineProcess>>,
     faults: ExternalFaults,
 }
 
 impl Runner<'_> {
     async fn run_machines(&mut self) -> anyhow::Result<()> {
-        self.start_machine(0)?;
-        let ticket_path = self.get_directory(0).join(TICKET_FILE);
-        let ticket = poll_until("the founder's ticket", MACHINE_TIMEOUT, || {
-            let ticket = std::fs::read_to_string(&ticket_path)
-                .ok()
-                .filter(|text| !text.is_empty());
-            std::future::ready(self.count_running_machines().map(|_| ticket))
-        });
-        self.ticket = Some(ticket.await?);
-        (1..self.arguments.machine_count).try_for_each(|index| self.start_machine(index))?;
+        self.start_cluster()?;
+        let client = Client::from_data_directory(&self.directory.join("peer-0"))?;
+        self.ticket = client.create_ticket().await?;
+        self.start_time = get_true_time().0 / 1_000_000 + i64::from(self.arguments.idle_seconds);
+        (0..self.arguments.machine_count).try_for_each(|index| self.start_machine(index))?;
         self.inject_faults().await?;
         let timeout =
             MACHINE_TIMEOUT + 2 * Duration::from_secs(self.arguments.convergence_seconds.into());
@@ -150,6 +158,51 @@ impl Runner<'_> {
         .await
     }
 
+    fn start_cluster(&self) -> anyhow::Result<()> {
+        let (arguments, start) = (self.arguments, Instant::now());
+        let peer_count = arguments.machine_count * u32::from(arguments.peer_count);
+        let words = [
+            "up".into(),
+            format!("--peers={peer_count}"),
+            format!("--machines={}", arguments.machine_count),
+            format!("--replication={}", arguments.replication),
+            format!("--max-clock-offset-ms={MAX_CLOCK_OFFSET_MS}"),
+        ];
+        let port_option = self
+            .get_first_port()
+            .map(|port| format!("--first-port={port}"));
+        self.run_cluster_command(words.into_iter().chain(port_option))?;
+        eprintln!(
+            "{peer_count} peers were complete after {:.1?}",
+            start.elapsed()
+        );
+        Ok(())
+    }
+
+    fn run_cluster_command(&self, words: impl IntoIterator<Item = String>) -> anyhow::Result<()> {
+        let mut command = Command::new(&self.arguments.binary);
+        command
+            .arg("cluster")
+            .args(words)
+            .arg("--data-dir")
+            .arg(&self.directory);
+        let status = command.stdout(Stdio::null()).status();
+        let status = status.with_context(|| format!("cannot run {command:?}"))?;
+        ensure!(status.success(), "{command:?} ended with {status}");
+        Ok(())
+    }
+
+    fn get_first_port(&self) -> Option<u32> {
+        self.arguments.partitions.then_some(FIRST_PORT)
+    }
+
+    /// The indexes within the cluster of the peers on `machine_indexes`.
+    fn iter_peer_indexes(&self, machine_indexes: &[u32]) -> impl Iterator<Item = u32> {
+        let machine_count = self.arguments.machine_count;
+        (0..machine_count * u32::from(self.arguments.peer_count))
+            .filter(move |index| machine_indexes.contains(&(index % machine_count)))
+    }
+
     /// Injects the faults of whole machines. Each machine adds the faults of single peers.
     async fn inject_faults(&mut self) -> anyhow::Result<()> {
         let mut indexes: Vec<_> = (0..self.arguments.machine_count).collect();
@@ -159,7 +212,7 @@ impl Runner<'_> {
         self.partition_network(&first_half[..2], false, 0.1, 0.25)
             .await?;
         self.wait_for_load_fraction(0.3).await;
-        self.kill_machines(second_half);
+        self.kill_machines(second_half)?;
         self.wait_for_load_fraction(0.4).await;
         second_half
             .iter()
@@ -167,7 +220,7 @@ impl Runner<'_> {
         self.partition_network(second_half, true, 0.45, 0.55)
             .await?;
         self.wait_for_load_fraction(0.7).await;
-        self.kill_machines(destroyed_indexes);
+        self.kill_machines(destroyed_indexes)?;
         for &index in destroyed_indexes {
             self.faults.destroyed_machines.0.insert(index);
             write_summary(&self.get_directory(index))?;
@@ -192,12 +245,14 @@ impl Runner<'_> {
         self.wait_for_load_fraction(start_fraction).await;
         eprintln!("Partitioning machines {indexes:?} from the others (is_one_way = {is_one_way})");
         let start = get_true_time();
-        let addresses: Vec<_> = indexes.iter().copied().map(format_ip_address).collect();
-        let set = format!("{{ {} }}", addresses.join(", "));
-        let rule = "add rule ip faults input ip protocol udp";
-        run_nft_command(&format!("{rule} ip saddr {set} ip daddr != {set} drop"))?;
+        let ports = self
+            .iter_peer_indexes(indexes)
+            .map(|index| (FIRST_PORT + index).to_string());
+        let set = format!("{{ {} }}", ports.collect::<Vec<_>>().join(", "));
+        let rule = "add rule ip faults input";
+        run_nft_command(&format!("{rule} udp sport {set} udp dport != {set} drop"))?;
         if !is_one_way {
-            run_nft_command(&format!("{rule} ip saddr != {set} ip daddr {set} drop"))?;
+            run_nft_command(&format!("{rule} udp sport != {set} udp dport {set} drop"))?;
         }
         self.wait_for_load_fraction(end_fraction).await;
         run_nft_command("flush chain ip faults input")?;
@@ -226,17 +281,23 @@ impl Runner<'_> {
             .create(true)
             .append(true)
             .open(directory.with_extension("log"))?;
-        // On average, each peer has one fault during the load, and half a departure in the whole run.
-        let fault_percent = 100.0 * 3600.0 / f64::from(arguments.load_seconds);
-        let churn_percent =
-            50.0 * 3600.0 / f64::from(arguments.load_seconds + arguments.convergence_seconds);
+        let fault_percent = arguments
+            .fault_percent
+            .unwrap_or(100.0 * 3600.0 / f64::from(arguments.load_seconds));
+        let run_seconds = f64::from(arguments.load_seconds + arguments.convergence_seconds);
+        let churn_percent = arguments
+            .churn_percent
+            .unwrap_or(50.0 * 3600.0 / run_seconds);
+        let clock_offset_ms = compute_clock_offset_ms(machine_index as usize, MAX_CLOCK_OFFSET_MS);
         let mut command = Command::new(std::env::current_exe()?);
         command
-            .arg("machine")
+            .args(["machine", "--cluster"])
             .args([
                 format!("--machine-index={machine_index}"),
                 format!("--machine-count={}", arguments.machine_count),
-                format!("--listen={}:0", format_ip_address(machine_index)),
+                format!("--listen=127.0.0.1:{}", self.get_first_port().unwrap_or(0)),
+                format!("--clock-offset-ms={clock_offset_ms}"),
+                format!("--max-clock-offset-seconds={}", MAX_CLOCK_OFFSET_MS / 1000),
                 format!("--peer-count={}", arguments.peer_count),
                 format!("--replication={}", arguments.replication),
                 format!("--seed={}", arguments.seed),
@@ -254,11 +315,10 @@ impl Runner<'_> {
             .arg("--binary")
             .arg(&arguments.binary)
             .arg("--data-directory")
-            .arg(&directory)
+            .arg(&self.directory)
             .arg("--history-directory")
             .arg(&directory)
-            .env_remove("LUMEN_JOIN")
-            .envs(self.ticket.iter().map(|ticket| ("LUMEN_JOIN", ticket)))
+            .env("LUMEN_JOIN", &self.ticket)
             .stdout(Stdio::null())
             .stderr(log_file)
             .process_group(0);
@@ -266,11 +326,19 @@ impl Runner<'_> {
         Ok(())
     }
 
-    fn kill_machines(&mut self, indexes: &[u32]) {
+    fn kill_machines(&mut self, indexes: &[u32]) -> anyhow::Result<()> {
         eprintln!("Killing machines {indexes:?}");
         for &index in indexes {
             self.processes[index as usize] = None;
         }
+        let peer_indexes = self
+            .iter_peer_indexes(indexes)
+            .map(|index| index.to_string());
+        self.run_cluster_command(
+            ["stop".into(), "--kill".into()]
+                .into_iter()
+                .chain(peer_indexes),
+        )
     }
 
     /// Fails if a machine has exited with an error.
@@ -290,10 +358,6 @@ impl Runner<'_> {
         }
         Ok(running_count)
     }
-}
-
-fn format_ip_address(machine_index: u32) -> String {
-    format!("127.0.2.{}", machine_index + 1)
 }
 
 fn run_nft_command(script: &str) -> anyhow::Result<()> {

@@ -15,7 +15,7 @@ fn promises_hold_under_process_and_disk_faults() -> anyhow::Result<()> {
             "--write-rate=30",
         ])
         .args([
-            "--formation-seconds=5",
+            "--idle-seconds=5",
             "--load-seconds=25",
             "--convergence-seconds=90",
         ])

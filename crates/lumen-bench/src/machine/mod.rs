@@ -25,7 +25,7 @@ use crate::plan::{Plan, RecordGenerator, format_machine_name, get_true_time, sle
 use crate::summary::write_summary;
 
 /// The file in the founder's history directory that holds the ticket.
-pub const TICKET_FILE: &str = "ticket";
+const TICKET_FILE: &str = "ticket";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEATS_PER_USAGE_ENTRY: usize = 10;
 /// Peers keep running until this fraction of the convergence phase, while slower machines finish.
@@ -53,6 +53,10 @@ pub struct Arguments {
     /// The parent of the peers' data directories and logs
     #[arg(long)]
     data_directory: PathBuf,
+    /// Take over this machine's peers of the `lumen cluster` in --data-directory. --listen is then
+    /// the address of the cluster's first peer
+    #[arg(long)]
+    cluster: bool,
     /// The directory of the history and summary. To test power loss, put it on another file system:
     /// its fsyncs could hide a missing fsync of a peer
     #[arg(long)]

@@ -4,11 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use lumen::cluster::{PeerProcess, PeerSpec};
+use lumen::client::Client;
+use lumen::cluster::{PeerProcess, PeerSpec, signal_peers};
+use lumen::data_directory::read_pid;
 use lumen_core::{ChunkState, PeerId, Slice, Timestamp};
 use lumen_peer::PeerStatus;
 use lumen_sim::checker::Observation;
 use lumen_store::OsFileSystem;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, timeout};
 
 use super::{Machine, TICKET_FILE};
@@ -36,7 +39,9 @@ pub(super) struct ObservedPeer<'a> {
     spec: PeerSpec,
     /// The identity on the disk. A file in the history directory keeps it across a power loss.
     peer_id: Option<PeerId>,
-    process: Option<PeerProcess>,
+    /// `None` also while the peer runs in a process that `lumen cluster up` started.
+    child: Option<PeerProcess>,
+    client: Option<Client>,
     samples: Samples,
 }
 
@@ -55,15 +60,20 @@ struct Samples {
 impl<'a> ObservedPeer<'a> {
     pub fn new(machine: &'a Machine, slot_index: u16) -> Self {
         let arguments = &machine.arguments;
+        let peer_index = if arguments.cluster {
+            u32::from(slot_index) * arguments.plan.machine_count + arguments.machine_index
+        } else {
+            slot_index.into()
+        };
         let mut spec = PeerSpec::new(
             &arguments.binary,
-            arguments.data_directory.join(format!("peer-{slot_index}")),
+            arguments.data_directory.join(format!("peer-{peer_index}")),
             &format_machine_name(arguments.machine_index),
         );
         spec.listen_address = arguments.listen;
         if arguments.listen.port() != 0 {
             spec.listen_address
-                .set_port(arguments.listen.port() + slot_index);
+                .set_port(arguments.listen.port().saturating_add(peer_index as u16));
         }
         spec.new_network_replication = Some(arguments.replication);
         spec.extra_arguments = vec![format!("--clock-offset-ms={}", machine.clock_offset_ms)];
@@ -74,7 +84,8 @@ impl<'a> ObservedPeer<'a> {
             slot_index,
             spec,
             peer_id,
-            process: None,
+            child: None,
+            client: None,
             samples: Samples::default(),
         }
     }
@@ -83,15 +94,18 @@ impl<'a> ObservedPeer<'a> {
         &self.spec.data_directory
     }
 
-    /// Starts the process. Without a ticket, it founds the network.
+    /// Starts the process, unless it runs. Without a ticket, it founds the network.
     pub async fn start_process(&mut self) -> anyhow::Result<()> {
         self.spec.ticket = self.choose_ticket().await;
         let started_at = get_true_time();
-        let process = self
-            .process
-            .insert(PeerProcess::start(self.spec.clone()).await?);
+        if read_pid(self.directory())?.is_none() {
+            self.child = Some(PeerProcess::start(self.spec.clone()).await?);
+        }
+        let client = self
+            .client
+            .insert(Client::from_data_directory(self.directory())?);
         if self.spec.ticket.is_none() {
-            let ticket = process.client().create_ticket().await?;
+            let ticket = client.create_ticket().await?;
             std::fs::write(
                 self.machine.arguments.history_directory.join(TICKET_FILE),
                 &ticket,
@@ -136,19 +150,19 @@ impl<'a> ObservedPeer<'a> {
         None
     }
 
-    pub fn kill_process(&mut self) -> anyhow::Result<()> {
+    pub async fn kill_process(&mut self) -> anyhow::Result<()> {
         self.record_offline()?;
-        self.process = None;
-        Ok(())
+        (self.child, self.client) = (None, None);
+        signal_peers(std::slice::from_ref(&self.spec), Signal::KILL).await
     }
 
     pub fn suspend_process(&mut self) -> anyhow::Result<()> {
         self.record_offline()?;
-        self.get_process()?.suspend()
+        Ok(kill_process(self.get_pid()?, Signal::STOP)?)
     }
 
     pub async fn resume_process(&mut self) -> anyhow::Result<()> {
-        self.get_process()?.resume()?;
+        kill_process(self.get_pid()?, Signal::CONT)?;
         self.record_online(get_true_time()).await?;
         // The first status can precede the detection of the suspension, so it times nothing.
         self.samples.catch_up_started_at = None;
@@ -213,17 +227,23 @@ impl<'a> ObservedPeer<'a> {
         })
     }
 
-    fn get_process(&self) -> anyhow::Result<&PeerProcess> {
-        self.process.as_ref().context("the peer is not running")
+    fn get_pid(&self) -> anyhow::Result<Pid> {
+        read_pid(self.directory())?.context("the peer has exited")
+    }
+
+    fn get_client(&self) -> anyhow::Result<&Client> {
+        self.client.as_ref().context("the peer is not running")
     }
 
     async fn get_status(&self) -> anyhow::Result<PeerStatus> {
-        let process = self.get_process()?;
-        let request =
-            async { anyhow::Ok(timeout(STATUS_TIMEOUT, process.client().get_status()).await??) };
-        request
-            .await
-            .with_context(|| format!("no status; the log ends with:\n{}", process.read_log_tail()))
+        let client = self.get_client()?;
+        let request = async { anyhow::Ok(timeout(STATUS_TIMEOUT, client.get_status()).await??) };
+        request.await.with_context(|| {
+            format!(
+                "no status; the log ends with:\n{}",
+                self.spec.read_log_tail()
+            )
+        })
     }
 
     async fn record_online(&mut self, started_at: Timestamp) -> anyhow::Result<()> {
@@ -242,7 +262,7 @@ impl<'a> ObservedPeer<'a> {
         self.record_slice(&status)?;
         let machine = self.spec.machine_id.clone();
         self.record_observation(|peer_id| Observation::PeerOnline { peer_id, machine })?;
-        let peer = (status.peer_id, self.get_process()?.client().clone());
+        let peer = (status.peer_id, self.get_client()?.clone());
         self.machine
             .online_peers
             .borrow_mut()
@@ -320,7 +340,7 @@ impl<'a> ObservedPeer<'a> {
         {
             return Ok(());
         }
-        let pid = self.get_process()?.pid().context("the peer has exited")?;
+        let pid = self.get_pid()?.as_raw_pid() as u32;
         let (cpu_seconds, anonymous_mib) =
             (read_cpu_seconds(pid)?, read_anonymous_mib(pid)? as f32);
         let sample = (Instant::now(), cpu_seconds, status.bytes_sent);

@@ -10,12 +10,16 @@ use futures::{StreamExt, TryStreamExt};
 use lumen_core::ChunkState;
 use lumen_peer::{NetworkChoice, PeerStatus};
 pub use process::{PeerProcess, PeerSpec};
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use tokio::time::Instant;
+
+use crate::data_directory::read_pid;
 
 /// The most peers that start at the same time.
 const MAX_CONCURRENT_STARTS: usize = 16;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a peer may take to exit after a signal.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,6 +48,13 @@ pub async fn poll_until<T, F: Future<Output = anyhow::Result<Option<T>>>>(
         .map_err(|_| anyhow!("timed out after {timeout:.0?} waiting for {description}"))?
 }
 
+/// The clock offset of a cluster's machine. Multiples of the golden ratio spread any number of
+/// machines evenly between `-max_offset_ms` and `max_offset_ms`.
+pub fn compute_clock_offset_ms(machine_index: usize, max_offset_ms: u32) -> i64 {
+    let fraction = (0.5 + machine_index as f64 * std::f64::consts::GOLDEN_RATIO).fract();
+    ((2.0 * fraction - 1.0) * f64::from(max_offset_ms)) as i64
+}
+
 /// The settings that the peers of a local cluster share.
 #[derive(Clone, Debug)]
 pub struct ClusterSpec {
@@ -55,6 +66,10 @@ pub struct ClusterSpec {
     pub replication: u8,
     /// Peer `N` has the machine ID `machine-M`, with `M = N % machine_count`.
     pub machine_count: usize,
+    /// The bound for [`compute_clock_offset_ms`].
+    pub max_clock_offset_ms: Option<u32>,
+    /// Peer `N` listens on this UDP port plus `N`. Otherwise, each start picks a free port.
+    pub first_port: Option<u16>,
     /// Further arguments of `lumen run`.
     pub extra_arguments: Vec<String>,
     /// Whether the peers may outlive this process.
@@ -69,6 +84,8 @@ impl ClusterSpec {
             directory: directory.into(),
             replication: NetworkChoice::DEFAULT_REPLICATION,
             machine_count: usize::MAX,
+            max_clock_offset_ms: None,
+            first_port: None,
             extra_arguments: Vec::new(),
             is_detached: false,
         }
@@ -76,15 +93,26 @@ impl ClusterSpec {
 
     /// The settings of the peer at `index`, without a ticket.
     pub fn build_peer_spec(&self, index: usize) -> PeerSpec {
-        PeerSpec {
+        let machine_index = index % self.machine_count;
+        let mut spec = PeerSpec {
             extra_arguments: self.extra_arguments.clone(),
             is_detached: self.is_detached,
             ..PeerSpec::new(
                 &self.binary,
                 self.directory.join(format!("peer-{index}")),
-                &format!("machine-{}", index % self.machine_count),
+                &format!("machine-{machine_index}"),
             )
+        };
+        if let Some(max_offset_ms) = self.max_clock_offset_ms {
+            let offset_ms = compute_clock_offset_ms(machine_index, max_offset_ms);
+            spec.extra_arguments
+                .push(format!("--clock-offset-ms={offset_ms}"));
         }
+        if let Some(first_port) = self.first_port {
+            spec.listen_address
+                .set_port(first_port.saturating_add(index as u16));
+        }
+        spec
     }
 }
 
@@ -190,6 +218,28 @@ impl Drop for LocalCluster {
             let _ = peer.send_signal(Signal::KILL);
         }
     }
+}
+
+/// Sends `signal` to each running peer and waits until all have exited.
+pub async fn signal_peers(peers: &[PeerSpec], signal: Signal) -> anyhow::Result<()> {
+    for peer in peers {
+        if let Some(pid) = read_pid(&peer.data_directory)? {
+            match kill_process(pid, signal) {
+                Err(rustix::io::Errno::SRCH) => {}
+                result => {
+                    result.with_context(|| format!("cannot signal process {}", pid.as_raw_pid()))?
+                }
+            }
+        }
+    }
+    for PeerSpec { data_directory, .. } in peers {
+        let description = format!("the peer in {} to exit", data_directory.display());
+        poll_until(&description, EXIT_TIMEOUT, || async {
+            Ok(read_pid(data_directory)?.is_none().then_some(()))
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 /// Starts peers, a bounded number at a time, and returns them in order. After an error, none runs.

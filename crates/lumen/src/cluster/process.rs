@@ -73,6 +73,13 @@ impl PeerSpec {
         self.data_directory.with_added_extension("log")
     }
 
+    /// The last lines of the peer's log.
+    pub fn read_log_tail(&self) -> String {
+        let log = std::fs::read_to_string(self.get_log_path()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
     fn build_command(&self) -> anyhow::Result<Command> {
         std::fs::create_dir_all(&self.data_directory)?;
         let log_file = File::options()
@@ -154,7 +161,7 @@ impl PeerProcess {
             bail!(
                 "the peer in {} ended with {status}:\n{}",
                 directory.display(),
-                self.read_log_tail()
+                self.spec.read_log_tail()
             );
         }
         match Client::from_data_directory(&directory) {
@@ -245,7 +252,7 @@ impl PeerProcess {
                 "the peer in {} last had the status {} and logged:\n{}",
                 self.spec.data_directory.display(),
                 serde_json::json!(last_status),
-                self.read_log_tail()
+                self.spec.read_log_tail()
             )
         })
     }
@@ -254,13 +261,6 @@ impl PeerProcess {
     pub async fn wait_until_complete(&self, timeout: Duration) -> anyhow::Result<PeerStatus> {
         self.wait_for_status(timeout, |status| status.state == ChunkState::Complete)
             .await
-    }
-
-    /// The last lines of the peer's log.
-    pub fn read_log_tail(&self) -> String {
-        let log = std::fs::read_to_string(self.spec.get_log_path()).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
     }
 
     /// Sends `signal`. The PID cannot have been reused, because the child is not yet reaped.

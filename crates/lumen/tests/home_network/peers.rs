@@ -53,5 +53,5 @@ pub async fn wait_for_records(peer: &PeerProcess, expected: &BTreeSet<RecordId>)
         Ok(stored.is_superset(expected).then_some(()))
     })
     .await
-    .with_context(|| peer.read_log_tail())
+    .with_context(|| peer.spec.read_log_tail())
 }

@@ -34,7 +34,7 @@ async fn peer_exits_cleanly_on_a_signal_and_keeps_its_identity_and_address() -> 
     for signal in [Signal::TERM, Signal::INT] {
         peer.send_signal(signal)?;
         assert!(peer.wait_for_exit(TIMEOUT).await?.success());
-        let log = peer.read_log_tail();
+        let log = peer.spec.read_log_tail();
         assert!(!log.contains("ERROR"), "{log}");
         peer.restart().await?;
         assert_eq!(get_own_address(peer.client()).await?, address);

@@ -16,6 +16,8 @@ pub(super) struct Manifest {
     pub peer_count: usize,
     pub replication: u8,
     pub machine_count: Option<std::num::NonZeroUsize>,
+    pub max_clock_offset_ms: Option<u32>,
+    pub first_port: Option<u16>,
     pub run_options: Vec<String>,
 }
 
@@ -59,6 +61,8 @@ impl Manifest {
             directory: directory.into(),
             replication: self.replication,
             machine_count: self.machine_count.map_or(usize::MAX, usize::from),
+            max_clock_offset_ms: self.max_clock_offset_ms,
+            first_port: self.first_port,
             extra_arguments: self.run_options.clone(),
             is_detached: true,
         })

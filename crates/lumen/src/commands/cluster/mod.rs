@@ -11,20 +11,18 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use lumen_peer::NetworkChoice;
-use rustix::process::{Signal, kill_process};
+use rustix::process::Signal;
 
 use self::manifest::Manifest;
 use super::{Context, Outcome, run_until_interrupted};
 use crate::client::Client;
-use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, poll_until, start_peers};
+use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, signal_peers, start_peers};
 use crate::data_directory::read_pid;
 
 const DEFAULT_PEER_COUNT: usize = 8;
 const MAX_PEER_COUNT: i64 = 10_000;
 /// How long `up` waits for every slice to be complete.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long a peer may take to exit after a signal.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const TICKET_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
@@ -66,6 +64,13 @@ pub(super) struct UpArguments {
     /// The number of distinct machine IDs [default: one per peer]
     #[arg(long, value_name = "N")]
     machines: Option<NonZeroUsize>,
+    /// Give each machine a clock that is up to this much ahead or behind
+    #[arg(long, value_name = "MS")]
+    max_clock_offset_ms: Option<u32>,
+    /// Peer N listens on this UDP port plus N [default: free ports]
+    #[arg(long, value_name = "PORT",
+        value_parser = clap::value_parser!(u16).range(1..=i64::from(u16::MAX) - MAX_PEER_COUNT))]
+    first_port: Option<u16>,
     /// Options of `lumen run` for every peer
     #[arg(last = true)]
     run_options: Vec<String>,
@@ -138,10 +143,16 @@ fn plan_cluster(
             .replication
             .unwrap_or(NetworkChoice::DEFAULT_REPLICATION),
         machine_count: None,
+        max_clock_offset_ms: None,
+        first_port: None,
         run_options: Vec::new(),
     });
     manifest.peer_count = arguments.peers.map_or(manifest.peer_count, usize::from);
     manifest.machine_count = arguments.machines.or(manifest.machine_count);
+    manifest.max_clock_offset_ms = arguments
+        .max_clock_offset_ms
+        .or(manifest.max_clock_offset_ms);
+    manifest.first_port = arguments.first_port.or(manifest.first_port);
     manifest.run_options = arguments.run_options.clone();
     ensure!(
         manifest.peer_count >= stored_peer_count
@@ -239,28 +250,6 @@ async fn start_stopped_peers(peers: Vec<PeerSpec>, ticket: Option<String>) -> an
 async fn stop_peers(peers: &[PeerSpec], is_forced: bool) -> anyhow::Result<()> {
     if is_forced || signal_peers(peers, Signal::TERM).await.is_err() {
         signal_peers(peers, Signal::KILL).await?;
-    }
-    Ok(())
-}
-
-/// Sends `signal` to each running peer and waits until all have exited.
-async fn signal_peers(peers: &[PeerSpec], signal: Signal) -> anyhow::Result<()> {
-    for peer in peers {
-        if let Some(pid) = read_pid(&peer.data_directory)? {
-            match kill_process(pid, signal) {
-                Err(rustix::io::Errno::SRCH) => {}
-                result => {
-                    result.with_context(|| format!("cannot signal process {}", pid.as_raw_pid()))?
-                }
-            }
-        }
-    }
-    for PeerSpec { data_directory, .. } in peers {
-        let description = format!("the peer in {} to exit", data_directory.display());
-        poll_until(&description, EXIT_TIMEOUT, || async {
-            Ok(read_pid(data_directory)?.is_none().then_some(()))
-        })
-        .await?;
     }
     Ok(())
 }
