@@ -96,6 +96,17 @@ pub fn enter_network_namespace() -> anyhow::Result<()> {
     run_ip_command(&format!("address add {SUBNET} dev lo"))
 }
 
+/// The datagrams that all hosts have sent since [`LinkShaper::start`].
+pub fn count_sent_datagrams() -> anyhow::Result<u64> {
+    const SENT_PACKETS_COLUMN: usize = 9;
+    let table = std::fs::read_to_string("/proc/net/dev")?;
+    let packet_count = table
+        .split_once(&format!("{DEVICE_NAME}:"))
+        .and_then(|(_, counters)| counters.split_whitespace().nth(SENT_PACKETS_COLUMN))
+        .with_context(|| format!("/proc/net/dev has no counters for {DEVICE_NAME}"))?;
+    Ok(packet_count.parse()?)
+}
+
 fn run_ip_command(arguments: &str) -> anyhow::Result<()> {
     let status = Command::new("ip")
         .args(arguments.split(' '))

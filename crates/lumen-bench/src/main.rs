@@ -9,6 +9,7 @@ mod link_shaper;
 mod machine;
 mod plan;
 mod process_usage;
+mod requests;
 mod roofline;
 mod statistics;
 mod summary;
@@ -32,6 +33,8 @@ enum Command {
     CatchUp(catch_up::Arguments),
     /// Time import and export on a local cluster and check every row
     ImportExport(import_export::Arguments),
+    /// Measure the cost and latency of single writes and reads, also under overload
+    Requests(requests::Arguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
     Roofline(roofline::Arguments),
 }
@@ -44,6 +47,7 @@ fn main() -> anyhow::Result<()> {
         Command::Check(arguments) => check::run_command(arguments),
         Command::CatchUp(arguments) => catch_up::run_command(arguments),
         Command::ImportExport(arguments) => import_export::run_command(arguments),
+        Command::Requests(arguments) => requests::run_command(arguments),
         Command::Roofline(arguments) => roofline::run_command(arguments),
     }
 }

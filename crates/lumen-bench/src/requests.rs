@@ -1,0 +1,281 @@
+//! Measures the datagrams, CPU time and latency of single writes and reads at an 80 ms round trip.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use clap::ValueEnum;
+use lumen::api::WriteStatus;
+use lumen::client::{Client, ClientError};
+use lumen::cluster::{ClusterSpec, LocalCluster, PeerSpec, start_peers};
+use lumen::workload::{Workload, draw_zipf_index};
+use lumen_core::VerifiedRecord;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::link_shaper::{self, LinkShaper, count_sent_datagrams, get_host_address};
+use crate::plan::get_true_time;
+use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
+use crate::statistics::compute_quantile;
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
+const CONCURRENT_START_COUNT: usize = 8;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Authors are Zipf-distributed within groups of this many peers, as on the machines of a large run.
+const AUTHOR_GROUP_SIZE: usize = 40;
+/// A `kill` step kills one peer in this many.
+const KILL_PERIOD: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The `lumen` executable
+    #[arg(long, default_value_os_t = crate::get_default_binary())]
+    binary: PathBuf,
+    /// The number of peers, each with its own machine ID and link
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u8).range(4..=254))]
+    peers: u8,
+    /// Confines all peers to these cores once the network has formed, as in 0-1
+    #[arg(long)]
+    cores: Option<String>,
+    /// The time between the last join and the first step
+    #[arg(long, default_value_t = 60)]
+    settling_seconds: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// OPERATION:SECONDS@REQUESTS_PER_SECOND, with write, read, absent, or kill (5% of the peers, then
+    /// write). Costs per request exclude the rates of the latest step without requests
+    #[arg(default_values = ["write:30@0", "write:40@15", "read:30@15", "absent:30@5"])]
+    steps: Vec<Step>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Operation {
+    Write,
+    Read,
+    Absent,
+    Kill,
+}
+
+#[derive(Clone, Copy)]
+struct Step {
+    operation: Operation,
+    seconds: u32,
+    requests_per_second: u32,
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let [operation, seconds, rate] = Vec::from_iter(text.split([':', '@']))[..] else {
+            anyhow::bail!("expected OPERATION:SECONDS@REQUESTS_PER_SECOND");
+        };
+        Ok(Self {
+            operation: Operation::from_str(operation, false).map_err(|error| anyhow!(error))?,
+            seconds: seconds.parse()?,
+            requests_per_second: rate.parse()?,
+        })
+    }
+}
+
+/// The latency in milliseconds, or the name of a result other than the expected one.
+type Outcome = Result<f64, String>;
+
+/// What all peers together used during one step.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    datagrams_per_second: f64,
+    cores: f64,
+    max_memory_mib: f64,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    link_shaper::enter_network_namespace()?;
+    tokio::runtime::Runtime::new()?.block_on(run_steps(&arguments))
+}
+
+async fn run_steps(arguments: &Arguments) -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let _shaper = LinkShaper::start()?;
+    let spec = ClusterSpec::new(&arguments.binary, directory.path());
+    let mut generator = LoadGenerator {
+        cluster: start_cluster(arguments, spec).await?,
+        workload: Workload::new(arguments.seed),
+        rng: ChaCha8Rng::seed_from_u64(arguments.seed),
+        written_records: Vec::new(),
+    };
+    // Steps follow each other without a pause, so a backlog extends into the next one.
+    let mut measurements = Vec::new();
+    for &step in &arguments.steps {
+        eprintln!("{:?} at {}/s", step.operation, step.requests_per_second);
+        measurements.push((step, generator.run_step(step).await?));
+    }
+    let mut idle_usage = Usage::default();
+    for (step, (usage, requests)) in measurements {
+        print_step(step, usage, idle_usage, requests.join_all().await);
+        if step.requests_per_second == 0 {
+            idle_usage = usage;
+        }
+    }
+    Ok(())
+}
+
+async fn start_cluster(arguments: &Arguments, spec: ClusterSpec) -> anyhow::Result<LocalCluster> {
+    let peers = Vec::new();
+    let mut cluster = LocalCluster { spec, peers };
+    while cluster.peers.len() < arguments.peers.into() {
+        let (ticket, start_count) = match cluster.peers.last() {
+            Some(peer) => {
+                peer.wait_until_complete(STARTUP_TIMEOUT).await?;
+                let ticket = peer.client().create_ticket().await?;
+                (Some(ticket), CONCURRENT_START_COUNT)
+            }
+            None => (None, 1),
+        };
+        let indexes = (cluster.peers.len()..arguments.peers.into()).take(start_count);
+        let specs = indexes.map(|index| PeerSpec {
+            listen_address: (get_host_address(index), 0).into(),
+            ticket: ticket.clone(),
+            new_network_replication: Some(cluster.spec.replication),
+            ..cluster.spec.build_peer_spec(index)
+        });
+        let peers = start_peers(specs.collect()).await?;
+        cluster.peers.extend(peers);
+    }
+    cluster.wait_until_complete(STARTUP_TIMEOUT).await?;
+    sleep(Duration::from_secs(arguments.settling_seconds)).await;
+    if let Some(cores) = &arguments.cores {
+        for pid in cluster.peers.iter().filter_map(|peer| peer.pid()) {
+            let output = std::process::Command::new("taskset")
+                .args([
+                    "--all-tasks",
+                    "--pid",
+                    "--cpu-list",
+                    cores,
+                    &pid.to_string(),
+                ])
+                .output()?;
+            ensure!(output.status.success(), "taskset failed: {output:?}");
+        }
+    }
+    let statuses = cluster.wait_until_complete(STARTUP_TIMEOUT).await?;
+    let total_length: u64 = statuses.iter().map(|status| status.slice.length()).sum();
+    let holder_count = total_length as f64 / lumen_core::RING_LENGTH as f64;
+    println!("{holder_count:.1} holders per address");
+    Ok(cluster)
+}
+
+struct LoadGenerator {
+    cluster: LocalCluster,
+    workload: Workload,
+    rng: ChaCha8Rng,
+    written_records: Vec<VerifiedRecord>,
+}
+
+impl LoadGenerator {
+    /// Starts the requests on schedule, whatever the response times.
+    async fn run_step(&mut self, step: Step) -> anyhow::Result<(Usage, JoinSet<Outcome>)> {
+        if step.operation == Operation::Kill {
+            let peers = &mut self.cluster.peers;
+            peers.truncate(peers.len() - peers.len() / KILL_PERIOD);
+        }
+        let (started_at, duration) = (Instant::now(), Duration::from_secs(step.seconds.into()));
+        let initial_datagrams = count_sent_datagrams()?;
+        let initial_cpu_seconds: f64 = self.read_usage(read_cpu_seconds)?.iter().sum();
+        let request_count = step.seconds * step.requests_per_second;
+        let mut requests = JoinSet::new();
+        for request_index in 0..request_count {
+            sleep_until(started_at + duration * request_index / request_count).await;
+            let (client, record) = self.draw_request(step.operation)?;
+            requests.spawn(send_request(client, step.operation, record));
+        }
+        sleep_until(started_at + duration).await;
+        let seconds = started_at.elapsed().as_secs_f64();
+        let cpu_seconds: f64 = self.read_usage(read_cpu_seconds)?.iter().sum();
+        let usage = Usage {
+            datagrams_per_second: (count_sent_datagrams()? - initial_datagrams) as f64 / seconds,
+            cores: (cpu_seconds - initial_cpu_seconds) / seconds,
+            max_memory_mib: compute_quantile(self.read_usage(read_anonymous_mib)?, 1.0),
+        };
+        Ok((usage, requests))
+    }
+
+    fn read_usage(&self, read_value: fn(u32) -> anyhow::Result<f64>) -> anyhow::Result<Vec<f64>> {
+        let pids = self.cluster.peers.iter().filter_map(|peer| peer.pid());
+        pids.map(read_value).collect()
+    }
+
+    fn draw_request(&mut self, operation: Operation) -> anyhow::Result<(Client, VerifiedRecord)> {
+        let peers = &self.cluster.peers;
+        let mut peer_index = self.rng.random_range(0..peers.len());
+        let record = if operation == Operation::Read {
+            let record = self.written_records.choose(&mut self.rng);
+            record.context("a read step must follow a write")?.clone()
+        } else {
+            let record_index = self.rng.random::<u32>().into();
+            self.workload.generate_record(record_index, get_true_time())
+        };
+        if matches!(operation, Operation::Write | Operation::Kill) {
+            peer_index -= peer_index % AUTHOR_GROUP_SIZE;
+            let group_size = AUTHOR_GROUP_SIZE.min(peers.len() - peer_index);
+            peer_index += draw_zipf_index(&mut self.rng, group_size);
+            self.written_records.push(record.clone());
+        }
+        Ok((peers[peer_index].client().clone(), record))
+    }
+}
+
+async fn send_request(client: Client, operation: Operation, record: VerifiedRecord) -> Outcome {
+    let get_code = |error: ClientError| error.code().unwrap_or("no_response").to_owned();
+    let started_at = Instant::now();
+    if matches!(operation, Operation::Write | Operation::Kill) {
+        let records = [record.bytes().clone()];
+        let results = client.write_records(&records, WRITE_TIMEOUT).await;
+        let status = &results.map_err(get_code)?[0].status;
+        if *status != WriteStatus::Saved {
+            return Err(format!("{status:?}").to_lowercase());
+        }
+    } else {
+        let result = client.read_record(record.id()).await.map_err(get_code)?;
+        let expected = (operation == Operation::Read).then_some(record.bytes());
+        if result.as_ref().map(|record| record.bytes()) != expected {
+            return Err("wrong_result".into());
+        }
+    }
+    Ok(started_at.elapsed().as_secs_f64() * 1e3)
+}
+
+fn print_step(step: Step, usage: Usage, idle_usage: Usage, outcomes: Vec<Outcome>) {
+    print!(
+        "{:?} {} s at {}/s: {:.0} datagrams/s, {:.2} cores, at most {:.0} MiB",
+        step.operation,
+        step.seconds,
+        step.requests_per_second,
+        usage.datagrams_per_second,
+        usage.cores,
+        usage.max_memory_mib
+    );
+    let latencies = Vec::from_iter(outcomes.iter().flatten().copied());
+    if !latencies.is_empty() {
+        let rate = latencies.len() as f64 / f64::from(step.seconds);
+        let [p50, p99] = [0.5, 0.99].map(|fraction| compute_quantile(latencies.clone(), fraction));
+        print!(
+            "; {rate:.1}/s succeeded, p50 {p50:.0} ms, p99 {p99:.0} ms, each {:.1} datagrams and {:.1} ms of CPU",
+            (usage.datagrams_per_second - idle_usage.datagrams_per_second) / rate,
+            (usage.cores - idle_usage.cores) * 1e3 / rate
+        );
+    }
+    let mut failure_counts = BTreeMap::new();
+    for name in outcomes.into_iter().filter_map(Result::err) {
+        *failure_counts.entry(name).or_insert(0) += 1;
+    }
+    for (name, count) in failure_counts {
+        print!("; {count} {name}");
+    }
+    println!();
+}
