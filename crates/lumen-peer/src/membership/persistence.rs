@@ -1,10 +1,11 @@
 //! Reads and writes the contacts file, and passes the relays that it lists to the transport.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::PeerId;
+use lumen_net::PeerAddress;
 use lumen_store::{StateFiles, StoreError};
 use tokio::time::{sleep, timeout};
 
@@ -54,10 +55,11 @@ pub(super) async fn repair_contacts(membership: &Membership) {
     }
 }
 
-/// Writes the contacts periodically, and as soon as they differ substantially from the file.
+/// Writes the contacts periodically, and as soon as the file lacks the current address of over a
+/// fifth of the neighbors. After a restart at a new address, those are the only way back.
 pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ticket: bool) {
     let mut changes = membership.watch_neighborhood();
-    let mut written_ids: BTreeSet<PeerId> = BTreeSet::new();
+    let mut written_addresses: BTreeMap<PeerId, PeerAddress> = BTreeMap::new();
     let mut was_partition_suspected = false;
     if has_new_ticket {
         write_contacts(&membership).await;
@@ -65,19 +67,19 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
     loop {
         let differs_from_file = |current: &Arc<Neighborhood>| {
             let neighbors = current.neighbors.iter();
-            let new_count = neighbors
-                .filter(|peer| !written_ids.contains(&peer.peer_id()))
+            let unwritten_count = neighbors
+                .filter(|peer| written_addresses.get(&peer.peer_id()) != Some(&peer.address))
                 .count();
             current.is_known
-                && (new_count * 4 > written_ids.len()
+                && (unwritten_count * 5 > current.neighbors.len()
                     || current.is_partition_suspected != was_partition_suspected)
         };
         let _ = timeout(MAX_WRITE_INTERVAL, changes.wait_for(differs_from_file)).await;
         let neighborhood = membership.wait_until_known().await;
-        written_ids = neighborhood
+        written_addresses = neighborhood
             .neighbors
             .iter()
-            .map(|peer| peer.peer_id())
+            .map(|peer| (peer.peer_id(), peer.address.clone()))
             .collect();
         was_partition_suspected = neighborhood.is_partition_suspected;
         write_contacts(&membership).await;

@@ -138,3 +138,18 @@ fn ring_finds_a_returning_peer_whose_contacts_have_all_moved() {
         ring.wait_until_exact(Duration::from_secs(180)).await;
     });
 }
+
+#[test]
+fn peer_restarts_at_a_new_address_soon_after_its_neighbors_have_moved() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 6).await;
+        for other in &ring.peers[1..] {
+            let address = simulation.network().allocate_address();
+            other.process.change_address(address);
+            sleep_seconds(30).await;
+        }
+        ring.peers[0].setup.address = simulation.network().allocate_address();
+        ring.restart_peer(0).await;
+        ring.wait_until_exact(Duration::from_secs(10)).await;
+    });
+}
