@@ -54,11 +54,7 @@ impl Membership {
         drop(stream.sender);
         let response: Response = stream.receiver.receive_message(MAX_RESPONSE_BYTES).await?;
         self.update_state(|state| {
-            if response.machine != state.own.machine {
-                state
-                    .time
-                    .add_sample(response.machine, response.clock, sent_at, state.now);
-            }
+            state.add_clock_sample(address.peer_id, response.machine, response.clock, sent_at);
             if !address.socket_addresses.is_empty() || !address.relay_urls.is_empty() {
                 state.add_contact(Contact {
                     address: address.clone(),

@@ -21,6 +21,8 @@ pub(super) struct Entry {
     pub is_suspected: bool,
     /// Zero once the peer has been part of a ring for too long to count as joining.
     pub seconds_until_established: u8,
+    /// The sender's estimate of the peer's raw wall clock.
+    pub clock: Timestamp,
 }
 
 /// An unsigned routing hint.

@@ -5,6 +5,7 @@
 //! in docs/protocol/membership.md.
 
 mod client;
+mod clock_probes;
 mod contacts;
 mod discovery;
 mod extent;
@@ -111,6 +112,8 @@ pub struct Membership {
     /// Signals an incoming request, which ends the retry delay of a failed discovery.
     request_signal: Notify,
     contacts_file_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Locked while clocks are probed.
+    clocks_probed_at: tokio::sync::Mutex<Option<Instant>>,
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -174,6 +177,7 @@ impl Membership {
             maintenance_signal: Notify::new(),
             request_signal: Notify::new(),
             contacts_file_lock: Arc::default(),
+            clocks_probed_at: Default::default(),
             tasks: Mutex::default(),
         });
         persistence::offer_relays(&membership).await;
@@ -181,6 +185,7 @@ impl Membership {
         *membership.tasks.lock() = vec![
             executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
             executor.spawn_task(gossip::run_maintenance_loop(membership.clone())),
+            executor.spawn_task(clock_probes::run_clock_probe_loop(membership.clone())),
             executor.spawn_task(refresh::run_refresh_loop(membership.clone())),
             executor.spawn_task(merge::run_merge_loop(membership.clone(), merge_contacts)),
             executor.spawn_task(persistence::run_persistence_loop(
@@ -199,6 +204,7 @@ impl Membership {
         let has_changed = std::mem::take(&mut state.has_changed);
         if has_changed {
             state.trim_view();
+            state.update_view_clocks();
             self.neighborhood
                 .send_replace(Arc::new(state.build_neighborhood()));
         }
@@ -291,18 +297,20 @@ impl Membership {
         });
     }
 
-    /// The median of the clocks of this machine and the machines that it recently contacted.
+    /// The median of the clocks of this machine and the other machines in the view.
     pub fn get_network_time(&self) -> Timestamp {
         self.update_state(|state| state.time.get_time(state.now))
     }
 
-    /// Waits, for at most 10 s after a jump of the own clock, until network time accounts for it.
+    /// Waits, for at most 10 s after a jump of the own clock, until network time accounts for it,
+    /// and for at most a second until the own samples support the median of the view.
     pub async fn wait_for_network_time(&self) {
         let deadline = Instant::now() + network_time::JUMP_TIMEOUT + TIME_POLL_INTERVAL;
         while self.update_state(|state| state.now < deadline && state.time.is_uncertain(state.now))
         {
             tokio::time::sleep(TIME_POLL_INTERVAL).await;
         }
+        self.confirm_network_time().await;
     }
 
     /// The latest admissible timestamp.

@@ -3,7 +3,13 @@
 //! A sample is a remote clock minus the own monotonic clock, so a step of the own wall clock leaves
 //! the samples valid. A suspend stops the monotonic clock and makes them all too low by its length.
 //! Locally both look like a forward jump of the wall clock; the next samples tell them apart.
+//!
+//! A peer samples only the few machines to which it sends requests, and small samples give
+//! neighbors different medians. So each entry of the view relays its peer's clock, and network time
+//! is the median of the whole view. One peer can forge every clock that it relays, so that median
+//! is clamped to the middle half of the own samples.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -24,6 +30,35 @@ const MIN_JUMP: Duration = Duration::from_secs(1);
 pub(super) const JUMP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The explanation of a jump is final once this many machines have voted on it.
 const MAX_JUMP_VOTES: usize = 15;
+
+/// A relayed clock lags by the latency of each hop, so differences up to this much are ignored.
+const RELAY_TOLERANCE_US: u64 = 5_000_000;
+/// One in this many samples at each end does not count toward the bounds on the view's median.
+const SAMPLES_PER_OUTLIER: usize = 4;
+
+/// A wall clock at one instant of the own monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ClockReading {
+    pub time: Timestamp,
+    pub read_at: Instant,
+}
+
+impl ClockReading {
+    pub fn get_time(self, now: Instant) -> Timestamp {
+        self.time.saturating_add(now - self.read_at)
+    }
+
+    /// Whether the clock was set, in either direction, between `earlier` and this reading.
+    pub fn has_stepped_since(self, earlier: Self) -> bool {
+        self.time.0.abs_diff(earlier.get_time(self.read_at).0) > RELAY_TOLERANCE_US
+    }
+}
+
+/// The two of `sorted_offsets` between which one more offset is the lower median of them all.
+fn get_median_bounds(sorted_offsets: &[i64]) -> Option<(i64, i64)> {
+    let middle = sorted_offsets.len() / 2;
+    (middle > 0).then(|| (sorted_offsets[middle - 1], sorted_offsets[middle]))
+}
 
 struct Sample {
     offset_us: i64,
@@ -64,6 +99,10 @@ pub(super) struct NetworkTime {
     samples: BTreeMap<MachineHash, Sample>,
     /// The two sample offsets between which the own clock is the median.
     median_bounds_us: Option<(i64, i64)>,
+    /// The lower and upper quartile of the sample offsets.
+    quartiles_us: Option<(i64, i64)>,
+    /// Like `median_bounds_us`, for the clocks of the other machines in the view.
+    view_bounds_us: Option<(i64, i64)>,
     unexplained_jump: Option<Jump>,
     jump_vote: Option<JumpVote>,
 }
@@ -75,6 +114,8 @@ impl NetworkTime {
             own_offset_us: wall_time.0,
             samples: BTreeMap::new(),
             median_bounds_us: None,
+            quartiles_us: None,
+            view_bounds_us: None,
             unexplained_jump: None,
             jump_vote: None,
         }
@@ -82,6 +123,10 @@ impl NetworkTime {
 
     fn get_elapsed_us(&self, instant: Instant) -> i64 {
         (instant - self.origin).as_micros() as i64
+    }
+
+    fn get_offset_us(&self, reading: ClockReading) -> i64 {
+        (reading.time.0).saturating_sub(self.get_elapsed_us(reading.read_at))
     }
 
     /// Records a reading of the own wall clock, and returns the length of a forward jump.
@@ -104,22 +149,25 @@ impl NetworkTime {
     }
 
     /// Records the clock of another machine, from the response to a request sent at `sent_at`.
+    /// Returns the reading unless it is too imprecise.
     pub fn add_sample(
         &mut self,
         machine: MachineHash,
         clock: Timestamp,
         sent_at: Instant,
         now: Instant,
-    ) {
+    ) -> Option<ClockReading> {
         let spans_jump = (self.unexplained_jump.as_ref())
             .or(self.jump_vote.as_ref().map(|vote| &vote.jump))
             .is_some_and(|jump| sent_at < jump.detected_at);
         if spans_jump || now - sent_at > MAX_SAMPLE_ROUND_TRIP {
-            return;
+            return None;
         }
-        let offset_us = clock
-            .0
-            .saturating_sub(self.get_elapsed_us(sent_at + (now - sent_at) / 2));
+        let reading = ClockReading {
+            time: clock,
+            read_at: sent_at + (now - sent_at) / 2,
+        };
+        let offset_us = self.get_offset_us(reading);
         if let Some(jump) = self.unexplained_jump.take() {
             self.jump_vote = Some(JumpVote {
                 jump,
@@ -150,8 +198,32 @@ impl NetworkTime {
             .map(|sample| sample.offset_us)
             .collect();
         offsets.sort_unstable();
-        let middle = offsets.len() / 2;
-        self.median_bounds_us = (middle > 0).then(|| (offsets[middle - 1], offsets[middle]));
+        self.median_bounds_us = get_median_bounds(&offsets);
+        let outlier_count = offsets.len() / SAMPLES_PER_OUTLIER;
+        self.quartiles_us = (outlier_count > 0).then(|| {
+            (
+                offsets[outlier_count],
+                offsets[offsets.len() - 1 - outlier_count],
+            )
+        });
+        Some(reading)
+    }
+
+    /// Replaces the clocks of the view's other machines. The newest reading of each one counts.
+    pub fn set_view_clocks(&mut self, mut clocks: Vec<(MachineHash, ClockReading)>) {
+        clocks.sort_unstable_by_key(|(machine, reading)| (*machine, Reverse(reading.read_at)));
+        clocks.dedup_by_key(|(machine, _)| *machine);
+        let readings = clocks.into_iter().map(|(_, reading)| reading);
+        let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
+        offsets.sort_unstable();
+        self.view_bounds_us = get_median_bounds(&offsets);
+    }
+
+    /// Whether the own sample of `machine` confirms `reading`.
+    pub fn has_matching_sample(&self, machine: MachineHash, reading: ClockReading) -> bool {
+        self.samples.get(&machine).is_some_and(|sample| {
+            sample.offset_us.abs_diff(self.get_offset_us(reading)) <= RELAY_TOLERANCE_US
+        })
     }
 
     /// Counts the first `offset_us` of `machine` after a jump, and keeps the earlier samples advanced
@@ -196,19 +268,37 @@ impl NetworkTime {
         self.median_bounds_us.is_some()
     }
 
-    /// The lower median of the samples and the own clock; the own clock with fewer than 3 of them.
+    /// Whether the own samples allow network time to be the median of the view.
+    pub fn is_confirmed(&self) -> bool {
+        self.view_bounds_us.is_none_or(|(low, high)| {
+            let view_median_us = self.own_offset_us.clamp(low, high);
+            view_median_us.abs_diff(self.compute_median_us(self.own_offset_us))
+                <= RELAY_TOLERANCE_US
+        })
+    }
+
+    fn compute_median_us(&self, own_offset_us: i64) -> i64 {
+        let add_own_clock = |(low, high)| own_offset_us.clamp(low, high);
+        let sample_median_us = self.median_bounds_us.map_or(own_offset_us, add_own_clock);
+        match (self.view_bounds_us.map(add_own_clock), self.quartiles_us) {
+            // Within the tolerance, the samples are more precise.
+            (Some(view_median_us), Some((low, high)))
+                if view_median_us.abs_diff(sample_median_us) > RELAY_TOLERANCE_US =>
+            {
+                view_median_us.clamp(low, high)
+            }
+            _ => sample_median_us,
+        }
+    }
+
+    /// The lower median of the known clocks; the own clock with fewer than 2 samples.
     pub fn get_time(&self, now: Instant) -> Timestamp {
         let suspend_us = (self.unexplained_jump.as_ref())
             .filter(|jump| now - jump.detected_at >= JUMP_TIMEOUT)
             .map_or(0, |jump| jump.length_us);
         let offset_us = self
-            .median_bounds_us
-            .map_or(self.own_offset_us, |(low, high)| {
-                self.own_offset_us.clamp(
-                    low.saturating_add(suspend_us),
-                    high.saturating_add(suspend_us),
-                )
-            });
+            .compute_median_us(self.own_offset_us.saturating_sub(suspend_us))
+            .saturating_add(suspend_us);
         Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
     }
 }

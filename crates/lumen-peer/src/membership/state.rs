@@ -9,9 +9,9 @@ use tokio::time::Instant;
 use super::contacts::{Contacts, MAX_DISTANT_CONTACTS};
 use super::links::Links;
 use super::message::{Contact, Entry};
-use super::network_time::NetworkTime;
+use super::network_time::{ClockReading, NetworkTime};
 use super::partition::{LOSS_WINDOW, MachinePositions, MergeDetector, PartitionDetector};
-use super::record::{SignedRecord, is_address_bounded};
+use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{self, Route, RoutingTable};
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
 use super::{Neighborhood, PeerRecord, extent};
@@ -74,7 +74,10 @@ impl State {
         let own = Member::new(
             SignedRecord::sign_record(&peer_key, record, false),
             now + JOINING_PERIOD,
-            now,
+            ClockReading {
+                time: wall_time,
+                read_at: now,
+            },
         );
         Self {
             now,
@@ -103,6 +106,11 @@ impl State {
     /// forward jump of the wall clock can mean that the machine was suspended.
     pub fn advance_time(&mut self, wall_time: Timestamp, now: Instant) {
         let mut gap = now - self.now;
+        let clock = ClockReading {
+            time: wall_time,
+            read_at: now,
+        };
+        let previous_clock = std::mem::replace(&mut self.own.clock, clock);
         if let Some(jump) = self.time.observe_own_clock(wall_time, now) {
             gap = gap.saturating_add(jump);
             // A response tells a clock step from a suspend.
@@ -111,11 +119,38 @@ impl State {
         if gap >= ABSENCE_THRESHOLD {
             tracing::info!(?gap, "resuming after a suspend or a clock step");
             self.restart_discovery();
+        } else if clock.has_stepped_since(previous_clock) {
+            // Only a new version carries the clock to every neighbor.
+            self.update_own_record(|_| {});
         }
         self.now = now;
         if !self.is_discovered {
             self.own.established_at = now + JOINING_PERIOD;
         }
+    }
+
+    /// Records the `clock` with which `peer_id` on `machine` answered a request sent at `sent_at`.
+    pub fn add_clock_sample(
+        &mut self,
+        peer_id: PeerId,
+        machine: MachineHash,
+        clock: Timestamp,
+        sent_at: Instant,
+    ) {
+        if machine != self.own.machine
+            && let Some(reading) = self.time.add_sample(machine, clock, sent_at, self.now)
+        {
+            self.view.set_member_clock(peer_id, reading);
+            self.update_view_clocks();
+        }
+    }
+
+    /// Passes the clocks of the online members to network time.
+    pub fn update_view_clocks(&mut self) {
+        let clocks = (self.view.iter_online())
+            .filter(|member| member.machine != self.own.machine)
+            .map(|member| (member.machine, member.clock));
+        self.time.set_view_clocks(clocks.collect());
     }
 
     /// Starts an epoch with an empty view.
@@ -214,7 +249,7 @@ impl State {
         record.version = record.version.saturating_add(1);
         let signed =
             SignedRecord::sign_record(&self.peer_key, record, self.own.signed.has_departed);
-        self.own = Member::new(signed, self.own.established_at, self.now);
+        self.own = Member::new(signed, self.own.established_at, self.own.clock);
         self.links.queue_for_all(self.own.peer_id());
         self.has_changed = true;
     }

@@ -34,6 +34,7 @@ fn sign_entry(key_index: usize, record: PeerRecord) -> Entry {
         signed: SignedRecord::sign_record(&create_key(key_index), record, false),
         is_suspected: false,
         seconds_until_established: 30,
+        clock: Timestamp(0),
     }
 }
 
@@ -163,4 +164,22 @@ fn extreme_clocks_of_a_minority_do_not_move_network_time() {
         );
         assert_eq!(state.time.get_time(state.now), Timestamp(0));
     }
+}
+
+#[test]
+fn relayed_clocks_move_network_time_only_within_the_own_samples() {
+    let mut state = create_state();
+    for (index, seconds) in [(1, 86_400), (2, -60), (3, 0), (4, 0), (5, 60)] {
+        let machine = MachineHash::from_machine_id(&format!("machine-{index}"));
+        let clock = Timestamp(seconds * 1_000_000);
+        state.time.add_sample(machine, clock, state.now, state.now);
+    }
+    let forge_entry = |index| Entry {
+        clock: Timestamp::MAX,
+        ..create_entry(index, 1, false)
+    };
+    push_entries(&mut state, (1..40).map(forge_entry).collect()).unwrap();
+    state.update_view_clocks();
+    assert_eq!(state.time.get_time(state.now), Timestamp(60_000_000));
+    assert!(!state.time.is_confirmed());
 }

@@ -8,6 +8,7 @@ use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
 use super::message::Entry;
+use super::network_time::ClockReading;
 use super::record::{Fingerprint, MachineHash, SignedRecord};
 
 /// The most members, offline ones included.
@@ -38,6 +39,8 @@ pub(super) struct Member {
     pub position: Address,
     pub slice_range: AddressRange,
     pub machine: MachineHash,
+    /// The peer's wall clock, from its latest response or else relayed with its record.
+    pub clock: ClockReading,
     pub liveness: Liveness,
     /// When `liveness` or the record last changed.
     pub changed_at: Instant,
@@ -48,15 +51,16 @@ pub(super) struct Member {
 }
 
 impl Member {
-    /// An alive member.
-    pub fn new(signed: SignedRecord, established_at: Instant, now: Instant) -> Self {
+    /// An alive member whose record is as recent as `clock`.
+    pub fn new(signed: SignedRecord, established_at: Instant, clock: ClockReading) -> Self {
         Self {
             position: signed.record.position(),
             slice_range: signed.record.slice.range(),
             machine: MachineHash::from_machine_id(&signed.record.machine_id),
             signed,
             liveness: Liveness::Alive,
-            changed_at: now,
+            changed_at: clock.read_at,
+            clock,
             established_at,
             went_offline_at: None,
         }
@@ -91,6 +95,7 @@ impl Member {
             signed: self.signed.clone(),
             is_suspected: self.has_failed(),
             seconds_until_established: until_established.as_secs_f32().ceil() as u8,
+            clock: self.clock.get_time(now),
         }
     }
 }
@@ -194,7 +199,11 @@ impl View {
         let previous = self.members.get(&key);
         let was_online = previous.is_some_and(|member| member.is_online());
         let until_established = Duration::from_secs(entry.seconds_until_established.into());
-        let mut member = Member::new(entry.signed, now + until_established, now);
+        let clock = ClockReading {
+            time: entry.clock,
+            read_at: now,
+        };
+        let mut member = Member::new(entry.signed, now + until_established, clock);
         member.went_offline_at = previous.and_then(|member| member.went_offline_at);
         // A suspected entry never brings a peer online. Otherwise two views whose timeouts expire
         // at different times could revive a dead peer in each other indefinitely.
@@ -216,6 +225,12 @@ impl View {
         }
         self.members.insert(key, Box::new(member.clone()));
         (transition, member)
+    }
+
+    pub fn set_member_clock(&mut self, peer_id: PeerId, clock: ClockReading) {
+        if let Some(member) = self.members.get_mut(&self.get_key(peer_id)) {
+            member.clock = clock;
+        }
     }
 
     /// Starts the suspicion timeout of an alive member.

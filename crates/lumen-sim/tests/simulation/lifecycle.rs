@@ -128,25 +128,24 @@ fn short_runs_scrub_the_end_of_the_log() {
 fn peer_completes_from_sources_whose_network_time_is_eight_minutes_behind() {
     const SKEW_US: i64 = 240_000_000;
     run_simulation(1, async |simulation| {
+        // With two machines, each peer's network time is its own clock.
+        simulation.get_clock(0).set_offset_us(-SKEW_US);
+        simulation.get_clock(1).set_offset_us(SKEW_US);
         let mut peers = Vec::new();
-        for sign in [-1, -1, -1, -1, -1, 1, 1, 1] {
-            let machine = simulation.allocate_machine();
-            simulation.get_clock(machine).set_offset_us(sign * SKEW_US);
+        for machine in [0, 0, 0, 1] {
             peers.push(simulation.add_peer(machine).await);
         }
         sleep(Duration::from_secs(300)).await;
         let returning_peer = peers.pop().unwrap();
         returning_peer.kill();
         let records = simulation.create_records(20, 100);
-        peers[6].save_records(&records).await;
-        // The sources keep their samples of the slow clocks, which the returning peer cannot take.
-        peers[..4].iter().for_each(SimulatedPeer::kill);
+        crate::catch_up::append_records(&peers, &records);
         sleep(Duration::from_secs(60)).await;
 
         returning_peer.start().await;
         sleep(TIMEOUT).await;
         let status = returning_peer.peer().get_status();
-        for source in &peers[4..] {
+        for source in &peers {
             let lag_us = status.network_time_us - source.peer().get_status().network_time_us;
             assert!(lag_us.abs_diff(2 * SKEW_US) < 1_000_000, "lag_us {lag_us}");
         }

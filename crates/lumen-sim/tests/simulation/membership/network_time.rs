@@ -1,7 +1,7 @@
 //! Network time under wrong, stepped and stopped clocks.
 
 use lumen_core::Timestamp;
-use lumen_sim::scale::MembershipPeer;
+use lumen_sim::scale::{MembershipPeer, MembershipRing};
 
 use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
 
@@ -100,5 +100,36 @@ fn step_is_not_taken_for_a_suspend_when_another_clock_steps_too() {
                 sleep_seconds(20).await;
             }
         }
+    });
+}
+
+/// The clocks are a minute apart, so a peer that lacks a few of them has another median.
+#[test]
+fn every_peer_has_the_median_of_all_clocks_also_after_steps() {
+    const MINUTE_US: i64 = 60_000_000;
+    run_test(async |simulation| {
+        let mut ring = MembershipRing::new(&simulation, 12);
+        for index in 0..19 {
+            let machine = simulation.allocate_machine();
+            let offset_us = (index * 7 % 19 - 9) * MINUTE_US;
+            simulation.get_clock(machine).set_offset_us(offset_us);
+            ring.add_peer(machine).await.wait_until_known().await;
+        }
+        let assert_median = async |offset_us: i64| {
+            sleep_seconds(6).await;
+            for peer in &ring.peers {
+                peer.membership.wait_for_network_time().await;
+                let expected_us = simulation.get_true_time().0 + offset_us;
+                let error_us = peer.membership.get_network_time().0 - expected_us;
+                assert!(error_us.abs() < 1_000_000, "the error is {error_us} us");
+            }
+        };
+        assert_median(0).await;
+        // These two were 5 and 7 minutes fast.
+        for index in [2, 5] {
+            let clock = simulation.get_clock(ring.peers[index].setup.machine);
+            clock.set_offset_us(-DAY_US);
+        }
+        assert_median(-2 * MINUTE_US).await;
     });
 }
