@@ -13,6 +13,7 @@ mod gossip;
 mod holders;
 mod links;
 mod merge;
+mod merge_detector;
 mod message;
 mod network_time;
 mod partition;
@@ -27,6 +28,7 @@ mod state;
 mod tests;
 mod view;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,10 +61,14 @@ const TICKET_CONTACT_COUNT: usize = 3;
 #[derive(Clone, Debug)]
 pub struct Neighborhood {
     /// Increases whenever this peer may have missed writes while it kept running: after a suspend,
-    /// a pause, isolation, or a merge with another ring. Every chunk then returns to `syncing`.
+    /// a pause or isolation. Every chunk then returns to `syncing`.
     pub epoch: u64,
-    /// The number of epochs that a merge started.
+    /// The number of merges with another ring. A merge starts no epoch.
     pub merge_count: u64,
+    /// Peers of another ring are still appearing, so `neighbors` may lack some of them.
+    pub is_merging: bool,
+    /// The peers from the other ring, for 10 minutes after a merge.
+    pub merged_peer_ids: BTreeSet<PeerId>,
     /// False from the start of an epoch until a look-up of the own position has finished; stays
     /// false while contacts are stored but none answers. True for a peer that never had a contact.
     pub is_known: bool,

@@ -13,12 +13,6 @@ use super::view::MAX_MEMBERS;
 pub(super) const LOSS_WINDOW: Duration = Duration::from_secs(300);
 const MIN_LOST_MACHINES: usize = 4;
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(3600);
-const RECENT_MERGE_PERIOD: Duration = Duration::from_secs(600);
-const MERGE_WINDOW: Duration = Duration::from_secs(60);
-/// A ring of fewer machines cannot have acknowledged a saved write.
-const MIN_MERGED_MACHINES: usize = 3;
-/// Machines that appear this soon after a merge belong to the same merge.
-const MERGE_DURATION: Duration = Duration::from_secs(20);
 
 /// Machines, each with the position of one of its peers.
 pub(super) type MachinePositions = BTreeMap<MachineHash, Address>;
@@ -154,37 +148,5 @@ impl PartitionDetector {
 
     pub fn is_partition_suspected(&self) -> bool {
         self.suspicion.is_some()
-    }
-}
-
-#[derive(Default)]
-pub(super) struct MergeDetector {
-    recent_arrivals: BTreeMap<MachineHash, Instant>,
-    merged_at: Option<Instant>,
-}
-
-impl MergeDetector {
-    pub fn has_merged_recently(&self, now: Instant) -> bool {
-        self.merged_at
-            .is_some_and(|merged_at| now - merged_at < RECENT_MERGE_PERIOD)
-    }
-
-    /// Records a machine that was online in another ring. Returns whether it reveals a new merge.
-    pub fn record_arrival(&mut self, machine: MachineHash, now: Instant) -> bool {
-        if self
-            .merged_at
-            .is_some_and(|merged_at| now - merged_at < MERGE_DURATION)
-        {
-            return false;
-        }
-        self.recent_arrivals
-            .retain(|_, arrived_at| now - *arrived_at <= MERGE_WINDOW);
-        self.recent_arrivals.insert(machine, now);
-        let is_merge = self.recent_arrivals.len() >= MIN_MERGED_MACHINES;
-        if is_merge {
-            self.recent_arrivals.clear();
-            self.merged_at = Some(now);
-        }
-        is_merge
     }
 }

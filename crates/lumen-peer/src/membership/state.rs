@@ -8,9 +8,10 @@ use tokio::time::Instant;
 
 use super::contacts::{Contacts, MAX_DISTANT_CONTACTS};
 use super::links::Links;
+use super::merge_detector::MergeDetector;
 use super::message::{Contact, Entry};
 use super::network_time::{ClockReading, NetworkTime};
-use super::partition::{LOSS_WINDOW, MachinePositions, MergeDetector, PartitionDetector};
+use super::partition::{LOSS_WINDOW, MachinePositions, PartitionDetector};
 use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{self, Route, RoutingTable};
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
@@ -18,13 +19,6 @@ use super::{Neighborhood, PeerRecord, extent};
 
 /// A peer that did not run or receive for this long may be offline in its neighbors' views.
 const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
-/// A peer that returns within this time was suspected wrongly; it does not indicate another ring.
-const MIN_SEPARATION: Duration = Duration::from_secs(60);
-/// The same soon after a merge. Sync repairs what a shorter separation hid, within the 10 minutes
-/// for which a read may miss a record.
-const MIN_REPEATED_SEPARATION: Duration = Duration::from_secs(300);
-/// The time for the records of another ring to arrive, during which the neighborhood is unknown.
-const MERGE_SETTLING_TIME: Duration = Duration::from_secs(2);
 
 /// Where entries come from.
 #[derive(Clone, Copy)]
@@ -52,12 +46,10 @@ pub(super) struct State {
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
     epoch: u64,
-    merge_count: u64,
     /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
     pub view_generation: u64,
     /// Whether the known range has been sufficient since the view was last discarded.
     pub is_discovered: bool,
-    merge_settles_at: Option<Instant>,
     /// Whether anything changed that the published neighborhood or the links depend on.
     pub has_changed: bool,
 }
@@ -94,10 +86,8 @@ impl State {
             merge: MergeDetector::default(),
             last_message_at: now,
             epoch: 0,
-            merge_count: 0,
             view_generation: 0,
             is_discovered: false,
-            merge_settles_at: None,
             has_changed: false,
         }
     }
@@ -329,23 +319,11 @@ impl State {
     }
 
     fn detect_merge(&mut self, arrived: &Member) {
-        // Under overload, peers are wrongly marked offline again and again, and each epoch adds load.
-        let min_separation = if self.merge.has_merged_recently(self.now) {
-            MIN_REPEATED_SEPARATION
-        } else {
-            MIN_SEPARATION
-        };
-        let is_from_other_ring = self.is_discovered
+        if self.is_discovered
             && arrived.established_at <= self.now
             && self.view.known_range().contains(arrived.position)
-            && arrived
-                .went_offline_at
-                .is_none_or(|time| self.now - time >= min_separation);
-        if is_from_other_ring && self.merge.record_arrival(arrived.machine, self.now) {
-            tracing::info!("merging with another ring");
-            self.epoch += 1;
-            self.merge_count += 1;
-            self.merge_settles_at = Some(self.now + MERGE_SETTLING_TIME);
+        {
+            self.merge.record_arrival(arrived, self.now);
         }
     }
 
@@ -361,7 +339,7 @@ impl State {
     /// Applies every timeout that has expired.
     pub fn expire_timers(&mut self) {
         let now = self.now;
-        self.has_changed |= self.merge_settles_at.take_if(|time| *time <= now).is_some();
+        self.has_changed |= self.merge.expire_timers(now);
         self.has_changed |= self.partition.expire_suspicion(now);
         let failed_members = self.view.expire_members(now);
         if failed_members.is_empty() {
@@ -411,8 +389,10 @@ impl State {
     pub fn build_neighborhood(&self) -> Neighborhood {
         Neighborhood {
             epoch: self.epoch,
-            merge_count: self.merge_count,
-            is_known: self.is_discovered && self.merge_settles_at.is_none(),
+            merge_count: self.merge.merge_count,
+            is_merging: self.merge.is_merging(),
+            merged_peer_ids: self.merge.merged_peer_ids.clone(),
+            is_known: self.is_discovered,
             known_range: self.view.known_range(),
             neighbors: self
                 .view

@@ -109,6 +109,9 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
             && initial_neighborhood.is_known
             && neighborhood.is_known
             && neighborhood.epoch == initial_neighborhood.epoch
+            && !initial_neighborhood.is_merging
+            && !neighborhood.is_merging
+            && neighborhood.merge_count == initial_neighborhood.merge_count
             && !neighborhood.is_partition_suspected
             && tally.is_absence_proven()
     };

@@ -74,7 +74,9 @@ pub(super) async fn scan_local_records(
         .flat_map(|chunk| chunk.range.intersect(range))
         .map(AddressRange::length)
         .sum();
-    (!request.requires_complete || complete_length == range.length()).then_some((last_id, records))
+    let is_complete =
+        complete_length == range.length() && node.slice.is_merge_finished(range, version);
+    (!request.requires_complete || is_complete).then_some((last_id, records))
 }
 
 fn scan_store(store: &Store, request: &ScanRequest) -> Result<(IdPrefix, Vec<Record>), StoreError> {

@@ -7,47 +7,49 @@ use std::time::Duration;
 use lumen_core::{AddressRange, ChunkState, PeerId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::RoundKind;
-use super::frame::Purpose;
-use super::initiator::Initiator;
-use super::monitor::RoundMonitor;
 use super::ranges::{clip_chunks, merge_ranges, subtract_ranges};
+use super::{RoundKind, run_background_round};
 use crate::membership::PeerRecord;
 use crate::node::Node;
 
-/// The interval between cycles doubles from the minimum, to which a transferred record resets it.
-const MIN_CYCLE_INTERVAL: Duration = Duration::from_secs(3);
-const MAX_CYCLE_INTERVAL: Duration = Duration::from_secs(20);
+/// The interval between cycles grows from the minimum, to which a repaired record resets it.
+const MIN_CYCLE_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_CYCLE_INTERVAL: Duration = Duration::from_secs(40);
+const INTERVAL_GROWTH_FACTOR: u32 = 3;
 const INTERVAL_JITTER: Range<f64> = 0.75..1.25;
 const MAX_ROUNDS_PER_CYCLE: usize = 16;
 /// The share of rounds whose holder is drawn from all holders instead of the connected ones. They
 /// keep the holders mixing even if the open connections form separate groups.
 const UNRESTRICTED_CHOICE_PROBABILITY: f64 = 0.125;
-/// A cycle moves on to another holder after this long without a frame.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A longer round would delay the other chunks. The next cycle resumes its transfer.
-const MAX_ROUND_DURATION: Duration = Duration::from_secs(30);
 
 pub(super) async fn run_gossip_loop(node: Arc<Node>) {
     let mut interval = MIN_CYCLE_INTERVAL;
-    let mut received_count = 0;
     loop {
         let jitter = node
             .environment
             .with_rng(|rng| rng.random_range(INTERVAL_JITTER));
-        sleep(interval.mul_f64(jitter)).await;
+        // Other holders may lack the same record, so a repair starts the next cycle early.
+        let wait_for_repair = async {
+            node.replication.repair_signal.notified().await;
+            sleep(MIN_CYCLE_INTERVAL.mul_f64(jitter)).await;
+            if node.network.is_saturated() {
+                std::future::pending().await
+            }
+        };
+        let has_received = timeout(interval.mul_f64(jitter), wait_for_repair)
+            .await
+            .is_ok();
         let has_sent = run_cycle(&node).await;
-        let previous_count = std::mem::replace(
-            &mut received_count,
-            node.replication.get_status().records_received,
-        );
-        let has_transferred = has_sent || received_count > previous_count;
-        interval = if has_transferred && !node.network.is_saturated() {
+        interval = if node.network.is_saturated() {
+            MAX_CYCLE_INTERVAL
+        } else if has_sent {
             MIN_CYCLE_INTERVAL
+        } else if has_received {
+            INTERVAL_GROWTH_FACTOR * MIN_CYCLE_INTERVAL
         } else {
-            MAX_CYCLE_INTERVAL.min(2 * interval)
+            MAX_CYCLE_INTERVAL.min(INTERVAL_GROWTH_FACTOR * interval)
         };
     }
 }
@@ -61,30 +63,10 @@ async fn run_cycle(node: &Arc<Node>) -> bool {
         let Some((peer, range)) = choose_round(node, &compared_ranges, &failed_peers) else {
             break;
         };
-        let version = node.slice.get_version();
-        let monitor = RoundMonitor::new();
-        let initiator = Initiator {
-            node,
-            peer: &peer,
-            range,
-            purpose: Purpose::Gossip,
-            monitor: &monitor,
-        };
-        let outcome = tokio::select! {
-            biased;
-            result = initiator.run_round(None) => result.ok(),
-            () = monitor.wait_for_stall(RESPONSE_TIMEOUT) => {
-                node.membership.report_unreachable(peer.peer_id());
-                None
-            }
-            () = sleep(MAX_ROUND_DURATION) => None,
-        };
-
+        let outcome = run_background_round(node, &peer, range, RoundKind::Gossip).await;
         match outcome.filter(|outcome| !outcome.remote_chunks.is_empty()) {
             Some(outcome) => {
                 has_sent |= outcome.report.records_sent > 0;
-                node.slice
-                    .record_round(version, peer.peer_id(), &RoundKind::Gossip, &outcome);
                 let uncovered = subtract_ranges(
                     vec![range],
                     outcome.remote_chunks.iter().map(|chunk| chunk.range),

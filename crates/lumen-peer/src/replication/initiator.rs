@@ -1,6 +1,7 @@
 //! The initiator's side of a round.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{AddressRange, Chunk, PeerId, Timestamp};
@@ -8,6 +9,7 @@ use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream};
 use lumen_sync::{RegionIndex, Round, RoundOptions};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
+use tokio::time::sleep;
 
 use super::frame::{Acceptance, Frame, PROTOCOL_VERSION, Purpose, Request, Response};
 use super::monitor::RoundMonitor;
@@ -17,13 +19,51 @@ use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::node::Node;
 
+/// A background round is canceled after this long without a frame, plus
+/// [`STALL_QUEUING_DELAY_FACTOR`] queuing delays.
+const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
+/// A longer background round would delay the other ranges. The next one resumes its transfer.
+const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
+
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
-/// success, other than a handoff's, to `SliceManager::record_round`.
+/// success to `SliceManager::record_round`.
 pub(crate) async fn run_round(
     node: &Arc<Node>,
     peer: &PeerRecord,
     range: AddressRange,
     kind: RoundKind,
+) -> Result<RoundOutcome, SyncError> {
+    run_monitored_round(node, peer, range, kind, &RoundMonitor::new()).await
+}
+
+/// Like [`run_round`], with short timeouts, for callers that can turn to another holder.
+pub(crate) async fn run_background_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: RoundKind,
+) -> Option<RoundOutcome> {
+    let monitor = RoundMonitor::new();
+    let stall_timeout =
+        BACKGROUND_STALL_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay();
+    tokio::select! {
+        biased;
+        result = run_monitored_round(node, peer, range, kind, &monitor) => result.ok(),
+        () = monitor.wait_for_stall(stall_timeout) => {
+            node.membership.report_unreachable(peer.peer_id());
+            None
+        }
+        () = sleep(MAX_BACKGROUND_ROUND_DURATION) => None,
+    }
+}
+
+async fn run_monitored_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: RoundKind,
+    monitor: &Arc<RoundMonitor>,
 ) -> Result<RoundOutcome, SyncError> {
     let version = node.slice.get_version();
     let (purpose, handoff_snapshot) = match &kind {
@@ -31,19 +71,16 @@ pub(crate) async fn run_round(
         RoundKind::Full => (Purpose::Full, None),
         RoundKind::Handoff(snapshot) => (Purpose::Handoff, Some(snapshot)),
     };
-    let monitor = RoundMonitor::new();
     let initiator = Initiator {
         node,
         peer,
         range,
         purpose,
-        monitor: &monitor,
+        monitor,
     };
     let outcome = initiator.run_round(handoff_snapshot).await?;
-    if purpose != Purpose::Handoff {
-        node.slice
-            .record_round(version, peer.peer_id(), &kind, &outcome);
-    }
+    node.slice
+        .record_round(version, peer.peer_id(), &kind, &outcome);
     Ok(outcome)
 }
 

@@ -9,7 +9,7 @@ pub mod frame;
 mod gossip;
 mod initiator;
 mod monitor;
-mod ranges;
+pub(crate) mod ranges;
 mod responder;
 mod session;
 mod statistics;
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
-pub(crate) use initiator::{run_round, sync_with_peer};
+pub(crate) use initiator::{run_background_round, run_round, sync_with_peer};
 use lumen_core::{Chunk, ChunkState, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
 use lumen_store::StoreError;
@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 pub(crate) use responder::handle_stream;
 use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
+use tokio::sync::Notify;
 
 use crate::node::Node;
 
@@ -114,6 +115,8 @@ pub(crate) struct Replication {
     resources: session::SharedResources,
     served_rounds: responder::ServedRounds,
     is_catching_up: AtomicBool,
+    /// Signals that a gossip round, in either role, received a record.
+    repair_signal: Notify,
 }
 
 impl Replication {

@@ -6,7 +6,7 @@ use lumen_core::{AddressRange, Chunk, ChunkState, Slice};
 const MAX_CHUNK_COUNT: usize = 1024;
 
 /// The parts of `ranges` that lie outside every range of `removed`.
-pub(super) fn subtract_ranges(
+pub(crate) fn subtract_ranges(
     ranges: Vec<AddressRange>,
     removed: impl IntoIterator<Item = AddressRange>,
 ) -> Vec<AddressRange> {

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::chunk_table::{ChunkTable, SliceVersion};
 use super::holder_set::{HolderHistory, HolderSet, RecentHolders, iter_complete_ranges};
+use super::merge_progress::{MergeLevel, MergeProgress};
 use super::ring_map::RingMap;
 use super::sizing::{Sizer, round_outward};
 use crate::Environment;
@@ -66,11 +67,10 @@ pub(super) struct SliceState {
     /// Growth waits for deletions of handed-off records, or it could count those as present.
     pub running_deletion_count: usize,
     pub has_possible_loss: bool,
-    /// The ranges that nothing but ring merges has reset since they were complete.
-    pub complete_before_merge: RingMap<()>,
+    /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
+    pub surplus_range: AddressRange,
+    pub merge_progress: MergeProgress,
     epoch: u64,
-    /// The number of epochs that did not start with a merge.
-    interruption_count: u64,
     /// When the latest successful round over each address started.
     reconciled_at: RingMap<Instant>,
     partition_suspected_at: Option<Instant>,
@@ -120,9 +120,9 @@ impl SliceManager {
             is_leaving: false,
             running_deletion_count: 0,
             has_possible_loss: false,
-            complete_before_merge: RingMap::default(),
+            surplus_range: AddressRange::EMPTY,
+            merge_progress: MergeProgress::default(),
             epoch: membership.get_neighborhood().epoch,
-            interruption_count: 0,
             reconciled_at: RingMap::default(),
             partition_suspected_at: None,
             recent_holders: RecentHolders::default(),
@@ -208,6 +208,16 @@ impl SliceManager {
             );
             return;
         }
+        let level = match kind {
+            RoundKind::Handoff(_) => MergeLevel::Uploaded,
+            RoundKind::Gossip | RoundKind::Full => MergeLevel::Reconciled,
+        };
+        if (self.membership.get_neighborhood().merged_peer_ids).contains(&peer_id) {
+            (self.lock_state().merge_progress).record_round(peer_id, &outcome.remote_chunks, level);
+        }
+        if level == MergeLevel::Uploaded {
+            return;
+        }
         let complete_chunks = outcome
             .remote_chunks
             .iter()
@@ -226,13 +236,15 @@ impl SliceManager {
         }
     }
 
-    /// `Some` if `address` has been complete since `version`, was reconciled in the last 5 minutes,
-    /// and no partition has been suspected since. Call it after the failed look-up.
+    /// `Some` if `address` has been complete since `version`, was reconciled in the last 5 minutes
+    /// and with any merged ring, and no partition has been suspected since. Call it after the
+    /// failed look-up.
     pub fn get_absence_authority(
         &self,
         address: Address,
         version: SliceVersion,
     ) -> Option<AbsenceAuthority> {
+        let is_merge_finished = self.is_merge_finished(AddressRange::new(address, 1), version);
         let state = self.lock_state();
         let neighborhood = self.membership.get_neighborhood();
         let holder_set = state.persisted.history.get(address)?;
@@ -242,11 +254,20 @@ impl SliceManager {
         });
         let has_authority = neighborhood.is_known
             && !neighborhood.is_partition_suspected
+            && is_merge_finished
             && state.chunks.is_complete_since(address, version)
             && (is_recent || is_sole_holder);
         has_authority.then(|| AbsenceAuthority {
             recorded_machine_count: holder_set.count_machines_at(address),
         })
+    }
+
+    /// Whether the store has had, since `version`, the records of any merged ring in `range`.
+    pub fn is_merge_finished(&self, range: AddressRange, version: SliceVersion) -> bool {
+        let neighborhood = self.membership.get_neighborhood();
+        let progress = &self.lock_state().merge_progress;
+        progress.advanced_at < Some(version.time)
+            && progress.has_reached_level(&neighborhood, range, MergeLevel::Reconciled)
     }
 
     /// Returns the chunks in which the store lost records to `syncing`.
@@ -265,22 +286,10 @@ impl SliceManager {
         if neighborhood.is_partition_suspected {
             state.partition_suspected_at = Some(Instant::now());
         }
+        state.merge_progress.apply_neighborhood(&neighborhood);
         let mut stale_ranges = self.store.take_damaged_ranges();
-        let damaged_range_count = stale_ranges.len();
         if std::mem::replace(&mut state.epoch, neighborhood.epoch) != neighborhood.epoch {
-            for range in iter_complete_ranges(&self.slice.borrow()) {
-                state.complete_before_merge.insert(range, ());
-            }
-            let interruption_count = neighborhood.epoch - neighborhood.merge_count;
-            if std::mem::replace(&mut state.interruption_count, interruption_count)
-                != interruption_count
-            {
-                state.complete_before_merge = RingMap::default();
-            }
             stale_ranges.push(AddressRange::FULL);
-        }
-        for &range in &stale_ranges[..damaged_range_count] {
-            state.complete_before_merge.remove(range);
         }
         if !stale_ranges.is_empty() {
             // Resetting whole chunks keeps the advertised slice small under scattered damage.
@@ -327,7 +336,6 @@ impl SliceManager {
             state.chunks.resize(state.range, range);
             state.range = range;
             state.reconciled_at.remove(range.complement());
-            state.complete_before_merge.remove(range.complement());
             state.persisted.history.remove(range.complement());
             state.persisted.partial_seconds.remove(range.complement());
             self.persistence_request.notify_one();

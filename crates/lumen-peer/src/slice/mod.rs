@@ -4,6 +4,8 @@ mod chunk_table;
 mod handoff;
 mod holder_set;
 mod manager;
+mod merge_progress;
+mod merge_rounds;
 mod protocol;
 mod recovery;
 mod resizing;
@@ -33,6 +35,8 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
         .spawn_detached(resizing::fetch_initial_density(node.clone()));
     node.executor()
         .spawn_detached(recovery::run_recovery_loop(node.clone()));
+    node.executor()
+        .spawn_detached(merge_rounds::run_merge_round_loop(node.clone()));
     node.executor()
         .spawn_detached(handoff::run_handoff_loop(node.clone()));
 }

@@ -11,9 +11,10 @@ use tokio::time::{Instant, sleep};
 use super::SliceVersion;
 use super::holder_set::{HolderHistory, iter_complete_ranges};
 use super::protocol::request_history;
-use super::ring_map::{RingMap, split_at_boundaries};
+use super::ring_map::split_at_boundaries;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
+use crate::replication::ranges::subtract_ranges;
 use crate::replication::{RoundKind, run_round};
 
 /// How often an incomplete slice is checked for ranges without a complete holder.
@@ -81,20 +82,18 @@ pub(super) async fn run_recovery_loop(node: Arc<Node>) {
         sleep(POLL_INTERVAL).await;
         let neighborhood = node.membership.get_neighborhood();
         let slice = node.slice.get_slice();
-        let mut sourceless = RingMap::default();
-        sourceless.insert(slice.range(), ());
         let slices = neighborhood
             .neighbors
             .iter()
             .map(|peer| &peer.slice)
             .chain([&slice]);
-        slices
-            .flat_map(iter_complete_ranges)
-            .for_each(|range| sourceless.remove(range));
-        let ranges: Vec<_> = sourceless
-            .iter_range(AddressRange::FULL)
-            .map(|(range, ())| range)
-            .collect();
+        let ranges = subtract_ranges(
+            slice.range().split_at_zero().collect(),
+            slices.flat_map(iter_complete_ranges),
+        );
+        if neighborhood.is_merging {
+            retry_interval = POLL_INTERVAL;
+        }
         if ranges
             .iter()
             .any(|&range| slice.get_lowest_state(range) == Some(ChunkState::Syncing))
@@ -160,14 +159,12 @@ async fn recover_ranges(
         let timed_ranges = partial_seconds
             .iter_range(chunk.range)
             .map(|(range, _)| range);
-        let merged_ranges = state.complete_before_merge.iter_range(chunk.range);
         let parts = split_at_boundaries(
             chunk.range,
             reports
                 .values()
                 .flat_map(StoreReport::iter_ranges)
-                .chain(timed_ranges)
-                .chain(merged_ranges.map(|(range, ())| range)),
+                .chain(timed_ranges),
         );
         for range in parts
             .into_iter()
@@ -178,12 +175,6 @@ async fn recover_ranges(
             state.persisted.partial_seconds.insert(range, total_seconds);
             let new_state = match evaluate_quorum(&reports, range.start()) {
                 Quorum::All => ChunkState::Complete,
-                // This peer missed nothing in its own ring, so an offline holder is no reason to wait.
-                _ if state.complete_before_merge.get(range.start()).is_some()
-                    && has_every_online_holder(neighborhood, &reports, range) =>
-                {
-                    ChunkState::Complete
-                }
                 Quorum::Majority if partial_duration >= MAJORITY_TIMEOUT => ChunkState::Complete,
                 _ if partial_duration >= MAJORITY_TIMEOUT
                     && u64::from(total_seconds) >= LOSS_TIMEOUT.as_secs() =>
@@ -290,23 +281,6 @@ impl StoreReport {
                 });
         history_ranges.chain(self.reconciled_ranges.iter().copied())
     }
-}
-
-/// Whether `range` was reconciled with every neighbor whose slice overlaps it.
-fn has_every_online_holder(
-    neighborhood: &Neighborhood,
-    reports: &BTreeMap<PeerId, StoreReport>,
-    range: AddressRange,
-) -> bool {
-    let mut holders = neighborhood
-        .neighbors
-        .iter()
-        .filter(|peer| peer.slice.range().overlaps(range));
-    holders.all(|peer| {
-        reports
-            .get(&peer.peer_id())
-            .is_some_and(|report| report.is_reconciled_at(range.start()))
-    })
 }
 
 /// A member of the holder set that has lost its store or released the address is not counted. A

@@ -13,11 +13,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::HANDOFF_MACHINE_COUNT;
 use super::holder_set::iter_complete_ranges;
 use super::manager::SliceState;
+use super::merge_progress::{MergeLevel, iter_acknowledging_ranges};
 use super::protocol::request_density;
 use super::ring_map::split_at_boundaries;
 use super::sizing::{
-    SizingInput, Successor, compute_chunk_length, compute_reach, compute_required_length,
-    round_outward,
+    SizingInput, Successor, compute_chunk_length, compute_grace_period, compute_reach,
+    compute_required_length, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use crate::node::Node;
@@ -195,13 +196,33 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         required_length = required_length.max(length.min(reach));
     }
     let is_syncing = get_lowest_state(&state) == Some(ChunkState::Syncing);
+    let missing_ranges = round_outward(position, required_length).subtract(state.range);
+    let machine_count = missing_ranges
+        .map(|range| count_acknowledging_machines(range, neighborhood))
+        .min();
+    let grace_period = compute_grace_period(
+        position,
+        machine_count.unwrap_or(usize::MAX),
+        neighborhood.is_partition_suspected,
+    );
     let target_length = state.persisted.sizer.compute_target_length(SizingInput {
         elapsed,
         length,
         required_length,
         reach,
+        grace_period,
         is_syncing,
     });
+    state.surplus_range = round_outward(position, target_length).complement();
+    let slice = state.chunks.build_slice(state.range);
+    // Until then, a reader would find these records at no holder.
+    let is_uploaded_to_merged_ring = |range: AddressRange| {
+        iter_acknowledging_ranges(slice.chunks())
+            .flat_map(|held| held.intersect(range))
+            .all(|held| {
+                (state.merge_progress).has_reached_level(neighborhood, held, MergeLevel::Uploaded)
+            })
+    };
     let mut new_length = if state.running_deletion_count > 0 {
         length
     } else {
@@ -222,7 +243,9 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         let mut released = round_outward(position, new_length)
             .subtract(round_outward(position, shorter_length))
             .flat_map(|range| range.intersect(observable_range));
-        if !released.all(|range| can_withdraw(&state, position, range, &others)) {
+        if !released.all(|range| {
+            is_uploaded_to_merged_ring(range) && can_withdraw(&state, position, range, &others)
+        }) {
             break;
         }
         new_length = shorter_length;
@@ -231,6 +254,25 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     node.slice.publish_slice(&state);
     node.slice.record_holder_set(&mut state);
     new_length == target_length && new_length >= required_length
+}
+
+/// The lowest number, over the addresses of `range`, of machines on which a neighbor acknowledges
+/// writes within its reach.
+fn count_acknowledging_machines(range: AddressRange, neighborhood: &Neighborhood) -> usize {
+    let mut held_ranges = Vec::new();
+    for peer in &neighborhood.neighbors {
+        let reachable_range = round_outward(peer.position(), peer.reach.min(RING_LENGTH));
+        let parts = iter_acknowledging_ranges(peer.slice.chunks())
+            .flat_map(|held| held.intersect(reachable_range))
+            .filter(|held| held.overlaps(range));
+        held_ranges.extend(parts.map(|held| (held, &peer.machine_id)));
+    }
+    let count_machines = |part: AddressRange| {
+        let holders = held_ranges.iter().filter(|(held, _)| held.overlaps(part));
+        BTreeSet::from_iter(holders.map(|(_, machine_id)| machine_id)).len()
+    };
+    let parts = split_at_boundaries(range, held_ranges.iter().map(|(held, _)| *held));
+    parts.into_iter().map(count_machines).min().unwrap_or(0)
 }
 
 /// A range whose history this store holds is withdrawn only once enough other machines are

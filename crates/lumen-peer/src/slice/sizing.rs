@@ -8,8 +8,19 @@ use serde::{Deserialize, Serialize};
 
 /// While a joining peer still learns its neighborhood, it takes any required length at once.
 const JOIN_PERIOD: Duration = Duration::from_secs(10);
-/// How long a departure must last, after its detection, before the slice grows.
-const GROWTH_GRACE_PERIOD: Duration = Duration::from_secs(30);
+/// How long a departure must last, after its detection, before the slice grows over addresses that
+/// are short of holders.
+const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(30);
+/// The same for addresses with sufficient holders. Each peer waits 1 to 2 times as long, so that
+/// the peers on one side of a partition do not all grow at once.
+const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
+/// With fewer acknowledging machines, an author among them cannot save a write.
+const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
+const SUFFICIENT_MACHINE_COUNT: usize = 8;
+/// The same while a partition is suspected, whose other side has further copies.
+const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;
+/// Each step costs a catch-up pass and two advertisements, whatever its length.
+const GROWTH_STEP_CHUNK_COUNT: u64 = 4;
 const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(2);
 /// The required length is remembered as one maximum per hour: 24 whole hours and the current one.
 const HISTORY_BUCKET_DURATION: Duration = Duration::from_hours(1);
@@ -100,6 +111,27 @@ pub fn compute_required_length<Machine: Copy + Ord>(
     covered_from.unwrap_or(max_length)
 }
 
+/// How long a slice at `position` may stay below its required length, if each missing address has
+/// acknowledging holders on at least `machine_count` machines.
+pub fn compute_grace_period(
+    position: Address,
+    machine_count: usize,
+    is_partition_suspected: bool,
+) -> Duration {
+    let sufficient_count = if is_partition_suspected {
+        SUFFICIENT_MACHINE_COUNT_IN_PARTITION
+    } else {
+        SUFFICIENT_MACHINE_COUNT
+    };
+    if machine_count < MIN_WRITABLE_MACHINE_COUNT {
+        Duration::ZERO
+    } else if machine_count < sufficient_count {
+        SHORT_GRACE_PERIOD
+    } else {
+        LONG_GRACE_PERIOD + LONG_GRACE_PERIOD * (position % 256) / 256
+    }
+}
+
 /// What a [`Sizer`] needs to know at one instant.
 #[derive(Clone, Copy, Debug)]
 pub struct SizingInput {
@@ -111,6 +143,8 @@ pub struct SizingInput {
     pub required_length: u64,
     /// The result of [`compute_reach`].
     pub reach: u64,
+    /// The result of [`compute_grace_period`].
+    pub grace_period: Duration,
     /// Whether a chunk is still `syncing`, which delays further growth.
     pub is_syncing: bool,
 }
@@ -127,6 +161,9 @@ pub struct Sizer {
     /// False in a value loaded from disk until its first update.
     #[serde(skip)]
     is_running: bool,
+    /// The age before which the slice does not grow by another step.
+    #[serde(skip)]
+    next_step_age: Duration,
 }
 
 impl Sizer {
@@ -148,6 +185,7 @@ impl Sizer {
             length,
             required_length,
             reach,
+            grace_period,
             is_syncing,
         } = input;
         let is_restart = !std::mem::replace(&mut self.is_running, true);
@@ -179,12 +217,12 @@ impl Sizer {
         let shortfall_duration = self
             .shortfall_duration
             .map_or(Duration::ZERO, |duration| duration + elapsed);
-        if shortfall_duration < GROWTH_GRACE_PERIOD || is_syncing {
-            self.shortfall_duration = Some(shortfall_duration);
+        self.shortfall_duration = Some(shortfall_duration);
+        if shortfall_duration < grace_period || is_syncing || self.age < self.next_step_age {
             return length;
         }
-        self.shortfall_duration = Some(GROWTH_GRACE_PERIOD - GROWTH_STEP_INTERVAL);
-        required_length.min(length + compute_chunk_length(length))
+        self.next_step_age = self.age + GROWTH_STEP_INTERVAL;
+        required_length.min(length + GROWTH_STEP_CHUNK_COUNT * compute_chunk_length(length))
     }
 
     /// Returns the greatest required length of the last 24 hours, once they are all recorded.
@@ -263,18 +301,20 @@ mod tests {
             length,
             required_length,
             reach: RING_LENGTH,
+            grace_period: SHORT_GRACE_PERIOD,
             is_syncing: false,
         })
     }
 
     #[test]
-    fn slice_grows_by_one_chunk_after_the_grace_period() {
+    fn slice_grows_in_steps_after_the_grace_period() {
         let mut sizer = Sizer::default();
         assert_eq!(update(&mut sizer, 0, 0, 1024), 1024);
         assert_eq!(update(&mut sizer, 60, 1024, 4096), 1024);
         assert_eq!(update(&mut sizer, 29, 1024, 4096), 1024);
-        assert_eq!(update(&mut sizer, 1, 1024, 4096), 1152);
-        assert_eq!(update(&mut sizer, 2, 1152, 4096), 1280);
+        assert_eq!(update(&mut sizer, 1, 1024, 4096), 1536);
+        assert_eq!(update(&mut sizer, 1, 1536, 4096), 1536);
+        assert_eq!(update(&mut sizer, 1, 1536, 4096), 2048);
     }
 
     #[test]

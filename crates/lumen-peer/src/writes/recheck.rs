@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::{ChunkState, IdPrefix};
-use lumen_store::{Store, StoreError};
+use lumen_core::{ChunkState, IdPrefix, Timestamp};
+use lumen_store::{StateFiles, Store, StoreError};
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::QUORUM_MACHINE_COUNT;
 use super::TARGET_MACHINE_COUNT;
@@ -20,45 +20,70 @@ use crate::node::Node;
 
 /// How long the author waits for acknowledgements beyond the quorum, and for those of a check.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The pause between the start of an epoch and its first pass, which keeps it out of catch-up.
-const RENEWAL_DELAY: Duration = Duration::from_secs(20);
+/// Under saturation it waits this many queuing delays longer, or every save would cause a recheck.
+const ACKNOWLEDGEMENT_QUEUING_DELAY_FACTOR: u32 = 8;
+/// The pause before the first pass, which keeps it out of catch-up.
+const INITIAL_DELAY: Duration = Duration::from_secs(20);
 const PASS_INTERVAL: Duration = Duration::from_secs(120);
-/// A start or a new epoch renews the rechecks of records saved within this time.
-const RENEWAL_AGE: Duration = Duration::from_secs(24 * 3600);
+/// A pass waits at most this long for saturation to end.
+const MAX_SATURATION_WAIT: Duration = Duration::from_secs(120);
+const SATURATION_POLL_INTERVAL: Duration = Duration::from_secs(15);
+/// Older saves are not read from the store again.
+const MAX_RENEWAL_AGE: Duration = Duration::from_hours(24);
+/// Stores the checkpoint: a network time before which no saved record needs a recheck.
+const CHECKPOINT_FILE: &str = "recheck";
+const CHECKPOINT_FORMAT_VERSION: u16 = 1;
+/// A checkpoint lies this far before its pass, because network time can move back by minutes.
+const CHECKPOINT_MARGIN: Duration = Duration::from_secs(600);
+/// A smaller advance of the checkpoint is not stored.
+const MIN_CHECKPOINT_ADVANCE: Duration = Duration::from_secs(300);
 /// The most IDs kept in memory between passes, and the most that a pass groups at once.
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
-/// A check costs about as much as a write, and after a ring merge or an overload all authors check
+/// A check costs about as much as a write, and after a partition or an overload all authors check
 /// at once. So the pauses between the neighborhoods of a pass add up to this.
 const PACING_DURATION: Duration = Duration::from_secs(180);
 const MAX_PACING_DELAY: Duration = Duration::from_secs(15);
 /// While the network is saturated, each pause grows by this many queuing delays.
 const PACING_QUEUING_DELAY_FACTOR: u32 = 10;
 
-/// The work of the next pass.
+/// The saved records that are not known to be on 8 machines.
 #[derive(Default)]
 pub(super) struct RecheckSchedule {
-    ids: BTreeSet<IdPrefix>,
-    /// Whether the pass also takes every record saved within [`RENEWAL_AGE`] from the store.
-    is_renewal_due: bool,
+    /// The work of the next pass.
+    due: IdSet,
+    /// Records that every holder has. They become due when further holders may be reachable.
+    deferred: IdSet,
 }
 
-impl RecheckSchedule {
+#[derive(Default, PartialEq)]
+struct IdSet {
+    ids: BTreeSet<IdPrefix>,
+    /// Whether the set also stands for every record saved since the checkpoint.
+    includes_recent_saves: bool,
+}
+
+impl IdSet {
     fn add_ids(&mut self, ids: impl IntoIterator<Item = IdPrefix>) {
         for id in ids {
             if self.ids.len() < MAX_SCHEDULED_COUNT {
                 self.ids.insert(id);
             } else {
-                self.is_renewal_due = true;
+                self.includes_recent_saves = true;
             }
         }
     }
 }
 
+fn get_acknowledgement_timeout(node: &Node) -> Duration {
+    ACKNOWLEDGEMENT_TIMEOUT
+        + ACKNOWLEDGEMENT_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay()
+}
+
 /// Collects the late acknowledgements of a save, which normally make a recheck unnecessary.
 pub(super) async fn schedule_rechecks(node: Arc<Node>, holders: Arc<Holders>, attempt: Attempt) {
     let mut counts = attempt
-        .collect_machine_counts(ACKNOWLEDGEMENT_TIMEOUT)
+        .collect_machine_counts(get_acknowledgement_timeout(&node))
         .await;
     counts.retain(|(_, count)| *count >= QUORUM_MACHINE_COUNT);
     schedule_underreplicated(&node, &holders, counts);
@@ -66,55 +91,111 @@ pub(super) async fn schedule_rechecks(node: Arc<Node>, holders: Arc<Holders>, at
 
 fn schedule_underreplicated(node: &Node, holders: &Holders, mut counts: Vec<(IdPrefix, usize)>) {
     let is_partition_suspected = node.membership.get_neighborhood().is_partition_suspected;
-    counts.retain(|(id, count)| {
-        *count < TARGET_MACHINE_COUNT
-            && (is_partition_suspected
-                || *count
-                    < count_holder_machines(node, holders, id, ChunkState::Syncing)
-                        .max(QUORUM_MACHINE_COUNT))
-    });
-    node.writes
-        .recheck_schedule
-        .lock()
-        .add_ids(counts.into_iter().map(|(id, _)| id));
-}
-
-pub(super) async fn run_recheck_loop(node: Arc<Node>) {
-    let mut neighborhood = node.membership.watch_neighborhood();
-    let mut renewed_epoch = None;
-    loop {
-        let _ = timeout(
-            PASS_INTERVAL,
-            neighborhood.wait_for(|current| Some(current.epoch) != renewed_epoch),
-        )
-        .await;
-        let _ = neighborhood
-            .wait_for(|current| current.is_known && !current.neighbors.is_empty())
-            .await;
-        let epoch = node.membership.get_neighborhood().epoch;
-        if renewed_epoch.replace(epoch) != Some(epoch) {
-            node.writes.recheck_schedule.lock().is_renewal_due = true;
-            sleep(RENEWAL_DELAY).await;
-        }
-        if let Err(error) = Box::pin(run_pass(&node)).await {
-            tracing::warn!(%error, "saved writes could not be listed for the recheck");
-            node.writes.recheck_schedule.lock().is_renewal_due = true;
+    let min_count = QUORUM_MACHINE_COUNT + usize::from(is_partition_suspected);
+    counts.retain(|(_, count)| *count < TARGET_MACHINE_COUNT);
+    let mut schedule = node.writes.recheck_schedule.lock();
+    for (id, count) in counts {
+        if count
+            < min_count.max(count_holder_machines(
+                node,
+                holders,
+                &id,
+                ChunkState::Syncing,
+            ))
+        {
+            schedule.due.add_ids([id]);
+        } else {
+            schedule.deferred.add_ids([id]);
         }
     }
 }
 
-async fn run_pass(node: &Arc<Node>) -> Result<(), StoreError> {
-    let schedule = std::mem::take(&mut *node.writes.recheck_schedule.lock());
-    recheck_records(node, &Vec::from_iter(schedule.ids.iter().copied())).await;
-    if schedule.is_renewal_due {
-        let since = node
-            .membership
-            .get_network_time()
-            .saturating_sub(RENEWAL_AGE);
+pub(super) async fn run_recheck_loop(node: Arc<Node>) {
+    let mut neighborhood_changes = node.membership.watch_neighborhood();
+    let mut connectivity = None;
+    sleep(INITIAL_DELAY).await;
+    let mut checkpoint = read_checkpoint(&node).await;
+    (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
+    loop {
+        let _ = neighborhood_changes
+            .wait_for(|current| current.is_known && !current.neighbors.is_empty())
+            .await;
+        let deadline = Instant::now() + MAX_SATURATION_WAIT;
+        while node.network.is_saturated() && Instant::now() < deadline {
+            sleep(SATURATION_POLL_INTERVAL).await;
+        }
+        let current = get_connectivity(&node);
+        let work = (node.writes.recheck_schedule.lock())
+            .take_due_ids(connectivity.replace(current) != Some(current));
+        if work == IdSet::default() {
+            advance_checkpoint(&node, &mut checkpoint).await;
+        } else if let Err(error) = Box::pin(run_pass(&node, work, checkpoint)).await {
+            tracing::warn!(%error, "saved writes could not be listed for the recheck");
+            (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
+        }
+        sleep(PASS_INTERVAL).await;
+    }
+}
+
+impl RecheckSchedule {
+    fn take_due_ids(&mut self, has_connectivity_changed: bool) -> IdSet {
+        let mut due = std::mem::take(&mut self.due);
+        if has_connectivity_changed {
+            let deferred = std::mem::take(&mut self.deferred);
+            due.add_ids(deferred.ids);
+            due.includes_recent_saves |= deferred.includes_recent_saves;
+        }
+        due
+    }
+}
+
+/// A value that changes when further holders may have become reachable.
+fn get_connectivity(node: &Node) -> (u64, u64, bool) {
+    let neighborhood = node.membership.get_neighborhood();
+    (
+        neighborhood.epoch,
+        neighborhood.merge_count,
+        neighborhood.is_partition_suspected,
+    )
+}
+
+async fn read_checkpoint(node: &Node) -> Timestamp {
+    let files = StateFiles::new(node.environment.file_system.clone());
+    let read_file = move || files.read_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION);
+    (node.executor().run_disk_job(read_file).await)
+        .inspect_err(|error| tracing::warn!(%error, "the recheck checkpoint is unreadable"))
+        .unwrap_or_default()
+        .unwrap_or(Timestamp::MIN)
+}
+
+/// Call it when no record is due.
+async fn advance_checkpoint(node: &Node, checkpoint: &mut Timestamp) {
+    let time = (node.membership.get_network_time()).saturating_sub(CHECKPOINT_MARGIN);
+    if node.writes.recheck_schedule.lock().deferred != IdSet::default()
+        || (*checkpoint..checkpoint.saturating_add(MIN_CHECKPOINT_ADVANCE)).contains(&time)
+    {
+        return;
+    }
+    *checkpoint = time;
+    let files = StateFiles::new(node.environment.file_system.clone());
+    let write_file = move || files.write_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION, &time);
+    if let Err(error) = node.executor().run_disk_job(write_file).await {
+        tracing::warn!(%error, "the recheck checkpoint was not stored");
+    }
+}
+
+async fn run_pass(node: &Arc<Node>, work: IdSet, checkpoint: Timestamp) -> Result<(), StoreError> {
+    recheck_records(node, &Vec::from_iter(work.ids.iter().copied())).await;
+    if work.includes_recent_saves {
+        let now = node.membership.get_network_time();
+        let since = checkpoint.clamp(
+            now.saturating_sub(MAX_RENEWAL_AGE),
+            now.saturating_sub(CHECKPOINT_MARGIN),
+        );
         let mut ids = node
             .run_store_job(move |store| store.list_saved_writes(since))
             .await?;
-        ids.retain(|id| !schedule.ids.contains(id));
+        ids.retain(|id| !work.ids.contains(id));
         ids.sort_unstable();
         for page in ids.chunks(MAX_SCHEDULED_COUNT) {
             recheck_records(node, page).await;
@@ -164,10 +245,12 @@ async fn recheck_range(node: &Arc<Node>, ids: &[IdPrefix]) {
 async fn recheck_group(node: &Arc<Node>, group: Group) {
     let ids: Vec<IdPrefix> = group.records.iter().map(|record| record.id).collect();
     let Some(holders) = group.holders else {
-        return node.writes.recheck_schedule.lock().add_ids(ids);
+        return node.writes.recheck_schedule.lock().due.add_ids(ids);
     };
     let check = Attempt::start(node, &holders, Batch::from_ids(ids));
-    let mut counts = check.collect_machine_counts(ACKNOWLEDGEMENT_TIMEOUT).await;
+    let mut counts = check
+        .collect_machine_counts(get_acknowledgement_timeout(node))
+        .await;
     let is_missing = |(id, count): &mut (IdPrefix, usize)| {
         // Without push, a record is sent again only to restore its quorum.
         (node.config.is_push_enabled || *count < QUORUM_MACHINE_COUNT)

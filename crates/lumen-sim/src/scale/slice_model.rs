@@ -78,6 +78,7 @@ impl ModelPeer {
                 length: self.length,
                 required_length,
                 reach: RING_LENGTH,
+                grace_period: Duration::from_secs(30),
                 is_syncing: false,
             });
         }

@@ -1,9 +1,9 @@
-//! Chunk states after two rings merge.
+//! Slices and chunk states through a partition and the merge of its rings.
 
 use std::time::Duration;
 
-use lumen_core::ChunkState;
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, run_simulation};
+use lumen_core::{ChunkState, RING_LENGTH};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 #[test]
@@ -47,5 +47,107 @@ fn merge_rings_with_offline_holders(seed: u64) {
                 are_all_merged,
             )
             .await;
+    });
+}
+
+async fn create_network(simulation: &Simulation, peer_count: usize) -> Vec<SimulatedPeer> {
+    let peers = simulation.add_peers(peer_count).await;
+    simulation
+        .network()
+        .set_default_link_profile(LinkProfile::HOME);
+    sleep(Duration::from_secs(60)).await;
+    peers
+}
+
+#[test]
+fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
+    run_simulation(3, async |simulation| {
+        let peers = create_network(&simulation, 24).await;
+        simulation
+            .network()
+            .partition_machines(0..12, Direction::Both);
+        sleep(Duration::from_secs(120)).await;
+        let records = simulation.create_records(200, 100);
+        peers[0].save_records(&records[..100]).await;
+        peers[23].save_records(&records[100..]).await;
+        let iter_statuses = || peers.iter().map(|peer| peer.peer().get_status());
+        let count_rounds = || {
+            iter_statuses()
+                .map(|status| status.sync.round_count)
+                .sum::<u64>()
+        };
+        let initial_round_count = count_rounds();
+
+        simulation.network().heal_partitions();
+        let has_converged = || {
+            assert!(iter_statuses().all(|status| status.state == ChunkState::Complete));
+            peers
+                .iter()
+                .all(|peer| peer.count_missing_records(&records) == 0)
+        };
+        simulation
+            .wait_until(
+                "every holder has every record",
+                Duration::from_secs(45),
+                has_converged,
+            )
+            .await;
+        // Both sides count a round.
+        let rounds_per_peer = (count_rounds() - initial_round_count) / 2 / peers.len() as u64;
+        assert!(rounds_per_peer <= 8, "rounds_per_peer is {rounds_per_peer}");
+    });
+}
+
+#[test]
+fn small_group_uploads_its_records_before_it_withdraws() {
+    run_simulation(4, async |simulation| {
+        simulation.set_replication(5);
+        let peers = create_network(&simulation, 50).await;
+        simulation
+            .network()
+            .partition_machines(45..50, Direction::Both);
+        sleep(Duration::from_secs(120)).await;
+        let records = simulation.create_records(200, 100);
+        peers[49].save_records(&records).await;
+
+        simulation.network().heal_partitions();
+        let has_withdrawn = || {
+            let slices = Vec::from_iter(peers.iter().map(|peer| peer.peer().get_status().slice));
+            for record in &records {
+                let mut holders = peers.iter().zip(&slices);
+                assert!(holders.any(|(peer, slice)| slice.contains(record.address())
+                    && peer.has_record(record.id())));
+            }
+            slices[45..]
+                .iter()
+                .all(|slice| slice.length() < RING_LENGTH / 2)
+                && peers
+                    .iter()
+                    .all(|peer| peer.count_missing_records(&records) == 0)
+        };
+        simulation
+            .wait_until(
+                "the small group has withdrawn",
+                Duration::from_secs(120),
+                has_withdrawn,
+            )
+            .await;
+    });
+}
+
+#[test]
+fn slices_with_sufficient_holders_grow_only_after_minutes() {
+    run_simulation(5, async |simulation| {
+        let peers = create_network(&simulation, 24).await;
+        let sum_slice_lengths = || -> u64 {
+            let statuses = peers[4..].iter().map(|peer| peer.peer().get_status());
+            statuses.map(|status| status.slice.length()).sum()
+        };
+        let initial_length = sum_slice_lengths();
+        peers[..4].iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(280)).await;
+        assert_eq!(sum_slice_lengths(), initial_length);
+        sleep(Duration::from_secs(380)).await;
+        assert!(sum_slice_lengths() > initial_length);
     });
 }

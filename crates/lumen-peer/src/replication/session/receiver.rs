@@ -12,7 +12,7 @@ use super::Session;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::{IngestSource, IngestedRecord, admit_records};
 use crate::replication::SyncError;
-use crate::replication::frame::{Batch, Frame, Summary};
+use crate::replication::frame::{Batch, Frame, Purpose, Summary};
 
 /// The least memory reserved for a batch, which bounds the number of ingest tasks.
 const MIN_RESERVED_BYTES: u32 = 16 << 10;
@@ -153,6 +153,9 @@ fn count_records(session: &Session, records: &[&IngestedRecord]) {
             .map(|ingested| ingested.record.bytes().len())
             .sum(),
     );
+    if session.purpose == Purpose::Gossip && new_records.clone().next().is_some() {
+        node.replication.repair_signal.notify_one();
+    }
     let (slice_range, now) = (
         node.slice.get_slice().range(),
         node.membership.get_network_time(),

@@ -28,6 +28,10 @@ async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
+fn get_merge_count(peer: &MembershipPeer) -> u64 {
+    peer.membership.get_neighborhood().merge_count
+}
+
 fn get_epoch(peer: &MembershipPeer) -> u64 {
     peer.membership.get_neighborhood().epoch
 }

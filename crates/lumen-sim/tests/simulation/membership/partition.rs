@@ -5,7 +5,9 @@ use std::time::Duration;
 use lumen_sim::Direction;
 use lumen_sim::scale::{MembershipPeer, wait_until_exact};
 
-use super::{create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
+use super::{
+    create_ring, get_epoch, get_merge_count, is_partition_suspected, run_test, sleep_seconds,
+};
 
 const MERGE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -27,14 +29,14 @@ fn check_partition(
         wait_until_exact(majority, MERGE_TIMEOUT).await;
         wait_until_exact(minority, MERGE_TIMEOUT).await;
         sleep_seconds(duration_seconds).await;
-        let epochs: Vec<_> = minority.iter().map(|peer| get_epoch(peer)).collect();
+        let merge_counts: Vec<_> = minority.iter().map(|peer| get_merge_count(peer)).collect();
         simulation.network().heal_partitions();
         ring.wait_until_exact(MERGE_TIMEOUT).await;
         assert!(
             minority
                 .iter()
-                .zip(epochs)
-                .all(|(peer, epoch)| get_epoch(peer) > epoch)
+                .zip(merge_counts)
+                .all(|(peer, count)| get_merge_count(peer) > count)
         );
         assert!(!ring.peers.iter().any(is_partition_suspected));
     });
@@ -88,7 +90,11 @@ fn isolated_peer_starts_an_epoch_and_its_neighbors_do_not() {
             (get_epoch(isolated), is_partition_suspected(isolated)),
             (1, false)
         );
-        assert!(others.iter().all(|peer| get_epoch(peer) == 0));
+        assert!(
+            others
+                .iter()
+                .all(|peer| (get_epoch(peer), get_merge_count(peer)) == (0, 0))
+        );
     });
 }
 
@@ -107,7 +113,7 @@ fn one_ticket_merges_two_rings_that_never_met() {
 }
 
 #[test]
-fn repeated_short_partitions_start_one_epoch() {
+fn repeated_short_partitions_count_as_one_merge() {
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 16).await;
         for _ in 0..3 {
@@ -119,6 +125,10 @@ fn repeated_short_partitions_start_one_epoch() {
             simulation.network().heal_partitions();
             ring.wait_until_exact(MERGE_TIMEOUT).await;
         }
-        assert!(ring.peers.iter().all(|peer| get_epoch(peer) == 1));
+        assert!(
+            ring.peers
+                .iter()
+                .all(|peer| (get_epoch(peer), get_merge_count(peer)) == (0, 1))
+        );
     });
 }

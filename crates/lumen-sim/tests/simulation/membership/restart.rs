@@ -5,7 +5,10 @@ use std::time::Duration;
 use lumen_sim::Direction;
 use lumen_sim::scale::wait_until_exact;
 
-use super::{DAY_US, create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
+use super::{
+    DAY_US, create_ring, get_epoch, get_merge_count, is_partition_suspected, run_test,
+    sleep_seconds,
+};
 
 #[test]
 fn neighborhood_is_known_in_five_round_trips_with_half_the_contacts_gone() {
@@ -95,7 +98,11 @@ fn stale_peers_that_first_see_only_each_other_find_the_ring() {
         sleep_seconds(60).await;
         simulation.network().heal_partitions();
         ring.wait_until_exact(Duration::from_secs(120)).await;
-        assert!(ring.peers[20..].iter().all(|peer| get_epoch(peer) > 0));
+        assert!(
+            ring.peers[20..]
+                .iter()
+                .all(|peer| get_merge_count(peer) > 0)
+        );
     });
 }
 
