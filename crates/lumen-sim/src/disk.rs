@@ -57,6 +57,8 @@ struct Inode {
     /// The content that reads return.
     content: Arc<Vec<u8>>,
     durable_length: usize,
+    /// The length from [`File::allocate_space`], which takes capacity but has no content.
+    allocated_length: u64,
     /// The sectors whose durable content may differ from `content`, by sector index.
     unsynced_sectors: BTreeMap<usize, UnsyncedSector>,
     unreadable_range: Range<usize>,
@@ -76,6 +78,10 @@ fn get_sector_range(sector_index: usize, file_length: usize) -> Range<usize> {
 }
 
 impl Inode {
+    fn get_length(&self) -> u64 {
+        self.allocated_length.max(self.content.len() as u64)
+    }
+
     fn mark_dirty(&mut self, range: Range<usize>) {
         if range.is_empty() {
             return;
@@ -173,7 +179,7 @@ impl DiskState {
     fn get_used_bytes(&self) -> u64 {
         self.directory
             .values()
-            .map(|inode| inode.lock().content.len() as u64)
+            .map(|inode| inode.lock().get_length())
             .sum()
     }
 
@@ -181,7 +187,7 @@ impl DiskState {
     fn get_max_length(&self, inode: &SharedInode) -> u64 {
         self.capacity_bytes.map_or(u64::MAX, |capacity_bytes| {
             let free_bytes = capacity_bytes.saturating_sub(self.get_used_bytes());
-            free_bytes.saturating_add(inode.lock().content.len() as u64)
+            free_bytes.saturating_add(inode.lock().get_length())
         })
     }
 
@@ -340,12 +346,14 @@ impl SimulatedDisk {
         Self::from_directory(ChaCha8Rng::from_seed(rng.get_seed()), files.collect())
     }
 
-    /// Returns the content of every file as a process reads it, without copying.
+    /// Returns the content of every file as a process reads it, without copying. Omits the files
+    /// that only preallocate space.
     pub fn read_files(&self) -> BTreeMap<String, Arc<Vec<u8>>> {
         let state = self.0.lock();
         state
             .directory
             .iter()
+            .filter(|(_, inode)| inode.lock().allocated_length == 0)
             .map(|(name, inode)| (name.clone(), inode.lock().content.clone()))
             .collect()
     }
@@ -460,6 +468,10 @@ impl FileSystem for Mount {
         state.durable_directory = state.directory.clone();
         Ok(())
     }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        Ok(self.lock_state()?.get_max_length(&SharedInode::default()))
+    }
 }
 
 struct FileHandle {
@@ -506,7 +518,7 @@ impl File for FileHandle {
 
     fn get_length(&self) -> io::Result<u64> {
         let _state = self.mount.lock_state()?;
-        Ok(self.inode.lock().content.len() as u64)
+        Ok(self.inode.lock().get_length())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
@@ -514,7 +526,21 @@ impl File for FileHandle {
         if length > state.get_max_length(&self.inode) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.inode.lock().set_length(length as usize);
+        let mut inode = self.inode.lock();
+        inode.allocated_length = inode.allocated_length.min(length);
+        if inode.get_length() != length {
+            inode.set_length(length as usize);
+        }
+        Ok(())
+    }
+
+    fn allocate_space(&self, length: u64) -> io::Result<()> {
+        let state = self.mount.start_mutation()?;
+        if length > state.get_max_length(&self.inode) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let mut inode = self.inode.lock();
+        inode.allocated_length = inode.allocated_length.max(length);
         Ok(())
     }
 

@@ -26,7 +26,10 @@ impl Store {
     pub(crate) fn select_compaction_file(&self) -> Option<u32> {
         let is_append_failing = self.append_error.lock().is_some();
         let catalog = self.catalog.read();
+        let capacity_bytes = self.get_capacity_bytes();
         let is_space_low = is_append_failing
+            || capacity_bytes < self.options.quota_bytes
+                && self.get_directory_bytes(&catalog) > capacity_bytes / 4 * 3
             || self.get_available_bytes(&catalog)
                 < self.options.quota_bytes / LOW_SPACE_GARBAGE_DIVISOR;
         let is_due = |&(file_number, file): &(u32, &FileState)| {

@@ -18,6 +18,8 @@ pub trait FileSystem: Send + Sync + 'static {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the disk space that is still available to this process.
+    fn get_free_bytes(&self) -> io::Result<u64>;
 }
 
 /// An open file with positioned reads and writes.
@@ -30,6 +32,8 @@ pub trait File: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     /// Truncates the file, or extends it with zeros.
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Extends the file to at least `length` and takes the disk space for it, without writing.
+    fn allocate_space(&self, length: u64) -> io::Result<()>;
     /// Makes the content and length durable. After an error, unsynced data may be lost even if a
     /// later call succeeds.
     fn sync_data(&self) -> io::Result<()>;

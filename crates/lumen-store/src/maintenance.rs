@@ -82,16 +82,20 @@ impl Store {
                 Ordering::Relaxed,
             );
         }
-        let compaction_result = self.run_compaction(&mut state);
-        if self.check_snapshot_due(&mut state) {
-            self.replace_snapshot(&mut state)?;
+        let compaction_result = self.retry_with_reserve(|| self.run_compaction(&mut state));
+        if let Ok(true) = compaction_result {
+            self.update_reserve(0);
         }
-        compaction_result
+        self.update_disk_capacity();
+        if self.check_snapshot_due(&mut state) {
+            self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
+        }
+        compaction_result.map(drop)
     }
 
     /// Blocks. Writes an index snapshot now, as before a clean exit.
     pub fn write_snapshot(&self) -> Result<(), StoreError> {
-        self.replace_snapshot(&mut self.maintenance.lock())
+        self.retry_with_reserve(|| self.replace_snapshot(&mut self.maintenance.lock()))
     }
 
     /// Bounds the tail between two maintenance calls. Appends of other threads continue meanwhile.
@@ -141,11 +145,12 @@ impl Store {
         Ok(())
     }
 
-    fn run_compaction(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
+    /// Returns whether a file was due.
+    fn run_compaction(&self, state: &mut MaintenanceState) -> Result<bool, StoreError> {
         // The next compaction may drop the tombstones for the obsolete file.
         self.remove_obsolete_file(state)?;
         let Some(file_number) = self.select_compaction_file() else {
-            return Ok(());
+            return Ok(false);
         };
         if file_number == self.catalog.read().files.get_replay_start() {
             self.writer.lock().rotate_file(&self.catalog)?;
@@ -156,7 +161,8 @@ impl Store {
         }
         self.evacuate_file(file_number)?;
         state.obsolete_file_number = Some(file_number);
-        self.remove_obsolete_file(state)
+        self.remove_obsolete_file(state)?;
+        Ok(true)
     }
 
     fn remove_obsolete_file(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {

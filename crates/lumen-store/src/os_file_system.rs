@@ -9,6 +9,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::FallocateFlags;
+
 use crate::file_system::remove_file_if_present;
 use crate::{File, FileSystem, StoreError};
 
@@ -118,6 +120,11 @@ impl FileSystem for OsFileSystem {
     fn sync_directory(&self) -> io::Result<()> {
         fs::File::open(&self.directory)?.sync_all()
     }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
 }
 
 struct OsFile(fs::File);
@@ -137,6 +144,14 @@ impl File for OsFile {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.0.set_len(length)
+    }
+
+    fn allocate_space(&self, length: u64) -> io::Result<()> {
+        // `fallocate` refuses a length of 0.
+        if length > 0 {
+            rustix::fs::fallocate(&self.0, FallocateFlags::empty(), 0, length)?;
+        }
+        Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {

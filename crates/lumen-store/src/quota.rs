@@ -9,9 +9,10 @@ use std::sync::atomic::Ordering;
 use crate::catalog::Catalog;
 use crate::frame::{RECORD_OVERHEAD_BYTES, get_max_escape_bytes};
 use crate::log_files::parse_log_name;
+use crate::reserve::RESERVE_NAME;
 use crate::snapshot::SNAPSHOT_NAME;
 use crate::writer::MAX_TRAILER_BYTES;
-use crate::{FileSystem, Origin, Store, StoreOptions};
+use crate::{FileSystem, Origin, Store};
 
 /// The snapshot bytes of one index, outbox or receipt entry, with its share of the fingerprints.
 const SNAPSHOT_ENTRY_BYTES: u64 = 37;
@@ -37,20 +38,12 @@ pub(crate) fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
     }
 }
 
-impl StoreOptions {
-    /// The number of replicas of `mean_record_bytes` that fit the quota, after frames, snapshots,
-    /// the reserve (1/16 of the quota at most) and garbage too sparse to compact (likewise).
-    pub fn get_record_capacity(&self, mean_record_bytes: u64) -> u64 {
-        self.quota_bytes / 8 * 7 / (mean_record_bytes + REPLICA_OVERHEAD_BYTES)
-    }
-}
-
-/// Sums the lengths of the files other than log files and the snapshot.
+/// Sums the lengths of the files other than log files, the snapshot and the reserve.
 pub(crate) fn measure_other_files(file_system: &dyn FileSystem) -> io::Result<u64> {
     let names = file_system.list_files()?;
-    let other_names = names
-        .iter()
-        .filter(|name| *name != SNAPSHOT_NAME && parse_log_name(name).is_none());
+    let other_names = names.iter().filter(|name| {
+        ![SNAPSHOT_NAME, RESERVE_NAME].contains(&name.as_str()) && parse_log_name(name).is_none()
+    });
     // A temporary file can disappear after the listing.
     Ok(other_names
         .filter_map(|name| file_system.open_file(name).ok()?.get_length().ok())
@@ -69,16 +62,21 @@ impl Store {
             + self.other_file_bytes.load(Ordering::Relaxed)
     }
 
-    /// The part of the quota that new records may take.
-    pub(crate) fn get_available_bytes(&self, catalog: &Catalog) -> u64 {
+    /// The space that the next two snapshots and the receipts of the outbox can add.
+    pub(crate) fn get_metadata_growth_bytes(&self, catalog: &Catalog) -> u64 {
         let entry_count =
             (catalog.index.len() + catalog.outbox.len() + catalog.receipts.len()) as u64;
         let next_snapshot_bytes = entry_count * SNAPSHOT_ENTRY_BYTES;
         let snapshot_growth_bytes =
             next_snapshot_bytes.saturating_sub(self.snapshot_bytes.load(Ordering::Relaxed));
-        let reserved_bytes = next_snapshot_bytes
+        next_snapshot_bytes
             + snapshot_growth_bytes
             + catalog.outbox.len() as u64 * RECEIPT_RESERVE_BYTES
+    }
+
+    /// The part of the quota that new records may take.
+    pub(crate) fn get_available_bytes(&self, catalog: &Catalog) -> u64 {
+        let reserved_bytes = self.get_metadata_growth_bytes(catalog)
             + RESERVED_LOG_FILE_COUNT * self.options.log_file_bytes;
         self.options
             .quota_bytes

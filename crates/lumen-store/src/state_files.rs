@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::file_system::replace_file;
 use crate::log_files::PAGE_BYTES;
+use crate::reserve::retry_with_reserve;
 use crate::{File, FileSystem, StoreError};
 
 /// Small named values (identity, contacts, slice), each replaced atomically, versioned,
@@ -83,7 +84,9 @@ impl StateFiles {
         postcard::to_extend(value, &mut copy).map_err(io::Error::other)?;
         copy.extend(crc32fast::hash(&copy).to_le_bytes());
         let _guard = self.lock.lock();
-        Ok(self.write_copies(&format_file_name(name), &copy)?)
+        retry_with_reserve(&*self.file_system, || {
+            Ok(self.write_copies(&format_file_name(name), &copy)?)
+        })
     }
 
     fn write_copies(&self, file_name: &str, copy: &[u8]) -> io::Result<()> {

@@ -14,6 +14,7 @@ use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
 use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
+use crate::reserve::ReserveState;
 use crate::writer::LogWriter;
 use crate::writes::AppendQueue;
 use crate::{FileSystem, StoreError, StoreOptions};
@@ -65,7 +66,7 @@ pub struct StoreStatistics {
     pub record_bytes: u64,
     /// The size of the indexed own records.
     pub own_record_bytes: u64,
-    /// The size of all files in the directory.
+    /// The size of all files in the directory, except the reserve for a full disk.
     pub directory_bytes: u64,
     /// The records lost to damage since `open`. A loss of unknown size counts as one.
     pub damaged_record_count: u64,
@@ -85,6 +86,7 @@ pub struct Store {
     pub(crate) append_error: Mutex<Option<String>>,
     pub(crate) snapshot_bytes: AtomicU64,
     pub(crate) other_file_bytes: AtomicU64,
+    pub(crate) reserve: ReserveState,
     is_new: bool,
 }
 
@@ -107,11 +109,13 @@ impl Store {
             catalog: recovery.catalog.into(),
             append_queue: AppendQueue::new(),
             append_error: Mutex::default(),
+            reserve: ReserveState::default(),
             log_files,
             options,
         };
         if store.is_new {
             store.writer.lock().rotate_file(&store.catalog)?;
+            store.update_reserve(0);
         }
         Ok(store)
     }

@@ -79,7 +79,7 @@ impl Store {
                 })
             }));
         }
-        self.append_entries(entries).map(drop)
+        self.retry_with_reserve(|| self.append_entries(entries.clone()).map(drop))
     }
 
     /// Blocks. Durably deletes replicas, never own records. Returns the number deleted. The quota
@@ -115,7 +115,12 @@ impl Store {
                         .collect(),
                 })
             });
-        writer.commit_tombstones(entries.collect(), &self.catalog)?;
+        self.retry_with_reserve(|| Ok(writer.finish_failed_commit(&self.catalog)?))?;
+        // The writer retains the tombstones of a failed attempt, so a retry passes none.
+        let mut entries = entries.collect();
+        self.retry_with_reserve(|| {
+            Ok(writer.commit_tombstones(std::mem::take(&mut entries), &self.catalog)?)
+        })?;
         Ok(replicas.len())
     }
 
@@ -126,12 +131,22 @@ impl Store {
 
     fn commit_group(&self, requests: Vec<Vec<LogEntry>>) -> Vec<AppendResult> {
         let mut writer = self.writer.lock();
+        let record_bytes = requests.iter().flatten().map(|entry| match entry {
+            LogEntry::Record { bytes, .. } => bytes.len() as u64,
+            LogEntry::Control(_) => 0,
+        });
+        let record_bytes = record_bytes.sum();
+        let has_reserve = record_bytes > 0 && self.update_reserve(record_bytes);
         let catalog = self.catalog.read();
         let entry_count = requests.iter().map(Vec::len).sum();
         let mut group = Group {
             entries: Vec::with_capacity(entry_count),
             origins: HashMap::with_capacity(entry_count),
-            available_bytes: self.get_available_bytes(&catalog),
+            available_bytes: if has_reserve {
+                self.get_available_bytes(&catalog)
+            } else {
+                0
+            },
         };
         let mut results: Vec<_> = requests
             .into_iter()
@@ -140,6 +155,9 @@ impl Store {
         drop(catalog);
         if let Err(error) = writer.commit_entries(group.entries, &self.catalog) {
             results.fill_with(|| Err(io::Error::new(error.kind(), error.to_string()).into()));
+            if let StoreError::Full = error.into() {
+                self.measure_disk_capacity();
+            }
         }
         results
     }

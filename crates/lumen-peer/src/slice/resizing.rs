@@ -151,7 +151,7 @@ fn update_reach(node: &Node) {
         0
     } else {
         compute_reach(
-            node.config.store.quota_bytes,
+            node.store.get_capacity_bytes(),
             own_bytes,
             state.persisted.bytes_per_address,
         )

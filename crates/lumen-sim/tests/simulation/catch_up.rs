@@ -5,7 +5,7 @@ use std::time::Duration;
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 const SOURCE_COUNT: usize = 10;
 /// With 4 kB payloads, this many records occupy a home downlink for [`DOWNLINK_TIME`].
@@ -154,13 +154,22 @@ fn complete_includes_records_that_only_three_holders_have() {
 }
 
 #[test]
-fn full_disk_never_reports_complete() {
+fn full_disk_reports_only_complete_chunks_as_complete() {
     run_simulation(6, async |simulation| {
         let fixture = Fixture::create(simulation, 1000).await;
         fixture.returning.disk().set_capacity(Some(2_000_000));
         let peer = fixture.returning.start().await;
-        sleep(Duration::from_secs(200)).await;
-        assert_eq!(peer.get_status().state, ChunkState::Syncing);
+        let (mut slices, deadline) = (
+            peer.watch_slice(),
+            Instant::now() + Duration::from_secs(200),
+        );
+        while timeout_at(deadline, slices.changed()).await.is_ok() {
+            let slice = slices.borrow_and_update().clone();
+            assert!(fixture.missing.iter().all(|record| {
+                slice.get_state_at(record.address()) <= Some(ChunkState::Syncing)
+                    || peer.store().contains_record(&record.id().prefix())
+            }));
+        }
         fixture.returning.disk().set_capacity(None);
         fixture.simulation.wait_until_complete().await;
         assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);

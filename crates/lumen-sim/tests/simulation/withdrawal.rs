@@ -98,15 +98,48 @@ fn replica_outside_the_slice_is_deleted_only_after_four_machines_confirm_it() {
         let id = records[0].id();
         holders.retain(|peer| peer.peer().get_status().slice.contains(id.address()));
         for holder in &holders[3..] {
-            holder.disk().set_capacity(Some(0));
+            holder.disk().fail_syncs(0, u64::MAX);
         }
         append_records(std::slice::from_ref(&source), &records);
         let count_copies = || holders.iter().filter(|peer| peer.has_record(id)).count();
 
         sleep(Duration::from_secs(120)).await;
         assert_eq!((count_copies(), source.has_record(id)), (3, true));
-        holders[3].disk().set_capacity(None);
+        holders[3].disk().fail_syncs(0, 0);
         sleep(Duration::from_secs(120)).await;
         assert_eq!((count_copies(), source.has_record(id)), (4, false));
+    });
+}
+
+#[test]
+fn peer_on_a_full_disk_hands_off_replicas_and_stores_new_ones() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let (author, full_peer) = (&peers[0], &peers[5]);
+        let mut records = simulation.create_records(2000, 300);
+        author.save_records(&records).await;
+        sleep(Duration::from_secs(90)).await;
+        let disk = full_peer.disk();
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        records.extend(simulation.create_records(500, 300));
+        author.save_records(&records[2000..]).await;
+
+        let has_converged = || (peers.iter()).all(|peer| peer.count_missing_records(&records) == 0);
+        let duration = simulation
+            .wait_until(
+                "no record is missing",
+                Duration::from_secs(180),
+                has_converged,
+            )
+            .await;
+        let get_length = || full_peer.peer().get_status().slice.length();
+        println!("recovery: {duration:?}, slice length: {}", get_length());
+        assert!((RING_LENGTH / 3..RING_LENGTH).contains(&get_length()));
+
+        disk.set_capacity(None);
+        let has_grown = || get_length() == RING_LENGTH && has_converged();
+        simulation
+            .wait_until("the slice has grown", Duration::from_secs(180), has_grown)
+            .await;
     });
 }

@@ -40,6 +40,9 @@ impl FileSystem for Instrumented<dyn FileSystem> {
     fn sync_directory(&self) -> io::Result<()> {
         self.0.sync_directory()
     }
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        self.0.get_free_bytes()
+    }
 }
 
 impl File for Instrumented<dyn File> {
@@ -54,6 +57,9 @@ impl File for Instrumented<dyn File> {
     }
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.0.set_length(length)
+    }
+    fn allocate_space(&self, length: u64) -> io::Result<()> {
+        self.0.allocate_space(length)
     }
     fn sync_data(&self) -> io::Result<()> {
         self.1.lock()();

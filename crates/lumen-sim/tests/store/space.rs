@@ -1,12 +1,14 @@
 //! The quota, a full disk and the space that compaction returns.
 
 use lumen_core::{Timestamp, VerifiedRecord};
-use lumen_sim::disk::SimulatedDisk;
-use lumen_store::{Origin, Store, StoreError, StoreOptions};
+use lumen_sim::disk::{CrashKind, SimulatedDisk};
+use lumen_store::{Origin, REPLICA_OVERHEAD_BYTES, StateFiles, Store, StoreError, StoreOptions};
 
 use crate::support::*;
 
 const QUOTA_BYTES: u64 = 1_000_000;
+/// The reserved log files, and garbage too sparse to compact, each take at most 1/16 of the quota.
+const MIN_RECORD_CAPACITY: u64 = QUOTA_BYTES / 8 * 7 / (400 + REPLICA_OVERHEAD_BYTES);
 
 fn create_quota_options(quota_bytes: u64) -> StoreOptions {
     StoreOptions {
@@ -37,13 +39,21 @@ fn fill_store(store: &Store, first_timestamp_us: i64, origin: Origin) -> Vec<Ver
     }
 }
 
+fn get_reserve_bytes(disk: &SimulatedDisk) -> u64 {
+    disk.mount()
+        .open_file("reserve")
+        .unwrap()
+        .get_length()
+        .unwrap()
+}
+
 #[test]
 fn deletion_and_compaction_work_at_the_quota() {
     let (disk, store) = create_store_with_quota();
     let mut records = Vec::new();
     for cycle in 0..6 {
         records.extend(fill_store(&store, cycle * 10_000, Origin::Replica));
-        assert!(records.len() as u64 >= create_quota_options(QUOTA_BYTES).get_record_capacity(400));
+        assert!(records.len() as u64 >= MIN_RECORD_CAPACITY);
         assert_eq!(
             store
                 .append_records(&records[..1], Origin::Replica)
@@ -63,7 +73,7 @@ fn deletion_and_compaction_work_at_the_quota() {
             store
                 .get_statistics()
                 .directory_bytes
-                .abs_diff(disk.get_used_bytes())
+                .abs_diff(disk.get_used_bytes() - get_reserve_bytes(&disk))
                 < 1000
         );
     }
@@ -128,7 +138,8 @@ fn store_opens_on_a_full_disk_and_continues_when_space_returns() {
     assert_eq!(fill_store(&store, 10_000, Origin::Replica), []);
     assert!(matches!(store.write_snapshot(), Err(StoreError::Full)));
 
-    disk.set_capacity(Some(200_000));
+    // The reserve for 200,000 bytes of log files takes up to 90,000.
+    disk.set_capacity(Some(290_000));
     records.extend(fill_store(&store, 10_000, Origin::Replica));
     assert!(records.len() > 440);
     let stored_ids = read_all_ids(&open_store(&disk.clone_durable_image(), 30_000));
@@ -137,6 +148,82 @@ fn store_opens_on_a_full_disk_and_continues_when_space_returns() {
             .iter()
             .all(|id| stored_ids.contains(id))
     );
+}
+
+#[test]
+fn store_that_filled_its_disk_deletes_compacts_and_appends_again() {
+    // With the second size, the whole store is one log file.
+    for log_file_bytes in [30_000, 1 << 20] {
+        let disk = SimulatedDisk::new(0);
+        disk.set_capacity(Some(400_000));
+        let store = open_store(&disk, log_file_bytes);
+        let mut records = fill_store(&store, 0, Origin::Replica);
+        for cycle in 1..6 {
+            records.sort_by_key(|record| record.id().0[cycle as usize]);
+            let deleted_ids = collect_ids(&records.split_off(records.len() * 3 / 4));
+            assert_eq!(
+                store.delete_records(&deleted_ids).unwrap(),
+                deleted_ids.len()
+            );
+            finish_maintenance(&store, &disk, || assert_holds_exactly(&store, &records));
+            let new_records = fill_store(&store, cycle * 10_000, Origin::Replica);
+            assert!(new_records.len() > deleted_ids.len() * 3 / 4);
+            records.extend(new_records);
+        }
+    }
+}
+
+/// Returns a disk without a free byte, its store, and the records of that store in ID order.
+fn create_store_on_full_disk(origin: Origin) -> (SimulatedDisk, Store, Vec<VerifiedRecord>) {
+    let disk = SimulatedDisk::new(0);
+    let store = open_store(&disk, 30_000);
+    let mut records = create_records(0..200, 295);
+    for batch in records.chunks(5) {
+        store.append_records(batch, origin).unwrap();
+    }
+    records.sort_by_key(|record| record.id());
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    (disk, store, records)
+}
+
+#[test]
+fn receipts_and_state_files_are_written_on_a_full_disk() {
+    let (disk, store, records) = create_store_on_full_disk(Origin::Own);
+    StateFiles::new(disk.mount())
+        .write_value("slice", 1, &7u8)
+        .unwrap();
+    for id in collect_ids(&records) {
+        store
+            .mark_saved(&[(vec![id], create_replicas(1))], Timestamp(1))
+            .unwrap();
+    }
+    assert_eq!(store.get_statistics().pending_write_count, 0);
+}
+
+#[test]
+fn full_disk_is_compacted_after_a_power_loss_at_any_operation() {
+    for operation_count in 0.. {
+        let (disk, store, mut records) = create_store_on_full_disk(Origin::Replica);
+        let deleted_ids = collect_ids(&records.split_off(120));
+        disk.schedule_crash(operation_count, CrashKind::PowerLoss, || {});
+        let is_finished = store.delete_records(&deleted_ids).is_ok()
+            && store
+                .append_records(&create_records(-200..0, 295), Origin::Replica)
+                .is_err()
+            && (0..10).all(|_| store.run_maintenance().is_ok());
+        disk.cancel_crash();
+
+        let store = open_store(&disk, 30_000);
+        records.extend(fill_store(&store, 10_000, Origin::Replica));
+        store.delete_records(&deleted_ids).unwrap();
+        finish_maintenance(&store, &disk, || {});
+        records.extend(fill_store(&store, 20_000, Origin::Replica));
+        assert!(records.len() >= 170, "{} records", records.len());
+        assert_holds_exactly(&open_store(&disk.clone_durable_image(), 30_000), &records);
+        if is_finished && operation_count > 100 {
+            return;
+        }
+    }
 }
 
 #[test]

@@ -54,6 +54,10 @@ impl FileTable {
         self.get(file_number).map_or(0, |file| file.length)
     }
 
+    pub fn get_max_length(&self) -> u64 {
+        self.iter().map(|(_, file)| file.length).max().unwrap_or(0)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (u32, &FileState)> {
         self.files.iter().map(|(number, file)| (*number, file))
     }

@@ -4,6 +4,8 @@ mod api;
 mod cluster_commands;
 mod commands;
 mod compatibility;
+#[cfg(target_os = "linux")]
+mod full_disk;
 mod import_export;
 mod invalid_input;
 mod promises;

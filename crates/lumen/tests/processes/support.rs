@@ -182,7 +182,7 @@ pub async fn count_missing_records(peer: &PeerProcess, records: &[Bytes]) -> Res
         .count())
 }
 
-async fn wait_for_slice_records(
+pub async fn wait_for_slice_records(
     peer: &PeerProcess,
     records: &[Bytes],
     timeout: Duration,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use lumen_net::{IrohOptions, NetworkOptions, Transport, bind_iroh_transport};
 use lumen_peer::{Environment, Identity, Peer};
-use lumen_store::{OsFileSystem, StateFiles};
+use lumen_store::{OsFileSystem, StateFiles, retry_with_reserve};
 pub(super) use options::Arguments;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -34,7 +34,9 @@ pub(super) async fn run_command(
 
     let file_system = OsFileSystem::open(&directory)
         .with_context(|| format!("cannot open {}", directory.display()))?;
-    let pid_publication = data_directory::publish_pid(&directory)?;
+    let pid_publication = retry_with_reserve(&*file_system, || {
+        Ok(data_directory::publish_pid(&directory)?)
+    })?;
     // The directory stays locked until the process ends, and so must the PID file.
     std::mem::forget(pid_publication);
     let token = data_directory::load_or_create_api_token(&directory)?;
@@ -50,7 +52,7 @@ pub(super) async fn run_command(
     };
     let environment = Environment::new(
         executor.clone(),
-        file_system,
+        file_system.clone(),
         Arc::new(clock),
         rand::random(),
     );
@@ -66,7 +68,12 @@ pub(super) async fn run_command(
         token,
         shutdown.clone(),
     );
-    let api_publication = data_directory::publish_api_address(&directory, api_address)?;
+    let api_publication = retry_with_reserve(&*file_system, || {
+        Ok(data_directory::publish_api_address(
+            &directory,
+            api_address,
+        )?)
+    })?;
     tracing::info!(
         peer_id = %address.peer_id,
         listen = ?address.socket_addresses,

@@ -1,0 +1,155 @@
+//! Preallocated disk space, with which a store on a full disk can still delete and compact.
+//!
+//! The file `reserve` has no content. New records are stored only while it has its required length.
+//! Every other write that finds the disk full borrows its space.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use crate::{File, FileSystem, Store, StoreError};
+
+pub(crate) const RESERVE_NAME: &str = "reserve";
+/// The reserve grows by this fraction more than required, so that few commits resize it.
+const GROWTH_DIVISOR: u64 = 8;
+/// The least space for the replacement of a state file.
+const MIN_STATE_FILE_BYTES: u64 = 16 << 10;
+
+pub(crate) struct ReserveState {
+    /// The operations that are using the space of the reserve.
+    borrower_count: AtomicUsize,
+    /// What fits the disk. `u64::MAX` until the disk is found full.
+    disk_capacity_bytes: AtomicU64,
+}
+
+impl Default for ReserveState {
+    fn default() -> Self {
+        Self {
+            borrower_count: AtomicUsize::new(0),
+            disk_capacity_bytes: AtomicU64::new(u64::MAX),
+        }
+    }
+}
+
+fn open_reserve(file_system: &dyn FileSystem) -> io::Result<Arc<dyn File>> {
+    match file_system.open_file(RESERVE_NAME) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            file_system.create_file(RESERVE_NAME)
+        }
+        result => result,
+    }
+}
+
+/// Runs `operation`. If the disk is full, frees the reserve of the store in `file_system`, runs it
+/// again, and takes back the remaining space before another program does.
+pub fn retry_with_reserve<T>(
+    file_system: &dyn FileSystem,
+    mut operation: impl FnMut() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    match operation() {
+        Err(StoreError::Full) => {}
+        result => return result,
+    }
+    let reserve = open_reserve(file_system)?;
+    let length = reserve.get_length()?;
+    reserve.set_length(0)?;
+    let result = operation();
+    // After a failure, the next append allocates the reserve or is refused.
+    let _ = (file_system.get_free_bytes())
+        .and_then(|free_bytes| reserve.allocate_space(length.min(free_bytes)));
+    result
+}
+
+impl Store {
+    /// The quota, or the part of it that fits the disk once that has been full. It does not depend
+    /// on how much the store holds.
+    pub fn get_capacity_bytes(&self) -> u64 {
+        (self.reserve.disk_capacity_bytes.load(Ordering::Relaxed)).min(self.options.quota_bytes)
+    }
+
+    /// Like [`retry_with_reserve`]. During the retry, appends cannot take the freed space.
+    pub(crate) fn retry_with_reserve<T>(
+        &self,
+        mut operation: impl FnMut() -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut retry_count = 0;
+        retry_with_reserve(&*self.log_files.file_system, || {
+            self.reserve
+                .borrower_count
+                .fetch_add(retry_count, Ordering::SeqCst);
+            let result = operation();
+            self.reserve
+                .borrower_count
+                .fetch_sub(retry_count, Ordering::SeqCst);
+            retry_count += 1;
+            result
+        })
+    }
+
+    /// Sizes the reserve for `record_bytes` of new records; with 0, it also returns any excess.
+    /// Returns false if the reserve does not fit the disk.
+    pub(crate) fn update_reserve(&self, record_bytes: u64) -> bool {
+        // Other errors mean that the file system cannot preallocate, or fail the append too.
+        let is_allocated = self.reserve.borrower_count.load(Ordering::SeqCst) == 0
+            && !matches!(self.resize_reserve(record_bytes), Err(StoreError::Full));
+        if !is_allocated {
+            self.measure_disk_capacity();
+        }
+        is_allocated
+    }
+
+    fn resize_reserve(&self, record_bytes: u64) -> Result<(), StoreError> {
+        let log_file_bytes = self.options.log_file_bytes;
+        let state_file_bytes = (self.other_file_bytes.load(Ordering::Relaxed))
+            .max(MIN_STATE_FILE_BYTES)
+            .min(log_file_bytes / 2);
+        let catalog = self.catalog.read();
+        // The file occupies only unused quota. Near the quota, free space replaces it.
+        let max_bytes = self
+            .get_available_bytes(&catalog)
+            .saturating_sub(record_bytes);
+        // Tombstones need no space of their own, because they shorten the next snapshot by more.
+        let required_bytes = self.get_metadata_growth_bytes(&catalog)
+            + catalog.files.get_max_length()
+            + state_file_bytes
+            + record_bytes;
+        drop(catalog);
+        let target_bytes = max_bytes.min(required_bytes + required_bytes / GROWTH_DIVISOR);
+        let file_system = &*self.log_files.file_system;
+        let reserve = open_reserve(file_system)?;
+        let length = reserve.get_length()?;
+        if length < required_bytes.min(max_bytes) {
+            reserve.allocate_space(target_bytes)?;
+        } else if length > max_bytes || record_bytes == 0 && length > target_bytes {
+            reserve.set_length(target_bytes)?;
+        }
+        if required_bytes > max_bytes && file_system.get_free_bytes()? < required_bytes - max_bytes
+        {
+            return Err(StoreError::Full);
+        }
+        Ok(())
+    }
+
+    /// Follows the free space while the disk limits the capacity.
+    pub(crate) fn update_disk_capacity(&self) {
+        if self.get_capacity_bytes() < self.options.quota_bytes {
+            self.measure_disk_capacity();
+        }
+    }
+
+    /// Keeps the previous capacity if the file system fails.
+    pub(crate) fn measure_disk_capacity(&self) {
+        let file_system = &*self.log_files.file_system;
+        let Ok(free_bytes) = file_system.get_free_bytes() else {
+            return;
+        };
+        let reserve_bytes = (file_system.open_file(RESERVE_NAME))
+            .and_then(|file| file.get_length())
+            .unwrap_or(0);
+        let total_bytes = free_bytes
+            .saturating_add(reserve_bytes + self.get_directory_bytes(&self.catalog.read()))
+            .saturating_sub(2 * self.other_file_bytes.load(Ordering::Relaxed));
+        let compaction_bytes = self.options.log_file_bytes.min(total_bytes / 2);
+        (self.reserve.disk_capacity_bytes).store(total_bytes - compaction_bytes, Ordering::Relaxed);
+    }
+}
