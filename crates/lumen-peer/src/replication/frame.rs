@@ -20,6 +20,8 @@ pub struct Request {
     pub purpose: Purpose,
     /// Whether this round repeats one whose final digests differed.
     pub is_fallback: bool,
+    /// Whether the round ends with the response, also if the root digests differ.
+    pub is_probe: bool,
     /// The round covers the part of this range that lies in the responder's slice.
     pub range: AddressRange,
     /// The first reconciliation message; empty in a handoff.

@@ -20,8 +20,8 @@ const MAX_CYCLE_INTERVAL: Duration = Duration::from_secs(40);
 const INTERVAL_GROWTH_FACTOR: u32 = 3;
 const INTERVAL_JITTER: Range<f64> = 0.75..1.25;
 const MAX_ROUNDS_PER_CYCLE: usize = 16;
-/// The share of rounds whose holder is drawn from all holders instead of the connected ones. They
-/// keep the holders mixing even if the open connections form separate groups.
+/// The share of rounds whose holder is drawn from all holders instead of those that need no dial.
+/// They keep the holders mixing even if the open connections form separate groups.
 const UNRESTRICTED_CHOICE_PROBABILITY: f64 = 0.125;
 
 pub(super) async fn run_gossip_loop(node: Arc<Node>) {
@@ -111,11 +111,13 @@ fn choose_round(
         }
     }
     let connected_peers = node.network.get_connected_peers();
-    let is_connected = |(peer, _): &(Arc<PeerRecord>, _)| connected_peers.contains(&peer.peer_id());
+    let needs_no_dial = |(peer, _): &(Arc<PeerRecord>, _)| {
+        connected_peers.contains(&peer.peer_id()) || node.network.has_datagram_path(&peer.address)
+    };
     node.environment.with_rng(|rng| {
-        if candidates.iter().any(is_connected) && !rng.random_bool(UNRESTRICTED_CHOICE_PROBABILITY)
+        if candidates.iter().any(needs_no_dial) && !rng.random_bool(UNRESTRICTED_CHOICE_PROBABILITY)
         {
-            candidates.retain(is_connected);
+            candidates.retain(needs_no_dial);
         }
         candidates.choose(rng).cloned()
     })

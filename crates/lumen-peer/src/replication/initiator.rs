@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{AddressRange, Chunk, PeerId, Timestamp};
-use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream};
+use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter};
 use lumen_sync::{RegionIndex, Round, RoundOptions};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -25,6 +25,8 @@ const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
 /// A longer background round would delay the other ranges. The next one resumes its transfer.
 const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
 /// success to `SliceManager::record_round`.
@@ -34,10 +36,11 @@ pub(crate) async fn run_round(
     range: AddressRange,
     kind: RoundKind,
 ) -> Result<RoundOutcome, SyncError> {
-    run_monitored_round(node, peer, range, kind, &RoundMonitor::new()).await
+    run_monitored_round(node, peer, range, kind, &RoundMonitor::new(), false).await
 }
 
-/// Like [`run_round`], with short timeouts, for callers that can turn to another holder.
+/// Like [`run_round`], with short timeouts, for callers that can turn to another holder. A probe
+/// comes first, so that agreement needs no connection.
 pub(crate) async fn run_background_round(
     node: &Arc<Node>,
     peer: &PeerRecord,
@@ -45,11 +48,13 @@ pub(crate) async fn run_background_round(
     kind: RoundKind,
 ) -> Option<RoundOutcome> {
     let monitor = RoundMonitor::new();
+    let starts_with_probe =
+        !matches!(kind, RoundKind::Handoff(_)) && node.network.has_datagram_path(&peer.address);
     let stall_timeout =
         BACKGROUND_STALL_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay();
     tokio::select! {
         biased;
-        result = run_monitored_round(node, peer, range, kind, &monitor) => result.ok(),
+        result = run_monitored_round(node, peer, range, kind, &monitor, starts_with_probe) => result.ok(),
         () = monitor.wait_for_stall(stall_timeout) => {
             node.membership.report_unreachable(peer.peer_id());
             None
@@ -64,6 +69,7 @@ async fn run_monitored_round(
     range: AddressRange,
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
+    starts_with_probe: bool,
 ) -> Result<RoundOutcome, SyncError> {
     let version = node.slice.get_version();
     let (purpose, handoff_snapshot) = match &kind {
@@ -78,7 +84,11 @@ async fn run_monitored_round(
         purpose,
         monitor,
     };
-    let outcome = initiator.run_round(handoff_snapshot).await?;
+    let outcome = if starts_with_probe && let Some(outcome) = initiator.probe_agreement().await? {
+        outcome
+    } else {
+        initiator.run_round(handoff_snapshot).await?
+    };
     node.slice
         .record_round(version, peer.peer_id(), &kind, &outcome);
     Ok(outcome)
@@ -128,6 +138,53 @@ impl Initiator<'_> {
             result = Box::pin(self.run_attempts(handoff_snapshot)) => result,
             () = self.monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
         };
+        self.record_result(result)
+    }
+
+    /// Compares the root digests in one short request. `None` if they differ.
+    pub async fn probe_agreement(&self) -> Result<Option<RoundOutcome>, SyncError> {
+        let result = Box::pin(self.send_probe()).await.transpose();
+        result.map(|result| self.record_result(result)).transpose()
+    }
+
+    async fn send_probe(&self) -> Result<Option<RoundOutcome>, SyncError> {
+        let (round, message) = self.initiate_round(false).await;
+        let request = Request {
+            is_probe: true,
+            ..self.create_request(false, message)
+        };
+        self.monitor.start_waiting();
+        let response: Response = (self.node.network)
+            .send_short_request(
+                &self.peer.address,
+                Service::Sync,
+                &request,
+                EXPECTED_PROBE_RESPONSE_BYTES,
+                PROBE_TIMEOUT,
+            )
+            .await?;
+        self.monitor.stop_waiting();
+        let acceptance = response?;
+        let session = Session::new(
+            self.node,
+            &request,
+            vec![self.range],
+            Some(round),
+            self.monitor,
+        );
+        session.handle_message(acceptance.message).await?;
+        let create_outcome = |round: &Round| RoundOutcome {
+            report: self.create_report(&TrafficMeter::default(), 1),
+            remote_chunks: clip_chunks(&acceptance.chunks, round.covered_ranges()),
+            time_bound: round.time_bound(),
+        };
+        (session.with_round(|round| round.is_agreed().then(|| create_outcome(round)))).await
+    }
+
+    fn record_result(
+        &self,
+        result: Result<RoundOutcome, SyncError>,
+    ) -> Result<RoundOutcome, SyncError> {
         self.node
             .replication
             .status
@@ -172,20 +229,23 @@ impl Initiator<'_> {
                 .await;
         }
         let (remote_chunks, time_bound) = result?;
+        Ok(RoundOutcome {
+            report: self.create_report(&meter, round_trips),
+            remote_chunks,
+            time_bound,
+        })
+    }
+
+    fn create_report(&self, meter: &TrafficMeter, round_trips: u32) -> SyncReport {
         let (traffic, progress) = (meter.get_traffic(), self.monitor.get_progress());
-        let report = SyncReport {
+        SyncReport {
             peer_id: self.peer.peer_id(),
             bytes_sent: traffic.bytes_sent,
             bytes_received: traffic.bytes_received,
             round_trips,
             records_sent: progress.records_sent,
             records_received: progress.records_received,
-        };
-        Ok(RoundOutcome {
-            report,
-            remote_chunks,
-            time_bound,
-        })
+        }
     }
 
     async fn open_stream(&self) -> Result<Stream, NetError> {
@@ -196,34 +256,8 @@ impl Initiator<'_> {
             .await
     }
 
-    async fn send_request(
-        &self,
-        stream: &mut Stream,
-        is_fallback: bool,
-        message: Bytes,
-    ) -> Result<(Request, Acceptance), SyncError> {
-        self.node.replication.status.lock().discovery_bytes += message.len() as u64;
-        let request = Request {
-            version: PROTOCOL_VERSION,
-            purpose: self.purpose,
-            is_fallback,
-            range: self.range,
-            message,
-        };
-        self.monitor.start_waiting();
-        stream.sender.send_message(&request).await?;
-        let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
-        self.monitor.stop_waiting();
-        Ok((request, response?))
-    }
-
-    /// Returns the remote chunks and the time bound within which both sides hold the same records.
-    async fn reconcile_range(
-        &self,
-        stream: &mut Stream,
-        is_fallback: bool,
-        round_trips: &mut u32,
-    ) -> Result<(Vec<Chunk>, Timestamp), SyncError> {
+    /// Takes the snapshot, and returns the round with its first message.
+    async fn initiate_round(&self, is_fallback: bool) -> (Round, Bytes) {
         let input = create_round_input(self.node, self.range, self.purpose);
         let options = RoundOptions {
             salt: self.node.environment.with_rng(|rng| rng.random()),
@@ -239,9 +273,44 @@ impl Initiator<'_> {
             .executor()
             .run_compute_job(move || initiate(input, options))
             .await;
-        let (request, acceptance) = self
-            .send_request(stream, is_fallback, message.into())
-            .await?;
+        (round, message.into())
+    }
+
+    fn create_request(&self, is_fallback: bool, message: Bytes) -> Request {
+        self.node.replication.status.lock().discovery_bytes += message.len() as u64;
+        Request {
+            version: PROTOCOL_VERSION,
+            purpose: self.purpose,
+            is_fallback,
+            is_probe: false,
+            range: self.range,
+            message,
+        }
+    }
+
+    async fn send_request(
+        &self,
+        stream: &mut Stream,
+        is_fallback: bool,
+        message: Bytes,
+    ) -> Result<(Request, Acceptance), SyncError> {
+        let request = self.create_request(is_fallback, message);
+        self.monitor.start_waiting();
+        stream.sender.send_message(&request).await?;
+        let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
+        self.monitor.stop_waiting();
+        Ok((request, response?))
+    }
+
+    /// Returns the remote chunks and the time bound within which both sides hold the same records.
+    async fn reconcile_range(
+        &self,
+        stream: &mut Stream,
+        is_fallback: bool,
+        round_trips: &mut u32,
+    ) -> Result<(Vec<Chunk>, Timestamp), SyncError> {
+        let (round, message) = self.initiate_round(is_fallback).await;
+        let (request, acceptance) = self.send_request(stream, is_fallback, message).await?;
         *round_trips += 1;
         let session = Session::new(
             self.node,

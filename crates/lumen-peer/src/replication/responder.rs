@@ -129,7 +129,9 @@ async fn serve_round(
     if !is_handoff {
         let mut step = session.handle_message(request.message).await?;
         message = step.message.take();
-        session.queue_step(step).await?;
+        if !request.is_probe {
+            session.queue_step(step).await?;
+        }
     }
     let acceptance = Acceptance {
         chunks: session.get_chunks_since(version),
@@ -139,7 +141,7 @@ async fn serve_round(
         .sender
         .send_message(&Response::Ok(acceptance))
         .await?;
-    if session.is_agreed().await {
+    if request.is_probe || session.is_agreed().await {
         return Ok(());
     }
     let result = session

@@ -30,10 +30,11 @@ type HistoryResponse = Vec<(AddressRange, Arc<HolderSet>)>;
 pub(super) async fn request_density(node: &Node, peer: &PeerRecord) -> Result<f64, NetError> {
     let density: f64 = node
         .network
-        .send_request(
+        .send_short_request(
             &peer.address,
             Service::Slice,
             &Request::Density,
+            size_of::<f64>(),
             REQUEST_TIMEOUT,
         )
         .await?;

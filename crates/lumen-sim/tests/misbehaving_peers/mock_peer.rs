@@ -88,6 +88,7 @@ impl MockPeer {
             version: PROTOCOL_VERSION,
             purpose,
             is_fallback: false,
+            is_probe: false,
             range,
             message: message.into(),
         };

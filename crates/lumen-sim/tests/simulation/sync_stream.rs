@@ -49,6 +49,7 @@ impl MockInitiator {
             version: PROTOCOL_VERSION,
             purpose: Purpose::Handoff,
             is_fallback: false,
+            is_probe: false,
             range,
             message: Bytes::new(),
         };
