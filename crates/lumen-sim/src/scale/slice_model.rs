@@ -9,7 +9,7 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 use lumen_peer::NetworkChoice;
 use lumen_peer::slice::sizing::{
-    Sizer, SizingInput, Successor, compute_required_length, round_outward,
+    Sizer, SizingInput, Successor, compute_grace_period, compute_required_length, round_outward,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -37,6 +37,9 @@ pub struct Options {
     /// The peers that never leave, in percent of the mean online count.
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u8).range(..=40))]
     server_percent: u8,
+    /// The share of starts with an empty disk, as of a new peer, in percent.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    new_peer_percent: u8,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -63,7 +66,7 @@ impl ModelPeer {
     }
 
     /// Runs the sizer for one step. Returns the addresses gained, except for the first slice.
-    fn resize_slice(&mut self, required_length: u64) -> u64 {
+    fn resize_slice(&mut self, required_length: u64, grace_period: Duration) -> u64 {
         let previous_length = self.get_slice().length();
         let mut remaining = STEP;
         while !remaining.is_zero() {
@@ -78,7 +81,7 @@ impl ModelPeer {
                 length: self.length,
                 required_length,
                 reach: RING_LENGTH,
-                grace_period: Duration::from_secs(30),
+                grace_period,
                 is_syncing: false,
             });
         }
@@ -154,7 +157,11 @@ fn simulate_hours(options: &Options) -> Vec<HourResult> {
             }
             let (mean_coverage, min_coverage) = measure_coverage(&peers);
             for _ in online_count - departure_count..target_count {
-                choose_laptop(&mut peers, false, &mut rng).start_process();
+                let peer = choose_laptop(&mut peers, false, &mut rng);
+                if rng.random_ratio(options.new_peer_percent.into(), 100) {
+                    (peer.length, peer.sizer) = Default::default();
+                }
+                peer.start_process();
             }
             result.moved_bytes +=
                 resize_slices(&mut peers) as f64 / RING_LENGTH as f64 * ARCHIVE_BYTES;
@@ -187,17 +194,27 @@ fn resize_slices(peers: &mut [ModelPeer]) -> u64 {
         .filter(|peer| peer.is_online)
         .map(|peer| peer.position)
         .collect();
+    let coverage = list_coverage(peers);
     let resize_slice = |(index, peer): (usize, &mut ModelPeer)| {
         let successors = (1..=usize::from(REPLICATION)).map(|rank| Successor {
             distance: positions[(index + rank) % positions.len()].wrapping_sub(peer.position),
             reach: RING_LENGTH,
             machine: rank,
         });
-        peer.resize_slice(compute_required_length(
-            successors,
-            REPLICATION,
-            RING_LENGTH,
-        ))
+        let required_length = compute_required_length(successors, REPLICATION, RING_LENGTH);
+        let missing = round_outward(peer.position, required_length).subtract(peer.get_slice());
+        let find_index =
+            |address: Address| coverage.partition_point(|(start, _)| *start <= address.into()) - 1;
+        let holder_count = missing
+            .flat_map(AddressRange::split_at_zero)
+            .flat_map(|range| {
+                &coverage[find_index(range.start())..=find_index(range.end().wrapping_sub(1))]
+            })
+            .map(|(_, count)| *count as usize)
+            .min();
+        let grace_period =
+            compute_grace_period(peer.position, holder_count.unwrap_or(usize::MAX), false);
+        peer.resize_slice(required_length, grace_period)
     };
     peers
         .iter_mut()
@@ -209,13 +226,23 @@ fn resize_slices(peers: &mut [ModelPeer]) -> u64 {
 
 /// The mean and the minimum number of online holders over all addresses.
 fn measure_coverage(peers: &[ModelPeer]) -> (f64, i32) {
-    let (mut events, mut total_length) = (vec![(0, 0)], 0);
+    let online_peers = peers.iter().filter(|peer| peer.is_online);
+    let total_length: u64 = online_peers.map(|peer| peer.get_slice().length()).sum();
+    let counts = list_coverage(peers).into_iter().map(|(_, count)| count);
+    (
+        total_length as f64 / RING_LENGTH as f64,
+        counts.min().unwrap_or(0),
+    )
+}
+
+/// Ascending addresses from 0, each with the number of online holders up to the next one.
+fn list_coverage(peers: &[ModelPeer]) -> Vec<(u64, i32)> {
+    let mut events = vec![(0, 0)];
     for part in peers
         .iter()
         .filter(|peer| peer.is_online)
         .flat_map(|peer| peer.get_slice().split_at_zero())
     {
-        total_length += part.length();
         events.extend([
             (u64::from(part.start()), 1),
             (u64::from(part.start()) + part.length(), -1),
@@ -223,16 +250,13 @@ fn measure_coverage(peers: &[ModelPeer]) -> (f64, i32) {
     }
     events.retain(|(address, _)| *address < RING_LENGTH);
     events.sort_unstable();
-    let counts = events
+    events
         .chunk_by(|left, right| left.0 == right.0)
         .scan(0, |count, simultaneous| {
             *count += simultaneous.iter().map(|(_, change)| change).sum::<i32>();
-            Some(*count)
-        });
-    (
-        total_length as f64 / RING_LENGTH as f64,
-        counts.min().unwrap_or(0),
-    )
+            Some((simultaneous[0].0, *count))
+        })
+        .collect()
 }
 
 #[cfg(test)]
@@ -246,6 +270,7 @@ mod tests {
             days: 3,
             swing_percent: 25,
             server_percent: 25,
+            new_peer_percent: 0,
             seed: 1,
         });
         assert!(hours.iter().all(|hour| hour.min_coverage >= 6));
