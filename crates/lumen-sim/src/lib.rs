@@ -30,7 +30,8 @@ mod simulation;
 pub use clock::{START_TIME, SimulatedClock};
 pub use disk::{CrashKind, SimulatedDisk};
 pub use network::{
-    Direction, IDLE_TIMEOUT, LinkProfile, MachineIndex, PacketFaults, SimulatedNetwork,
+    Direction, IDLE_TIMEOUT, LinkProfile, MachineIndex, MessageCounts, PacketFaults,
+    SimulatedNetwork, TRAFFIC_CLASS_NAMES,
 };
 pub use peer::{SimulatedPeer, StartError, WRITE_TIMEOUT};
 pub use process::Process;

@@ -8,13 +8,17 @@ use lumen_net::{Datagram, DatagramSocket};
 use rand::RngExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::endpoint::{Endpoint, SimulatedTransport};
+use super::endpoint::{Endpoint, EndpointState, SimulatedTransport};
 use super::link::reserve_capacity;
+use super::processor::TRANSPORT_CLASS;
 use super::{NetworkState, SimulatedNetwork};
 use crate::executor::RunState;
 
 /// The version, sender ID, nonce and authentication tag.
 const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
+/// A machine with a longer queuing delay drops datagrams, like a full socket buffer.
+const MAX_DATAGRAM_BACKLOG: Duration = Duration::from_secs(2);
+const MAX_RECENT_EXCHANGE_COUNT: usize = 64;
 
 #[async_trait]
 impl DatagramSocket for SimulatedTransport {
@@ -26,7 +30,7 @@ impl DatagramSocket for SimulatedTransport {
         let (sender, network, now) = (&self.0, &self.0.network, Instant::now());
         let wire_bytes = datagram.payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
         let mut departed_at = now;
-        let source = {
+        let (source, class) = {
             let mut state = sender.state.lock();
             if state.run_state != RunState::Running {
                 return;
@@ -35,7 +39,11 @@ impl DatagramSocket for SimulatedTransport {
             if let Some(rate) = (network.get_link_profile(sender.machine)).upload_bytes_per_second {
                 departed_at = reserve_capacity(&mut state.upload_free_at, now, wire_bytes, rate);
             }
-            state.address
+            (state.address, state.classify_datagram(&datagram.payload))
+        };
+        network.state.lock().message_counts[class].datagram_count += 1;
+        let Some(queuing_delay) = sender.enqueue_datagram(now) else {
+            return;
         };
         let Some(receiver) = network.find_endpoint(&datagram.remote_address) else {
             return;
@@ -45,7 +53,7 @@ impl DatagramSocket for SimulatedTransport {
             departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
         }
         for delay in network.draw_copy_delays() {
-            let arrival = departed_at + sender.get_latency_to(&receiver) + delay;
+            let arrival = departed_at + queuing_delay + sender.get_latency_to(&receiver) + delay;
             let (sender, receiver, datagram) = (sender.clone(), receiver.clone(), datagram.clone());
             tokio::spawn(async move {
                 sleep_until(arrival).await;
@@ -78,10 +86,47 @@ impl DatagramSocket for SimulatedTransport {
 }
 
 async fn deliver_datagram(receiver: &Arc<Endpoint>, datagram: Datagram, wire_bytes: u64) {
+    let Some(queuing_delay) = receiver.enqueue_datagram(Instant::now()) else {
+        return;
+    };
+    if !queuing_delay.is_zero() {
+        tokio::time::sleep(queuing_delay).await;
+    }
     let mut state = receiver.state.lock();
+    state.classify_datagram(&datagram.payload);
     state.traffic.bytes_received += wire_bytes;
     state.incoming_datagrams.push_back(datagram);
     receiver.datagram_notify.notify_waiters();
+}
+
+impl Endpoint {
+    /// Returns the queuing delay of one datagram, or `None` if the machine drops it.
+    fn enqueue_datagram(&self, now: Instant) -> Option<Duration> {
+        let mut processor = self.processor.lock();
+        (processor.get_backlog(now) <= MAX_DATAGRAM_BACKLOG)
+            .then(|| processor.enqueue_datagrams(now, 1))
+    }
+}
+
+impl EndpointState {
+    /// Returns the traffic class of `payload`. A request names it, and a reply names its request.
+    fn classify_datagram(&mut self, payload: &[u8]) -> usize {
+        match payload.get(16..).and_then(<[u8]>::split_first_chunk) {
+            Some((exchange_id, [0, code, ..])) => {
+                let class = usize::from(*code).min(TRANSPORT_CLASS);
+                self.recent_exchanges
+                    .truncate(MAX_RECENT_EXCHANGE_COUNT - 1);
+                self.recent_exchanges.push_front((*exchange_id, class));
+                class
+            }
+            Some((exchange_id, _)) => self
+                .recent_exchanges
+                .iter()
+                .find(|(id, _)| id == exchange_id)
+                .map_or(TRANSPORT_CLASS, |(_, class)| *class),
+            None => TRANSPORT_CLASS,
+        }
+    }
 }
 
 impl SimulatedNetwork {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::connection::SimulatedConnection;
 use super::link::{CLIENT, Link, SERVER, Side};
+use super::processor::{Processor, TRANSPORT_CLASS};
 use super::{LOOPBACK_LATENCY, MachineIndex, PACKET_BYTES, SimulatedNetwork};
 use crate::executor::RunState;
 
@@ -21,6 +22,12 @@ use crate::executor::RunState;
 pub(super) const HANDSHAKE_BYTES_PER_SIDE: u64 = 5_500;
 /// The keep-alive traffic of an open connection, in each direction.
 const KEEP_ALIVE_BYTES_PER_SECOND: f64 = 25.0;
+/// The datagrams of the client's first flight, and of the server's answer to it.
+const FLIGHT_DATAGRAM_COUNT: u64 = 2;
+/// The datagrams of both sides after those flights.
+pub(super) const HANDSHAKE_COMPLETION_DATAGRAM_COUNT: u64 = 2;
+/// A machine with a longer queuing delay drops first flights.
+const MAX_HANDSHAKE_BACKLOG: Duration = Duration::from_secs(2);
 /// The waits after each unanswered first flight.
 const DIAL_RETRY_SECONDS: [u64; 4] = [1, 2, 4, 8];
 
@@ -29,6 +36,7 @@ pub(crate) struct Endpoint {
     pub(super) machine: MachineIndex,
     pub(super) peer_id: PeerId,
     pub(super) state: Mutex<EndpointState>,
+    pub(super) processor: Arc<Mutex<Processor>>,
     pub(super) accept_notify: Notify,
     pub(super) datagram_notify: Notify,
 }
@@ -38,6 +46,8 @@ pub(super) struct EndpointState {
     pub run_state: RunState,
     pub incoming_links: VecDeque<Arc<Link>>,
     pub incoming_datagrams: VecDeque<Datagram>,
+    /// The IDs and traffic classes of the latest exchanges, newest first.
+    pub recent_exchanges: VecDeque<([u8; 8], usize)>,
     pub traffic: Traffic,
     pub upload_free_at: Instant,
     pub download_free_at: Instant,
@@ -84,6 +94,7 @@ impl Endpoint {
                 run_state: RunState::Running,
                 incoming_links: VecDeque::new(),
                 incoming_datagrams: VecDeque::new(),
+                recent_exchanges: VecDeque::new(),
                 traffic: Traffic::default(),
                 upload_free_at: now,
                 download_free_at: now,
@@ -91,6 +102,7 @@ impl Endpoint {
                 link_seconds: 0.0,
                 link_count_changed_at: now,
             }),
+            processor: network.get_processor(machine),
             accept_notify: Notify::new(),
             datagram_notify: Notify::new(),
         });
@@ -172,6 +184,27 @@ impl Endpoint {
         })
     }
 
+    /// Waits until this machine has processed one flight of a handshake.
+    async fn process_flight(&self) {
+        let delay = self
+            .processor
+            .lock()
+            .enqueue_datagrams(Instant::now(), FLIGHT_DATAGRAM_COUNT);
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+    }
+
+    async fn send_flight(&self) {
+        self.network.state.lock().message_counts[TRANSPORT_CLASS].datagram_count +=
+            FLIGHT_DATAGRAM_COUNT;
+        self.process_flight().await;
+    }
+
+    pub(super) fn get_backlog(&self) -> Duration {
+        self.processor.lock().get_backlog(Instant::now())
+    }
+
     pub(super) fn check_open(&self) -> Result<(), NetError> {
         match self.state.lock().run_state {
             RunState::Killed => Err(NetError::Closed),
@@ -201,12 +234,17 @@ impl Transport for SimulatedTransport {
         }
         for retry_seconds in DIAL_RETRY_SECONDS {
             client.check_open()?;
-            if let Some(server) = client.find_server(address) {
+            client.send_flight().await;
+            if let Some(server) = client.find_server(address)
+                && server.get_backlog() <= MAX_HANDSHAKE_BACKLOG
+            {
+                tokio::join!(biased; server.process_flight(), server.send_flight());
                 let round_trip_time = 2 * client.get_latency_to(&server);
                 let (fault_delay, _) = client
                     .network
                     .draw_fault_cost(HANDSHAKE_BYTES_PER_SIDE, round_trip_time);
                 sleep(round_trip_time + fault_delay).await;
+                client.process_flight().await;
                 client.check_open()?;
                 if let Some(server) = client.find_server(address) {
                     let link = Link::establish([client.clone(), server]);

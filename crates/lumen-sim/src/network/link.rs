@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::endpoint::{Endpoint, HANDSHAKE_BYTES_PER_SIDE};
+use super::endpoint::{Endpoint, HANDSHAKE_BYTES_PER_SIDE, HANDSHAKE_COMPLETION_DATAGRAM_COUNT};
+use super::processor::TRANSPORT_CLASS;
 use super::stream::{StreamFrame, StreamId, StreamState};
 use super::{IDLE_TIMEOUT, LinkProfile, PACKET_BYTES, SimulatedNetwork};
 use crate::executor::RunState;
@@ -23,6 +24,7 @@ pub(super) const SERVER: Side = 1;
 const PACKET_OVERHEAD_BYTES: u64 = 30;
 const FRAME_OVERHEAD_BYTES: u64 = 5;
 const ACK_PACKET_BYTES: u64 = 35;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Frames up to this size use link capacity without waiting behind bulk data, which approximates
 /// fair scheduling between streams.
 const MAX_UNQUEUED_FRAME_BYTES: u64 = 4 * PACKET_BYTES;
@@ -37,6 +39,8 @@ pub(super) enum LinkEvent {
     Arrival {
         receiver: Side,
         departed_at: Instant,
+        /// The datagrams that the receiving machine has yet to enqueue; `None` after its queue.
+        datagram_count: Option<u64>,
         frame: Frame,
     },
     Retransmission {
@@ -61,6 +65,7 @@ pub(super) struct Link {
 pub(super) struct LinkState {
     pub sides: [SideState; 2],
     pub streams: BTreeMap<StreamId, Box<StreamState>>,
+    has_carried_stream: bool,
 }
 
 #[derive(Default)]
@@ -77,7 +82,23 @@ pub(super) struct SideState {
     silent_since: Option<Instant>,
     /// Frames that wait for a retransmission toward this side.
     lost_frames: Vec<Frame>,
+    /// When the latest packet leaves the machine's queue. Until then, further frames can share it.
     last_sent_at: Option<Instant>,
+    last_packet_bytes: u64,
+}
+
+impl SideState {
+    fn count_new_packets(&mut self, now: Instant, payload_bytes: u64) -> u64 {
+        let is_new_packet = self.last_sent_at < Some(now);
+        let byte_count = payload_bytes
+            + if is_new_packet {
+                0
+            } else {
+                self.last_packet_bytes
+            };
+        self.last_packet_bytes = byte_count % PACKET_BYTES;
+        byte_count / PACKET_BYTES + u64::from(is_new_packet)
+    }
 }
 
 impl Link {
@@ -118,6 +139,10 @@ impl Link {
         earliest_arrival: Option<Instant>,
     ) -> Instant {
         let (now, receiver) = (Instant::now(), 1 - sender);
+        if self.get_backlog() > IDLE_TIMEOUT {
+            self.close_side(state, sender);
+            return now;
+        }
         let payload_bytes = match &frame {
             Frame::Stream(stream_id, StreamFrame::Data(data)) => {
                 self.trace_payload(*stream_id, data.len() as u64);
@@ -125,9 +150,11 @@ impl Link {
             }
             _ => 0,
         };
-        // Frames sent at one instant share packets.
-        let is_new_packet = state.sides[sender].last_sent_at.replace(now) != Some(now);
-        let packet_count = payload_bytes / PACKET_BYTES + u64::from(is_new_packet);
+        let last_sent_at = state.sides[CLIENT]
+            .last_sent_at
+            .max(state.sides[SERVER].last_sent_at);
+        let idle_time = now - last_sent_at.unwrap_or(now);
+        let packet_count = state.sides[sender].count_new_packets(now, payload_bytes);
         let frame_bytes =
             payload_bytes + FRAME_OVERHEAD_BYTES + packet_count * PACKET_OVERHEAD_BYTES;
         let (fault_delay, fault_bytes) = self
@@ -147,22 +174,89 @@ impl Link {
             let free_at = &mut self.endpoints[receiver].state.lock().download_free_at;
             departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
         }
-        let arrival =
-            (departed_at + self.latency + fault_delay).max(earliest_arrival.unwrap_or(now));
+        let datagram_count = self.count_datagrams(state, &frame, packet_count, idle_time);
+        let queuing_delay = self.endpoints[sender]
+            .processor
+            .lock()
+            .enqueue_datagrams(now, datagram_count);
+        if packet_count > 0 {
+            state.sides[sender].last_sent_at = Some(now + queuing_delay);
+        }
+        let arrival = (departed_at + queuing_delay + self.latency + fault_delay)
+            .max(earliest_arrival.unwrap_or(now));
         self.network().schedule_event(
             arrival,
             self,
             LinkEvent::Arrival {
                 receiver,
                 departed_at,
+                datagram_count: Some(datagram_count),
                 frame,
             },
         );
         arrival
     }
 
-    pub fn handle_event(self: &Arc<Self>, event: LinkEvent) {
+    /// Counts and returns the datagrams of `frame` in both directions. The keep-alives of the
+    /// preceding `idle_time` are included, so that they need no timer.
+    fn count_datagrams(
+        &self,
+        state: &mut LinkState,
+        frame: &Frame,
+        packet_count: u64,
+        idle_time: Duration,
+    ) -> u64 {
+        let counts = &mut self.network().state.lock().message_counts;
+        let mut class = TRANSPORT_CLASS;
+        if let Frame::Stream(stream_id, frame) = frame
+            && let Some(stream) = state.streams.get_mut(stream_id)
+        {
+            if let (None, StreamFrame::Data(header)) = (stream.traffic_class, frame) {
+                stream.traffic_class = header
+                    .get(1)
+                    .map(|code| usize::from(code & 0x7f).min(TRANSPORT_CLASS));
+            }
+            class = stream.traffic_class.unwrap_or(TRANSPORT_CLASS);
+            counts[class].handshake_count +=
+                u64::from(!std::mem::replace(&mut state.has_carried_stream, true));
+        }
+        let mut transport_count = 2 * (idle_time.as_secs() / KEEP_ALIVE_INTERVAL.as_secs());
+        if matches!(frame, Frame::HandshakeDone) {
+            transport_count += HANDSHAKE_COMPLETION_DATAGRAM_COUNT;
+        }
+        let datagram_count = packet_count + packet_count.div_ceil(2);
+        counts[class].frame_count += 1;
+        counts[class].datagram_count += datagram_count;
+        counts[TRANSPORT_CLASS].datagram_count += transport_count;
+        datagram_count + transport_count
+    }
+
+    /// The sum of the queuing delays of both machines.
+    pub fn get_backlog(&self) -> Duration {
+        self.endpoints
+            .iter()
+            .map(|endpoint| endpoint.get_backlog())
+            .sum()
+    }
+
+    pub fn handle_event(self: &Arc<Self>, mut event: LinkEvent) {
         let state = &mut *self.state.lock();
+        if let LinkEvent::Arrival {
+            receiver,
+            datagram_count,
+            ..
+        } = &mut event
+            && let Some(datagram_count) = datagram_count.take()
+            && !state.sides[*receiver].is_blocked
+        {
+            let now = Instant::now();
+            let mut processor = self.endpoints[*receiver].processor.lock();
+            let delay = processor.enqueue_datagrams(now, datagram_count);
+            // Even with a zero delay, the frame must follow those that leave the queue now.
+            if !processor.time_per_datagram.is_zero() {
+                return self.network().schedule_event(now + delay, self, event);
+            }
+        }
         match event {
             LinkEvent::Arrival {
                 receiver,
@@ -177,6 +271,7 @@ impl Link {
                 receiver,
                 departed_at,
                 frame,
+                ..
             } => {
                 if state.sides[1 - receiver]
                     .closed_at

@@ -8,6 +8,7 @@ mod connection;
 mod datagram;
 mod endpoint;
 mod link;
+mod processor;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,8 @@ pub(crate) use endpoint::{Endpoint, SimulatedTransport};
 use link::{Link, LinkEvent};
 use lumen_core::PeerId;
 use parking_lot::Mutex;
+use processor::Processor;
+pub use processor::{MessageCounts, TRAFFIC_CLASS_NAMES};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
@@ -110,6 +113,8 @@ struct NetworkState {
     allocated_address_count: u32,
     handshake_count: u64,
     event_count: u64,
+    message_counts: [MessageCounts; TRAFFIC_CLASS_NAMES.len()],
+    processors: BTreeMap<MachineIndex, Arc<Mutex<Processor>>>,
     /// While a trace runs, the payload bytes of each stream, by its two peers in ID order.
     traced_streams: Option<BTreeMap<[PeerId; 2], StreamBytes>>,
 }
@@ -130,6 +135,8 @@ impl SimulatedNetwork {
                 allocated_address_count: 0,
                 handshake_count: 0,
                 event_count: 0,
+                message_counts: Default::default(),
+                processors: BTreeMap::new(),
                 traced_streams: None,
             }),
         });
@@ -190,6 +197,36 @@ impl SimulatedNetwork {
     /// The number of frames and transport timers scheduled so far.
     pub fn get_event_count(&self) -> u64 {
         self.state.lock().event_count
+    }
+
+    /// What has been sent so far, in the order of [`TRAFFIC_CLASS_NAMES`].
+    pub fn get_message_counts(&self) -> [MessageCounts; TRAFFIC_CLASS_NAMES.len()] {
+        self.state.lock().message_counts
+    }
+
+    /// Limits the sum of the datagrams that `machine` sends and receives. The excess is queued.
+    pub fn set_machine_capacity(&self, machine: MachineIndex, datagrams_per_second: f64) {
+        self.get_processor(machine).lock().time_per_datagram =
+            Duration::from_secs_f64(datagrams_per_second.recip());
+    }
+
+    /// The datagrams that `machine` has sent and received so far, and its current queuing delay.
+    pub fn get_machine_load(&self, machine: MachineIndex) -> (u64, Duration) {
+        let processor = self.get_processor(machine);
+        let processor = processor.lock();
+        (
+            processor.datagram_count,
+            processor.get_backlog(Instant::now()),
+        )
+    }
+
+    fn get_processor(&self, machine: MachineIndex) -> Arc<Mutex<Processor>> {
+        self.state
+            .lock()
+            .processors
+            .entry(machine)
+            .or_default()
+            .clone()
     }
 
     /// Starts counting the payload bytes of every stream.

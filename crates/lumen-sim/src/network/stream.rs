@@ -40,6 +40,8 @@ pub(super) struct StreamState {
     /// Indexed by the writing side.
     pipes: [Pipe; 2],
     dropped_half_count: u8,
+    /// Known from the stream's header.
+    pub traffic_class: Option<usize>,
 }
 
 /// One direction of a stream.

@@ -17,7 +17,6 @@ use super::{FOUNDING_PEER_COUNT, Fault, Scenario, convergence, workload};
 use crate::checker::{CONVERGENCE_DEADLINE, Report, check_history};
 use crate::{Direction, LinkProfile, SimulatedPeer, run_simulation};
 
-const MAX_MACHINE_COUNT: usize = 1000;
 const MAX_CLOCK_OFFSET_US: i64 = 240_000_000;
 /// 3,000 writes per second over 40,000 peers.
 const WRITES_PER_PEER_SECOND: f64 = 0.075;
@@ -29,9 +28,19 @@ const MAX_PRINTED_VIOLATION_COUNT: usize = 10;
 /// The parameters of a load test.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadTest {
-    /// The number of online peers, spread over at most 1,000 machines.
+    /// The number of online peers.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(20..))]
     pub peers: u32,
+    /// The most machines over which the peers are spread.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..))]
+    pub machines: u32,
+    /// Datagrams per second, sent plus received, that the median machine handles for each of its
+    /// peers. Speeds differ by up to 2x. 75 models 40 peers on one core. Unlimited by default.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub capacity: Option<u32>,
+    /// Apply the capacity only from the middle of the idle time, which allows a short join time.
+    #[arg(long)]
+    pub unlimited_formation: bool,
     /// The time in which the network grows exponentially to its full size, with one ticket.
     #[arg(long, default_value_t = 120)]
     pub join_seconds: u64,
@@ -41,9 +50,19 @@ pub struct LoadTest {
     /// The time under load before the partition.
     #[arg(long, default_value_t = 300)]
     pub load_seconds: u64,
-    /// The time under load with half of the machines cut off. The heal follows the last response.
+    /// Further phases before the partition, as SECONDSxFACTOR of the write rate: `20x4,10x40,90x1`.
+    #[arg(long, value_delimiter = ',', value_parser = parse_step)]
+    pub steps: Vec<(u64, f64)>,
+    /// The time under load after 5% of the machines die at once, before the partition.
+    #[arg(long, default_value_t = 0)]
+    pub failure_seconds: u64,
+    /// The time under load with half of the machines cut off.
     #[arg(long, default_value_t = 60)]
     pub partition_seconds: u64,
+    /// The time under load after the heal. With 0, the heal follows the last response, and the
+    /// checker's convergence time starts at the heal.
+    #[arg(long, default_value_t = 0)]
+    pub healed_seconds: u64,
     /// The number of peers that are killed under load and restart 20 s later, besides the churn.
     #[arg(long, default_value_t = 300)]
     pub returns: usize,
@@ -52,12 +71,19 @@ pub struct LoadTest {
     pub seed: u64,
 }
 
+fn parse_step(text: &str) -> Result<(u64, f64), &'static str> {
+    text.split_once('x')
+        .and_then(|(seconds, factor)| Some((seconds.parse().ok()?, factor.parse().ok()?)))
+        .filter(|(_, factor)| (0.001..=1000.0).contains(factor))
+        .ok_or("expected SECONDSxFACTOR with a FACTOR from 0.001 to 1000")
+}
+
 impl LoadTest {
     /// Runs the test, prints its timeline and measures, and returns the checker's report.
     pub fn run_and_check(&self) -> Report {
         let scenario = Scenario {
             peer_count: self.peers as usize,
-            machine_count: MAX_MACHINE_COUNT.min(self.peers as usize),
+            machine_count: self.machines.min(self.peers) as usize,
             replication: NetworkChoice::DEFAULT_REPLICATION,
             is_push_enabled: true,
             log_file_bytes: StoreOptions::default().log_file_bytes,
@@ -68,7 +94,7 @@ impl LoadTest {
             let run = LoadRun {
                 options: self,
                 cluster: Cluster::new(&simulation, &scenario),
-                metrics: Metrics::new(&simulation),
+                metrics: Metrics::new(&simulation, scenario.machine_count),
             };
             tokio::select! {
                 biased;
@@ -86,6 +112,16 @@ impl LoadTest {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    Load,
+    /// A multiple of the normal write rate.
+    Step(f64),
+    Failure,
+    Partition,
+    Healed,
+}
+
 struct LoadRun<'a> {
     options: &'a LoadTest,
     cluster: Cluster<'a>,
@@ -99,39 +135,97 @@ impl LoadRun<'_> {
             cluster,
             metrics,
         } = self;
+        if !options.unlimited_formation {
+            self.limit_capacity();
+        }
         let peers = &self.form_network().await;
         metrics.finish_phase("formation");
         for phase in ["settling", "idle"] {
             sleep(Duration::from_secs(options.idle_seconds) / 2).await;
             metrics.finish_phase(phase);
+            self.limit_capacity();
         }
-        let run_load = async {
-            let duration = Duration::from_secs(options.load_seconds);
-            tokio::join!(
-                self.send_requests(peers, duration),
-                self.restart_peers(peers, duration)
-            );
-            metrics.finish_phase("load");
-            let machines = Vec::from_iter(0..cluster.scenario.machine_count / 2);
-            cluster.partition_machines(&machines, Direction::Both);
-            let duration = Duration::from_secs(options.partition_seconds);
-            let finish_phase = async {
-                sleep(duration).await;
-                metrics.finish_phase("partition");
-            };
-            tokio::join!(self.send_requests(peers, duration), finish_phase);
-        };
         tokio::select! {
             biased;
-            () = run_load => {}
+            () = self.run_load_phases(peers) => {}
             () = Fault::SlowChurn.inject(cluster) => {}
         }
         println!(
-            "# the partition heals at {:.0?}",
+            "# the load ends at {:.0?}",
             cluster.simulation.get_elapsed_time()
         );
         convergence::run_convergence_phase(cluster).await;
         metrics.finish_phase("convergence");
+    }
+
+    fn limit_capacity(&self) {
+        let Some(capacity) = self.options.capacity else {
+            return;
+        };
+        let machine_count = self.cluster.scenario.machine_count;
+        let median = f64::from(capacity) * f64::from(self.options.peers) / machine_count as f64;
+        for machine in 0..machine_count {
+            // A low-discrepancy sequence gives both sides of the partition all speeds.
+            let exponent = (0.5 + machine as f64 * std::f64::consts::SQRT_2).fract() - 0.5;
+            self.cluster
+                .simulation
+                .network()
+                .set_machine_capacity(machine, median * exponent.exp2());
+        }
+    }
+
+    /// Runs the phases back to back. Requests that outlast their phase overlap the next one.
+    async fn run_load_phases(&self, peers: &[SimulatedPeer]) {
+        let Self {
+            options,
+            cluster,
+            metrics,
+        } = self;
+        let machine_count = cluster.scenario.machine_count;
+        let mut phases = vec![(Phase::Load, options.load_seconds)];
+        phases.extend(
+            options
+                .steps
+                .iter()
+                .map(|&(seconds, factor)| (Phase::Step(factor), seconds)),
+        );
+        phases.extend([
+            (Phase::Failure, options.failure_seconds),
+            (Phase::Partition, options.partition_seconds),
+            (Phase::Healed, options.healed_seconds),
+        ]);
+        phases.retain(|(_, seconds)| *seconds > 0);
+        let run_phase = async |index: usize| {
+            let start_seconds = phases[..index].iter().map(|(_, seconds)| seconds).sum();
+            sleep(Duration::from_secs(start_seconds)).await;
+            let (phase, duration) = (phases[index].0, Duration::from_secs(phases[index].1));
+            let inject_fault = async {
+                match phase {
+                    Phase::Load => self.restart_peers(peers, duration).await,
+                    Phase::Step(_) => {}
+                    Phase::Failure => (0..machine_count)
+                        .rev()
+                        .step_by(20)
+                        .for_each(|machine| cluster.simulation.cut_power(machine)),
+                    Phase::Partition => cluster
+                        .partition_machines(&Vec::from_iter(0..machine_count / 2), Direction::Both),
+                    Phase::Healed => cluster.heal_partitions(),
+                }
+            };
+            let finish_phase = async {
+                sleep(duration).await;
+                metrics.finish_phase(&format!("{phase:?}").to_lowercase());
+            };
+            let write_factor = if let Phase::Step(factor) = phase {
+                factor
+            } else {
+                1.0
+            };
+            tokio::join!(biased; inject_fault, self.send_requests(peers, duration, write_factor), finish_phase);
+        };
+        FuturesUnordered::from_iter((0..phases.len()).map(run_phase))
+            .collect::<()>()
+            .await;
     }
 
     async fn form_network(&self) -> Vec<SimulatedPeer> {
@@ -171,7 +265,7 @@ impl LoadRun<'_> {
     }
 
     /// Sends requests for `duration` and waits for their responses.
-    async fn send_requests(&self, peers: &[SimulatedPeer], duration: Duration) {
+    async fn send_requests(&self, peers: &[SimulatedPeer], duration: Duration, write_factor: f64) {
         let Self {
             cluster, metrics, ..
         } = self;
@@ -194,7 +288,11 @@ impl LoadRun<'_> {
             }
         };
         tokio::join!(
-            self.run_poisson_process(WRITES_PER_PEER_SECOND, duration, write_record),
+            self.run_poisson_process(
+                WRITES_PER_PEER_SECOND * write_factor,
+                duration,
+                write_record
+            ),
             self.run_poisson_process(READS_PER_PEER_SECOND, duration, read_record)
         );
     }

@@ -8,7 +8,7 @@ use lumen_core::{ChunkState, RING_LENGTH};
 use lumen_peer::PeerStatus;
 use tokio::time::{Instant, sleep};
 
-use crate::Simulation;
+use crate::{MessageCounts, Simulation, TRAFFIC_CLASS_NAMES};
 
 const ROW_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -66,22 +66,25 @@ struct Requests {
 #[derive(Default)]
 struct Baseline {
     time: Duration,
-    handshake_count: u64,
-    event_count: u64,
+    message_counts: [MessageCounts; TRAFFIC_CLASS_NAMES.len()],
+    /// Datagrams sent plus received, by machine.
+    datagram_counts: Vec<u64>,
     /// By peer index and process start.
     sent_bytes: BTreeMap<(usize, Instant), u64>,
 }
 
 pub(super) struct Metrics<'a> {
     simulation: &'a Simulation,
+    machine_count: usize,
     row_requests: RefCell<Requests>,
     phase_requests: RefCell<Requests>,
     baseline: RefCell<Baseline>,
 }
 
 impl<'a> Metrics<'a> {
-    pub fn new(simulation: &'a Simulation) -> Self {
+    pub fn new(simulation: &'a Simulation, machine_count: usize) -> Self {
         Self {
+            machine_count,
             simulation,
             row_requests: RefCell::default(),
             phase_requests: RefCell::default(),
@@ -99,13 +102,20 @@ impl<'a> Metrics<'a> {
         self.phase_requests.borrow_mut().reads.add_sample(latency);
     }
 
+    fn get_machine_loads(&self) -> impl Iterator<Item = (u64, Duration)> {
+        (0..self.machine_count).map(|machine| self.simulation.network().get_machine_load(machine))
+    }
+
     /// Prints the measures since the previous call. Bytes of processes that ended are left out.
     pub fn finish_phase(&self, name: &str) {
         let peers = self.simulation.get_online_peers();
         let current = Baseline {
             time: self.simulation.get_elapsed_time(),
-            handshake_count: self.simulation.network().get_handshake_count(),
-            event_count: self.simulation.network().get_event_count(),
+            message_counts: self.simulation.network().get_message_counts(),
+            datagram_counts: self
+                .get_machine_loads()
+                .map(|(datagram_count, _)| datagram_count)
+                .collect(),
             sent_bytes: BTreeMap::from_iter(peers.iter().map(|peer| {
                 (
                     (peer.index(), peer.process().started_at),
@@ -118,21 +128,43 @@ impl<'a> Metrics<'a> {
             byte_count.saturating_sub(previous.sent_bytes.get(process).copied().unwrap_or(0))
         });
         let seconds = (current.time - previous.time).as_secs_f64();
-        let [bytes, handshakes, events] = [
-            sent_bytes.sum(),
-            current.handshake_count - previous.handshake_count,
-            current.event_count - previous.event_count,
-        ]
-        .map(|total| total as f64 / seconds / peers.len() as f64);
-        println!(
-            "# {name}: {seconds:.0} s; per peer and second {bytes:.0} B sent, {handshakes:.3} handshakes, {events:.1} frames"
+        let peer_seconds = seconds * peers.len() as f64;
+        let previous_counts = previous.datagram_counts.iter().chain(std::iter::repeat(&0));
+        let mut machine_counts = Vec::from_iter(
+            current
+                .datagram_counts
+                .iter()
+                .zip(previous_counts)
+                .map(|(current, previous)| current - previous),
         );
+        machine_counts.sort_unstable();
+        let [p50, p90, maximum] = [50, 90, 100].map(|percent| {
+            machine_counts[(self.machine_count - 1) * percent / 100] as f64 / seconds
+        });
+        println!(
+            "# {name}: {seconds:.0} s; {:.0} B/s sent per peer; datagrams/s sent plus received per machine: p50 {p50:.0}, p90 {p90:.0}, max {maximum:.0}",
+            sent_bytes.sum::<u64>() as f64 / peer_seconds
+        );
+        let print_rates = |unit: &str, get_count: fn(&MessageCounts) -> u64| {
+            let (mut total_rate, mut text) = (0.0, String::new());
+            for (class, class_name) in TRAFFIC_CLASS_NAMES.iter().enumerate() {
+                let rate = (get_count(&current.message_counts[class])
+                    - get_count(&previous.message_counts[class])) as f64
+                    / peer_seconds;
+                total_rate += rate;
+                text += &format!(", {class_name} {rate:.3}");
+            }
+            println!("#   {unit}/s per peer: {total_rate:.3}{text}");
+        };
+        print_rates("datagrams", |counts| counts.datagram_count);
+        print_rates("frames", |counts| counts.frame_count);
+        print_rates("handshakes", |counts| counts.handshake_count);
         self.baseline.replace(current);
         let Requests {
             mut writes,
             mut reads,
         } = self.phase_requests.take();
-        if !writes.samples.is_empty() {
+        if writes.samples.len() + writes.failure_count > 0 {
             println!("# {name} writes: {}", writes.format_summary());
             println!("# {name} reads: {}", reads.format_summary());
         }
@@ -141,7 +173,7 @@ impl<'a> Metrics<'a> {
     /// Prints a row every 10 s. The first 12 columns are those of `lumen-bench check`.
     pub async fn print_timeline(&self) {
         println!(
-            "# time_s peers min_coverage mean_coverage saved unsaved p50_s p99_s answered unavailable p50_s p99_s wall_s"
+            "# time_s peers min_coverage mean_coverage saved unsaved p50_s p99_s answered unavailable p50_s p99_s wall_s queue_p50_s queue_max_s"
         );
         let started_at = std::time::Instant::now();
         loop {
@@ -153,13 +185,17 @@ impl<'a> Metrics<'a> {
                 mut writes,
                 mut reads,
             } = self.row_requests.take();
+            let mut backlogs = Vec::from_iter(self.get_machine_loads().map(|(_, backlog)| backlog));
+            backlogs.sort_unstable();
             println!(
-                "{:6} {:6} {min_coverage:3} {mean_coverage:5.1} {} {} {:6}",
+                "{:6} {:6} {min_coverage:3} {mean_coverage:5.1} {} {} {:6} {:6.2} {:6.2}",
                 self.simulation.get_elapsed_time().as_secs(),
                 peers.len(),
                 writes.format_columns(),
                 reads.format_columns(),
-                started_at.elapsed().as_secs()
+                started_at.elapsed().as_secs(),
+                backlogs[backlogs.len() / 2].as_secs_f64(),
+                backlogs[backlogs.len() - 1].as_secs_f64()
             );
         }
     }
