@@ -44,6 +44,11 @@ impl Stream {
             meter,
         }
     }
+
+    /// False for the request of an exchange.
+    pub fn has_connection(&self) -> bool {
+        self.meter.connection.is_some()
+    }
 }
 
 /// Measures a connection's transport bytes since a stream was requested, any handshake included.

@@ -81,9 +81,12 @@ impl<'a> Request<'a> {
             return None;
         }
         message.extend_from_slice(frame);
-        if (length..=MAX_PADDED_BYTES).contains(&padded_length) {
-            message.resize(padded_length, 0);
-        }
+        let padded_length = match padded_length {
+            ..=MAX_PADDED_BYTES => padded_length,
+            // This suffices if the response turns out to be small.
+            _ => FRAGMENT_BYTES / 2,
+        };
+        message.resize(length.max(padded_length), 0);
         Some(Self {
             network,
             address,

@@ -3,56 +3,49 @@
 use std::time::Duration;
 
 use lumen_core::PeerId;
-use lumen_net::{NetError, PeerAddress, Service, Stream};
-use tokio::time::timeout;
+use lumen_net::{NetError, PeerAddress, Service};
 
 use super::Membership;
-use super::message::{Contact, MAX_RESPONSE_BYTES, Request, Response};
+use super::message::{Contact, Request, Response};
 
 impl Membership {
     pub(super) fn is_connected(&self, peer_id: PeerId) -> bool {
         self.network.get_round_trip_time(&peer_id).is_some()
     }
 
-    /// Sends `request`, dialling if needed. A peer that fails leaves the routing table.
+    /// Whether a request to `address` starts with a handshake.
+    pub(super) fn needs_dial(&self, address: &PeerAddress) -> bool {
+        !self.network.has_datagram_path(address) && !self.is_connected(address.peer_id)
+    }
+
+    /// Sends `request`. The response also yields a clock sample, a round-trip time and a route. A
+    /// peer that fails leaves the routing table.
     pub(super) async fn send_request(
         &self,
         address: &PeerAddress,
         request: &Request,
         time_limit: Duration,
     ) -> Result<Response, NetError> {
-        let needs_dial = !self.is_connected(address.peer_id);
-        let exchange = Box::pin(async {
-            let stream = self
-                .network
-                .open_stream(address, Service::Membership)
-                .await?;
-            self.exchange_messages(stream, address, request).await
-        });
+        let needs_dial = self.needs_dial(address);
+        let is_first_contact = !self.network.is_recent_peer(&address.peer_id);
+        let (sent_at, known_length) =
+            self.update_state(|state| (state.now, state.view.known_range().length()));
+        let expected_bytes = request.estimate_response_bytes(address.peer_id, known_length);
         // Saturation must not look like the failure of the remote peer.
-        let result = timeout(time_limit + 4 * self.network.get_queuing_delay(), exchange)
-            .await
-            .unwrap_or(Err(NetError::Timeout));
+        let time_limit = time_limit + 4 * self.network.get_queuing_delay();
+        let result = (self.network)
+            .send_short_request(
+                address,
+                Service::Membership,
+                request,
+                expected_bytes,
+                time_limit,
+            )
+            .await;
         if is_remote_failure(&result) {
             self.update_state(|state| state.table.remove_route(address.peer_id.position()));
-        } else if result.is_ok() && needs_dial {
-            self.update_state(|state| state.contacts.add_reachable(address));
         }
-        result
-    }
-
-    /// Sends `request` on a stream to `address`. The response also yields a clock sample, a
-    /// round-trip time and a route.
-    pub(super) async fn exchange_messages(
-        &self,
-        mut stream: Stream,
-        address: &PeerAddress,
-        request: &Request,
-    ) -> Result<Response, NetError> {
-        let sent_at = self.update_state(|state| state.now);
-        stream.sender.send_message(request).await?;
-        drop(stream.sender);
-        let response: Response = stream.receiver.receive_message(MAX_RESPONSE_BYTES).await?;
+        let response: Response = result?;
         self.update_state(|state| {
             state.add_clock_sample(address.peer_id, response.machine, response.clock, sent_at);
             if !address.socket_addresses.is_empty() || !address.relay_urls.is_empty() {
@@ -61,11 +54,16 @@ impl Membership {
                     age_seconds: 0,
                 });
             }
+            if is_first_contact {
+                state.contacts.add_reachable(address);
+            }
             state.last_message_at = state.now;
         });
-        self.network.record_response_time(sent_at.elapsed());
-        let mut average = self.round_trip_time.lock();
-        *average = (*average * 7 + sent_at.elapsed()) / 8;
+        if !needs_dial {
+            self.network.record_response_time(sent_at.elapsed());
+            let mut average = self.round_trip_time.lock();
+            *average = (*average * 7 + sent_at.elapsed()) / 8;
+        }
         Ok(response)
     }
 }

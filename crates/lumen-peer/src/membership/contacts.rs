@@ -18,7 +18,7 @@ const MAX_PUBLIC_CONTACTS: usize = 8;
 const MAX_LOST_CONTACTS: usize = 24;
 const MAX_RELAYS: usize = 8;
 /// The nearest remembered neighbors are dialled first: they are the likely sources of a catch-up.
-const FIRST_NEIGHBOR_SEEDS: usize = 20;
+const FIRST_NEIGHBOR_SEEDS: usize = 26;
 const FIRST_TICKET_SEEDS: usize = 4;
 const FIRST_DISTANT_SEEDS: usize = 2;
 /// The seeds that discovery dials at the same time.
@@ -147,6 +147,11 @@ impl Contacts {
         self.prefer_relays(neighbors.iter().flat_map(|address| &address.relay_urls));
         prepend_addresses(&mut self.neighbors, neighbors, MAX_NEIGHBOR_CONTACTS);
         prepend_addresses(&mut self.distant, distant, MAX_DISTANT_CONTACTS);
+    }
+
+    /// Whether `peer_id` is one of the nearest remembered neighbors.
+    pub fn is_likely_source(&self, peer_id: PeerId) -> bool {
+        (self.neighbors.iter().take(FIRST_NEIGHBOR_SEEDS)).any(|address| address.peer_id == peer_id)
     }
 
     /// Every contact, in the order in which discovery dials them.

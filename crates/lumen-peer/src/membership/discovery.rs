@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress, Service};
+use lumen_net::{PeerAddress, Service};
+use rand::RngExt;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -95,14 +97,17 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
         responder_ids.clear();
         if failure_count % SEARCHES_PER_REBIND == 0
             && !membership.network.is_paused()
-            && membership.network.get_connected_peers().is_empty()
+            && membership.network.get_recent_peers().is_empty()
         {
             membership.network.transport().rebind().await;
         }
         repair_contacts(membership).await;
         sleep(MIN_RETRY_DELAY).await;
+        let jitter = membership
+            .environment
+            .with_rng(|rng| rng.random_range(0.5..1.0));
         let _ = timeout(
-            delay.min(MAX_RETRY_DELAY),
+            delay.min(MAX_RETRY_DELAY).mul_f64(jitter),
             membership.request_signal.notified(),
         )
         .await;
@@ -158,8 +163,15 @@ async fn search_range(
     if known_range.is_empty() || failure_count > 0 {
         seeds = membership.update_state(|state| state.contacts.list_seeds());
     }
+    if membership.update_state(|state| state.contacts.neighbors.is_empty()) {
+        // All new peers share the contacts of a ticket. Each asks the one nearest to its own
+        // position, and others only as hedges.
+        for address in seeds.drain(..) {
+            search.add_candidate(address);
+        }
+    }
     if let Some(answer) = search
-        .find_answer_with_seeds(dial_seeds(membership, seeds))
+        .find_answer_with_seeds(contact_seeds(membership, seeds))
         .await
     {
         responder_ids.insert(0, answer.responder_id);
@@ -190,46 +202,52 @@ fn find_unclaimed_range(
         })
 }
 
-/// Dials `seeds` in batches and yields each one as its connection opens, so that no query waits for
-/// an offline peer. Dropping the stream cancels the batches that have not started.
-fn dial_seeds(
+/// Contacts `seeds` in batches and yields each one as it responds, so that no query waits for an
+/// offline peer. Dropping the stream cancels the batches that have not started.
+fn contact_seeds(
     membership: &Arc<Membership>,
     seeds: Vec<PeerAddress>,
 ) -> impl Stream<Item = PeerAddress> {
-    let dials = FuturesUnordered::new();
+    let contacts = FuturesUnordered::new();
     for (index, address) in seeds.into_iter().enumerate() {
-        dials.push(async move {
+        contacts.push(async move {
             if index >= SEED_BATCH_SIZE {
                 sleep(SEED_BATCH_INTERVAL * (index / SEED_BATCH_SIZE) as u32).await;
             }
             let (sender, receiver) = oneshot::channel();
-            let dial = timeout(
+            let contact = timeout(
                 QUERY_TIMEOUT,
-                dial_seed(membership.clone(), address, sender),
+                contact_seed(membership.clone(), address, sender),
             );
             membership
                 .environment
                 .executor
-                .spawn_detached(async move { drop(dial.await) });
+                .spawn_detached(async move { drop(contact.await) });
             receiver.await.ok()
         });
     }
-    dials.filter_map(std::future::ready)
+    contacts.filter_map(std::future::ready)
 }
 
-/// Reports the open connection through `connected`, then takes a clock sample.
-async fn dial_seed(
+/// Takes a clock sample, and reports the first sign of life through `reachable`. A likely source of
+/// the catch-up is also dialed, which saves the catch-up a round trip.
+async fn contact_seed(
     membership: Arc<Membership>,
     address: PeerAddress,
-    connected: oneshot::Sender<PeerAddress>,
-) -> Result<(), NetError> {
-    let stream = membership
-        .network
-        .open_stream(&address, Service::Membership)
-        .await?;
-    let _ = connected.send(address.clone());
-    membership
-        .exchange_messages(stream, &address, &Request::Ping)
-        .await?;
-    Ok(())
+    reachable: oneshot::Sender<PeerAddress>,
+) {
+    let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
+    let mut attempts = vec![ping.map_ok(drop).boxed()];
+    if membership.update_state(|state| {
+        !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
+    }) {
+        let dial = membership
+            .network
+            .open_stream(&address, Service::Membership);
+        attempts.push(dial.map_ok(drop).boxed());
+    }
+    if let Ok(((), remaining)) = select_ok(attempts).await {
+        let _ = reachable.send(address.clone());
+        futures::future::join_all(remaining).await;
+    }
 }

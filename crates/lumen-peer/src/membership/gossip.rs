@@ -92,11 +92,12 @@ async fn probe_link(membership: Arc<Membership>, peer_id: PeerId) {
     let (address, started_at) =
         membership.update_state(|state| (get_link_address(state, peer_id), state.now));
     let is_silent = |state: &mut State| !state.links.was_heard_since(peer_id, started_at);
-    let was_connected = membership.is_connected(peer_id);
+    let was_reachable = membership.network.is_recent_peer(&peer_id);
+    let uses_connection = !membership.network.has_datagram_path(&address);
     let mut result = send_heartbeat(&membership, &address).await;
-    if was_connected && is_remote_failure(&result) && membership.update_state(is_silent) {
+    if was_reachable && is_remote_failure(&result) && membership.update_state(is_silent) {
         // The connection may lead to an earlier process of the peer.
-        if matches!(result, Err(NetError::Timeout)) {
+        if uses_connection && matches!(result, Err(NetError::Timeout)) {
             membership.network.disconnect_peer(&peer_id);
         }
         result = send_heartbeat(&membership, &address).await;
@@ -131,7 +132,9 @@ async fn send_heartbeat(
     let Reply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
     };
-    membership.network.retain_connections(&address.peer_id);
+    if !membership.network.has_datagram_path(address) {
+        membership.network.retain_connections(&address.peer_id);
+    }
     Ok(membership.update_state(|state| {
         state
             .links
@@ -196,25 +199,12 @@ async fn push_to_link(membership: Arc<Membership>, link_id: PeerId, subject_ids:
     membership.update_state(|state| state.links.finish_push(link_id));
 }
 
-/// Sends one push, and waits until the remote side has applied it and closed the stream.
 pub(super) async fn push_entries(
     membership: &Membership,
     address: &PeerAddress,
     entries: Vec<Entry>,
 ) -> Result<(), NetError> {
-    let push = async {
-        let mut stream = membership
-            .network
-            .open_stream(address, Service::Membership)
-            .await?;
-        stream.sender.send_message(&Request::Push(entries)).await?;
-        drop(stream.sender);
-        match stream.receiver.receive_frame(0).await {
-            Ok(_) | Err(NetError::Closed) => Ok(()),
-            Err(error) => Err(error),
-        }
-    };
-    timeout(HEARTBEAT_TIMEOUT, push)
+    (membership.network)
+        .send_notification(address, Service::Membership, &Request::Push(entries))
         .await
-        .map_err(|_| NetError::Timeout)?
 }

@@ -204,7 +204,6 @@ impl Membership {
         let create_error =
             || NetError::Unreachable(format!("no reachable peer knows address {target:08x}"));
         let answer = search.find_answer().await.ok_or_else(create_error)?;
-        let records = answer.entries.into_iter().map(|entry| entry.signed.record);
-        Ok((answer.range, records.collect()))
+        Ok((answer.range, answer.records))
     }
 }

@@ -70,10 +70,10 @@ pub(super) async fn run_merge_loop(
 fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
     let is_partition_suspected = membership.get_neighborhood().is_partition_suspected;
     let environment = &membership.environment;
-    let connected_ids = membership.network.get_connected_peers();
+    let recent_ids = membership.network.get_recent_peers();
     membership.update_state(|state| {
-        // A connected peer that belongs in the view but is absent from it may be in another ring.
-        let unlisted_ids = connected_ids
+        // A recent peer that belongs in the view but is absent from it may be in another ring.
+        let unlisted_ids = recent_ids
             .into_iter()
             .filter(|peer_id| state.is_unlisted(*peer_id));
         let unlisted_ids =

@@ -1,15 +1,21 @@
 //! The messages of the membership service, documented in docs/protocol/membership.md.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use lumen_core::{Address, AddressRange, Timestamp};
+use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
-use super::record::{Fingerprint, MachineHash, SignedRecord};
+use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
+use super::routing::get_ring_distance;
 
 pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
-pub(super) const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// Typical upper bounds on responses, when peers have one IPv4 address.
+const REFERRAL_BYTES: usize = 900;
+const DIFFERENCE_BYTES: usize = 2400;
+const PEER_LIST_BYTES: usize = 3840;
+const VIEW_BYTES: usize = 20_000;
 /// The most entries in one push. That many records of maximal size fit in a request.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;
 
@@ -63,11 +69,31 @@ pub(super) enum Request {
     },
     /// Changed entries. Not answered.
     Push(Vec<Entry>),
-    /// Answered by [`Reply::Found`] if the target is in the responder's known range, otherwise by
-    /// [`Reply::Referral`].
+    /// Answered by [`Reply::Holders`] or [`Reply::Found`] if the target is in the responder's known
+    /// range, otherwise by [`Reply::Referral`].
     Query(Query),
     /// Asks for contacts spread over a range. Answered by [`Reply::Sample`].
     Sample(AddressRange),
+}
+
+impl Request {
+    /// The likely size of the response of `responder_id`, whose known range is assumed to have the
+    /// own `known_length`.
+    pub fn estimate_response_bytes(&self, responder_id: PeerId, known_length: u64) -> usize {
+        match self {
+            Self::Ping | Self::Heartbeat { .. } | Self::Push(_) => 0,
+            Self::Compare { .. } => DIFFERENCE_BYTES,
+            Self::Sample(_) => PEER_LIST_BYTES,
+            Self::Query(Query { target, scope }) => {
+                let distance = get_ring_distance(responder_id.position(), *target);
+                match scope {
+                    _ if (1..u64::from(distance)).contains(&known_length) => REFERRAL_BYTES,
+                    Scope::Holders => PEER_LIST_BYTES,
+                    Scope::View { .. } => VIEW_BYTES,
+                }
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +125,12 @@ pub(super) enum Reply {
         contacts: Vec<Contact>,
     },
     Sample(Vec<Contact>),
+    /// Answers [`Scope::Holders`]. The records enter no view, and their signatures would prove
+    /// nothing: a responder can omit any peer, and sign records of peers that it invents.
+    Holders {
+        range: AddressRange,
+        records: Vec<Arc<PeerRecord>>,
+    },
 }
 
 pub(super) fn create_unexpected_reply_error() -> lumen_net::NetError {

@@ -228,7 +228,7 @@ impl Membership {
         );
         let request = request.await.map_err(|_| NetError::Timeout)??;
         self.request_signal.notify_waiters();
-        if matches!(request, message::Request::Heartbeat { .. }) {
+        if matches!(request, message::Request::Heartbeat { .. }) && stream.has_connection() {
             self.network.retain_connections(&stream.remote_id);
         }
         let response = self.update_state(|state| {
@@ -353,7 +353,7 @@ impl Membership {
         self.update_state(State::restart_discovery);
     }
 
-    /// Stores the contacts and tells connected neighbors that this peer goes offline, within a second.
+    /// Stores the contacts and tells the links that this peer goes offline, within a second.
     pub async fn announce_departure(&self) {
         self.tasks.lock().clear();
         let (entry, link_ids) = self.update_state(|state| {
@@ -361,10 +361,10 @@ impl Membership {
             state.update_own_record(|_| {});
             (state.own.to_entry(state.now), state.links.list_peers())
         });
-        let connected_ids = link_ids
+        let reachable_ids = link_ids
             .into_iter()
-            .filter(|peer_id| self.is_connected(*peer_id));
-        let addresses: Vec<_> = connected_ids
+            .filter(|peer_id| self.network.is_recent_peer(peer_id));
+        let addresses: Vec<_> = reachable_ids
             .map(record::create_connected_address)
             .collect();
         let pushes = join_all(

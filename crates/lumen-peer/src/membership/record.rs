@@ -39,6 +39,13 @@ impl PeerRecord {
     pub fn position(&self) -> Address {
         self.address.peer_id.position()
     }
+
+    /// Whether every field is within its bound.
+    pub(super) fn is_bounded(&self) -> bool {
+        is_address_bounded(&self.address)
+            && (1..=PeerConfig::MAX_MACHINE_ID_BYTES).contains(&self.machine_id.len())
+            && self.slice.chunks().len() <= MAX_CHUNKS
+    }
 }
 
 /// A 64-bit hash of a machine ID.
@@ -76,9 +83,7 @@ impl SignedRecord {
     /// Checks the bound of every field, and the signature.
     pub fn verify_record(&self) -> Result<(), NetError> {
         let record = &self.record;
-        let is_valid = is_address_bounded(&record.address)
-            && (1..=PeerConfig::MAX_MACHINE_ID_BYTES).contains(&record.machine_id.len())
-            && record.slice.chunks().len() <= MAX_CHUNKS
+        let is_valid = record.is_bounded()
             && record.peer_id().public_key().verify_message(
                 SIGNATURE_CONTEXT,
                 &encode_record(record, self.has_departed),

@@ -1,19 +1,21 @@
 //! The iterative search for a peer whose known range contains an address.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FusedStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::PeerAddress;
+use rand::RngExt;
 use tokio::time::sleep;
 
-use super::Membership;
 use super::message::{Entry, Query, Reply, Request, Response, Scope};
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
 use super::view::MAX_MEMBERS;
+use super::{Membership, PeerRecord};
 
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_PARALLEL_QUERIES: usize = 12;
@@ -21,14 +23,19 @@ const MAX_PARALLEL_QUERIES: usize = 12;
 const INITIAL_ROUTE_COUNT: usize = 16;
 /// A query on a new connection takes 2.2 round trips. After 3, a further peer is asked.
 const HEDGE_ROUND_TRIPS: u32 = 3;
+/// A hedge that saturation causes adds to the saturation.
+const HEDGE_QUEUING_DELAYS: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
-/// The reply of a peer whose known range contains the target. Every record is verified.
+/// The reply of a peer whose known range contains the target.
 pub(super) struct Answer {
     pub responder_id: PeerId,
     pub range: AddressRange,
+    /// The verified answer to [`Scope::View`].
     pub entries: Vec<Entry>,
+    /// The unsigned answer to [`Scope::Holders`].
+    pub records: Vec<Arc<PeerRecord>>,
 }
 
 /// A peer that responded without knowing the target. Its record is not verified.
@@ -58,9 +65,13 @@ impl<'a> Search<'a> {
     pub fn new(membership: &'a Membership, query: Query, max_query_count: usize) -> Self {
         let (own_id, known_length) = membership
             .update_state(|state| (state.own.peer_id(), state.view.known_range().length()));
-        // Holders precede their addresses. If one answers, the caller reuses its connection.
+        // Holders precede their addresses. If one answers, the caller reuses its key or connection.
+        // The random offset spreads the look-ups of a hot key.
         let offset = match query.scope {
-            Scope::Holders => (known_length / 10) as u32,
+            Scope::Holders => membership
+                .environment
+                .with_rng(|rng| rng.random_range(0..=known_length / 6))
+                as u32,
             Scope::View { .. } => 0,
         };
         Self {
@@ -88,14 +99,14 @@ impl<'a> Search<'a> {
             let distance = get_ring_distance(peer_id.position(), self.preferred_position);
             let rank = rank_candidate(
                 distance,
-                self.membership.is_connected(peer_id),
+                !self.membership.needs_dial(&address),
                 self.known_length,
             );
             self.candidates.insert((rank, peer_id), address);
         }
     }
 
-    /// Adds the nearest routes and every connected peer.
+    /// Adds the nearest routes and every recent peer.
     pub fn add_local_candidates(&mut self) {
         let addresses: Vec<_> = self.membership.update_state(|state| {
             let routes = select_nearest(
@@ -108,10 +119,10 @@ impl<'a> Search<'a> {
                 .map(|route| route.address.clone())
                 .collect()
         });
-        let connected_ids = self.membership.network.get_connected_peers();
+        let recent_ids = self.membership.network.get_recent_peers();
         for address in addresses
             .into_iter()
-            .chain(connected_ids.into_iter().map(create_connected_address))
+            .chain(recent_ids.into_iter().map(create_connected_address))
         {
             self.add_candidate(address);
         }
@@ -162,8 +173,9 @@ impl<'a> Search<'a> {
                 return None;
             }
             let round_trip_time = *membership.round_trip_time.lock();
-            let hedge_delay =
-                (round_trip_time * HEDGE_ROUND_TRIPS).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
+            let hedge_delay = (round_trip_time * HEDGE_ROUND_TRIPS)
+                .clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+                + HEDGE_QUEUING_DELAYS * membership.network.get_queuing_delay();
             let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
             tokio::select! {
                 biased;
@@ -184,8 +196,20 @@ impl<'a> Search<'a> {
     }
 
     fn handle_response(&mut self, responder_id: PeerId, response: Response) -> Option<Answer> {
+        let expects_holders = matches!(self.query.scope, Scope::Holders);
         match response.reply {
-            Reply::Found { range, entries } => {
+            Reply::Holders { range, records } if expects_holders => {
+                let is_valid = range.contains(self.query.target)
+                    && records.len() <= MAX_MEMBERS + 1
+                    && records.iter().all(|record| record.is_bounded());
+                return is_valid.then_some(Answer {
+                    responder_id,
+                    range,
+                    entries: Vec::new(),
+                    records,
+                });
+            }
+            Reply::Found { range, entries } if !expects_holders => {
                 let is_valid = range.contains(self.query.target)
                     && entries.len() <= MAX_MEMBERS + 1
                     && entries
@@ -195,6 +219,7 @@ impl<'a> Search<'a> {
                     responder_id,
                     range,
                     entries,
+                    records: Vec::new(),
                 });
             }
             Reply::Referral {

@@ -14,8 +14,10 @@ use super::routing::{
 use super::state::{Source, State};
 
 /// The range of a holders reply extends this fraction of the known range to each side of the
-/// target. The reply then has about 35 records and fits in the initial congestion window.
+/// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
+/// The range is shortened if the reply then has at most this many records, which fit in 3 datagrams.
+const MAX_PREFERRED_HOLDERS: usize = 44;
 
 /// Applies `request` and returns its reply, if it has one.
 pub(super) fn handle_request(
@@ -79,20 +81,37 @@ fn answer_query(state: &State, query: Query) -> Reply {
             contacts: convert_routes(state, routes),
         };
     }
-    let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
-    let (range, excluded_range) = match query.scope {
-        Scope::Holders => (
-            restrict_to_radius(known_range, query.target, radius),
-            AddressRange::EMPTY,
-        ),
-        Scope::View { excluded_range } => (known_range, excluded_range),
-    };
-    let entries = state
-        .iter_online()
-        .filter(|member| member.is_relevant_to(range) && !member.is_relevant_to(excluded_range))
-        .map(|member| member.to_entry(state.now))
-        .collect();
-    Reply::Found { range, entries }
+    match query.scope {
+        Scope::Holders => {
+            let radius = known_range.length() / HOLDERS_RADIUS_DIVISOR;
+            let list_holders = |radius| {
+                let range = restrict_to_radius(known_range, query.target, radius);
+                let members = state
+                    .iter_online()
+                    .filter(|member| member.is_relevant_to(range));
+                (
+                    range,
+                    Vec::from_iter(members.map(|member| member.signed.record.clone())),
+                )
+            };
+            let (range, records) = [radius, radius / 2, radius / 4]
+                .into_iter()
+                .map(list_holders)
+                .find(|(_, records)| records.len() <= MAX_PREFERRED_HOLDERS)
+                .unwrap_or_else(|| list_holders(radius));
+            Reply::Holders { range, records }
+        }
+        Scope::View { excluded_range } => Reply::Found {
+            range: known_range,
+            entries: state
+                .iter_online()
+                .filter(|member| {
+                    member.is_relevant_to(known_range) && !member.is_relevant_to(excluded_range)
+                })
+                .map(|member| member.to_entry(state.now))
+                .collect(),
+        },
+    }
 }
 
 /// The part of `range` within `radius` of `center`, which `range` contains.
