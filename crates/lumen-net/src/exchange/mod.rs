@@ -98,7 +98,10 @@ impl Exchanges {
         if u128::from_le_bytes(packet.proof) != u128::from_le_bytes(expected_proof) {
             return;
         }
-        self.paths.lock().record_arrival(remote_id, source);
+        let is_reply = matches!(packet.body, Body::Reply(_));
+        self.paths
+            .lock()
+            .record_arrival(remote_id, source, is_reply);
         let key = ExchangeKey {
             remote_id,
             exchange_id: packet.exchange_id,

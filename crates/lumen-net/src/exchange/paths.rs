@@ -14,6 +14,8 @@ const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
 /// How long streams replace datagrams to a peer that answered only on a stream.
 const BLOCKED_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_PATHS: usize = 4096;
+/// After a blocked path, streams start at once until this many new peers have answered in datagrams.
+const CONFIRMATION_COUNT: u8 = 8;
 const MAX_DESTINATIONS: usize = 8;
 
 enum Path {
@@ -26,27 +28,35 @@ enum Path {
     Blocked,
 }
 
-/// Each path with the time at which it expires.
 #[derive(Default)]
-pub(super) struct PathTable(BTreeMap<PeerId, (Path, Instant)>);
+pub(super) struct PathTable {
+    /// Each path with the time at which it expires.
+    paths: BTreeMap<PeerId, (Path, Instant)>,
+    /// How many new peers must still answer in datagrams until blocking counts as unlikely.
+    remaining_confirmation_count: u8,
+}
 
 impl PathTable {
     fn get_path(&self, peer_id: &PeerId) -> Option<&Path> {
-        self.0.get(peer_id).map(|(path, _)| path)
+        self.paths.get(peer_id).map(|(path, _)| path)
     }
 
     fn insert_path(&mut self, peer_id: PeerId, path: Path, lifetime: Duration) {
-        if self.0.len() < MAX_PATHS || self.0.contains_key(&peer_id) {
-            self.0.insert(peer_id, (path, Instant::now() + lifetime));
+        if self.paths.len() < MAX_PATHS || self.paths.contains_key(&peer_id) {
+            self.paths
+                .insert(peer_id, (path, Instant::now() + lifetime));
         }
     }
 
     pub fn expire_paths(&mut self) {
         let now = Instant::now();
-        self.0.retain(|_, (_, expires_at)| now < *expires_at);
+        self.paths.retain(|_, (_, expires_at)| now < *expires_at);
     }
 
-    pub fn record_arrival(&mut self, peer_id: PeerId, source: SocketAddr) {
+    pub fn record_arrival(&mut self, peer_id: PeerId, source: SocketAddr, is_reply: bool) {
+        if is_reply && self.get_source(&peer_id).is_none() {
+            self.remaining_confirmation_count = self.remaining_confirmation_count.saturating_sub(1);
+        }
         let path = Path::Open {
             source,
             response_time: self.get_response_time(&peer_id),
@@ -55,13 +65,19 @@ impl PathTable {
     }
 
     pub fn record_response_time(&mut self, peer_id: &PeerId, sample: Duration) {
-        if let Some((Path::Open { response_time, .. }, _)) = self.0.get_mut(peer_id) {
+        if let Some((Path::Open { response_time, .. }, _)) = self.paths.get_mut(peer_id) {
             *response_time = (*response_time + sample) / 2;
         }
     }
 
     pub fn mark_blocked(&mut self, peer_id: PeerId) {
         self.insert_path(peer_id, Path::Blocked, BLOCKED_LIFETIME);
+        self.remaining_confirmation_count = CONFIRMATION_COUNT;
+    }
+
+    /// Whether a new peer is likely enough to be blocked that a stream should start at once.
+    pub fn is_blocking_likely(&self) -> bool {
+        self.remaining_confirmation_count > 0
     }
 
     /// The address from which a datagram of `peer_id` recently arrived.
@@ -81,7 +97,7 @@ impl PathTable {
 
     /// The peers from which a datagram recently arrived.
     pub fn iter_senders(&self) -> impl Iterator<Item = PeerId> {
-        (self.0.iter())
+        (self.paths.iter())
             .filter(|(_, (path, _))| matches!(path, Path::Open { .. }))
             .map(|(peer_id, _)| *peer_id)
     }

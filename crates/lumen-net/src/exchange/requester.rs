@@ -146,7 +146,9 @@ impl<'a> Request<'a> {
         let mut timer = pin!(sleep(delay));
         let mut retransmission_count = 0;
         let mut stream_request = pin!(stream_request);
-        let (mut has_reply, mut uses_stream) = (false, false);
+        let mut has_reply = false;
+        let mut uses_stream =
+            !exchanges.is_recent_sender(&peer_id) && exchanges.paths.lock().is_blocking_likely();
         let mut reassembly = Reassembly::default();
         let mut response_origin = None;
         let request_fragments = |(source, token), missing| {

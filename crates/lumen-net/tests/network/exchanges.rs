@@ -104,9 +104,14 @@ async fn handler_runs_once_whichever_datagram_is_lost() {
 async fn blocked_datagram_port_delays_only_the_first_request() {
     let switch = Switch::new();
     switch.drop_datagrams(0..usize::MAX);
-    let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-    let client = switch.start_peer(2);
-    for max_duration in [Duration::from_millis(1800), 2 * LATENCY] {
+    let [first, second] =
+        [1, 2].map(|number| serve_bytes(switch.start_peer(number), Duration::ZERO).0);
+    let client = switch.start_peer(3);
+    for (address, max_duration) in [
+        (first.clone(), Duration::from_millis(1800)),
+        (first, 2 * LATENCY),
+        (second, 4 * LATENCY),
+    ] {
         let request = request_bytes(&client, &address, [10, 0, 10]);
         assert_eq!(timeout(max_duration, request).await, Ok(Ok(())));
         assert!(!client.has_datagram_path(&address));
