@@ -8,17 +8,15 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RING_LENGTH, Slice, VerifiedRecord};
+use lumen_core::{Address, IdPrefix, VerifiedRecord};
 use lumen_fuzz::{
     SEPARATOR, append_checksum, create_records, split_parts, write_file, write_seeds,
 };
 use lumen_net::{
-    FrameReceiver, FrameSender, MAX_FRAME_BYTES, Network, NetworkOptions, PeerAddress, Service,
-    Stream, Ticket,
+    FrameReceiver, FrameSender, MAX_FRAME_BYTES, Network, PeerAddress, Service, Stream,
 };
-use lumen_peer::membership::{Membership, MembershipConfig};
 use lumen_peer::reads::ListQuery;
-use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{MockPeer, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -68,11 +66,20 @@ impl Fixture {
             .store()
             .append_records(&RECORDS[..2], Origin::Replica)
             .unwrap();
-        let (ticket, interceptor) = (peer.peer().create_ticket(), Arc::default());
+        let (ticket, interceptor) = (
+            peer.peer().create_ticket(),
+            Arc::<OnceLock<Interceptor>>::default(),
+        );
         let mut networks = Vec::new();
-        for _ in 0..mock_count {
-            networks
-                .push(Self::start_mock(simulation, ticket.clone(), Arc::clone(&interceptor)).await);
+        for index in 0..mock_count {
+            let (mock, interceptor) = (MockPeer::start(simulation), interceptor.clone());
+            let intercept_stream = move |stream| match interceptor.get() {
+                Some(intercept_stream) => intercept_stream(stream),
+                None => Some(stream),
+            };
+            mock.join_ring(simulation, &format!("mock-{index}"), intercept_stream)
+                .await;
+            networks.push(mock.network);
         }
         sleep(STEP_DURATION).await;
         Self {
@@ -81,53 +88,6 @@ impl Fixture {
             mock_network: networks.remove(0),
             interceptor,
         }
-    }
-
-    async fn start_mock(
-        simulation: &Simulation,
-        ticket: Ticket,
-        interceptor: Arc<OnceLock<Interceptor>>,
-    ) -> Arc<Network> {
-        let (peer_key, machine) = (simulation.create_key(), simulation.allocate_machine());
-        let process = simulation.create_process("mock", machine);
-        let transport = process.bind_transport(peer_key.peer_id());
-        let network = Network::start(
-            transport,
-            process.executor(),
-            ticket.secret,
-            NetworkOptions::default(),
-        );
-        let config = MembershipConfig {
-            peer_key,
-            machine_id: format!("mock-{machine}").into(),
-            secret: ticket.secret,
-            replication: ticket.replication,
-            is_founder: false,
-            tickets: vec![ticket],
-        };
-        let environment = process.create_environment(simulation.create_disk().mount());
-        let membership = Membership::start(config, environment, network.clone())
-            .await
-            .unwrap();
-        membership.advertise_slice(
-            Slice::with_state(AddressRange::FULL, ChunkState::Complete),
-            RING_LENGTH,
-        );
-        let listener = network.clone();
-        tokio::spawn(async move {
-            while let Some(stream) = listener.accept_stream().await {
-                let stream = match interceptor.get() {
-                    Some(intercept_stream) => intercept_stream(stream),
-                    None => Some(stream),
-                };
-                if let Some(stream) = stream.filter(|stream| stream.service == Service::Membership)
-                {
-                    let membership = membership.clone();
-                    tokio::spawn(async move { membership.handle_stream(stream).await });
-                }
-            }
-        });
-        network
     }
 
     async fn apply_input(&self, mode: u8, index: usize, content: &[u8]) {

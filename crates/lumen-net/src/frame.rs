@@ -2,6 +2,7 @@
 
 use std::future::Future;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::header::{PROOF_BYTES, Proof};
 use crate::pooled_connection::StreamLease;
 use crate::rate_limit::Throttle;
+use crate::stream_activity::StreamActivity;
 use crate::{NetError, StreamWriter};
 
 /// The largest frame.
@@ -27,13 +29,24 @@ const COALESCED_BYTES: usize = 4096;
 /// The first allocation for a frame, which then doubles as bytes arrive.
 const INITIAL_BUFFER_BYTES: usize = 16 << 10;
 
+fn get_activity(lease: &Option<Arc<StreamLease>>) -> Option<&Arc<StreamActivity>> {
+    lease.as_ref()?.activity.as_ref()
+}
+
 async fn await_progress(
+    lease: &Option<Arc<StreamLease>>,
     operation: impl Future<Output = io::Result<usize>>,
 ) -> Result<usize, NetError> {
-    match tokio::time::timeout(STALL_TIMEOUT, operation).await {
-        Ok(Ok(0) | Err(_)) => Err(NetError::Closed),
-        Ok(Ok(byte_count)) => Ok(byte_count),
-        Err(_) => Err(NetError::Timeout),
+    let transfer = pin!(async {
+        match tokio::time::timeout(STALL_TIMEOUT, operation).await {
+            Ok(Ok(0) | Err(_)) => Err(NetError::Closed),
+            Ok(Ok(byte_count)) => Ok(byte_count),
+            Err(_) => Err(NetError::Timeout),
+        }
+    });
+    match get_activity(lease) {
+        Some(activity) => activity.run_transfer(transfer).await,
+        None => transfer.await,
     }
 }
 
@@ -91,7 +104,7 @@ impl FrameSender {
         {
             self.throttle.charge_bytes(chunk.len()).await;
             while !chunk.is_empty() {
-                chunk = &chunk[await_progress(self.writer.write(chunk)).await?..];
+                chunk = &chunk[await_progress(&self.lease, self.writer.write(chunk)).await?..];
                 if let Some(lease) = &self.lease {
                     lease.record_write();
                 }
@@ -204,6 +217,10 @@ impl FrameReceiver {
         )?)
     }
 
+    pub(crate) fn get_activity(&self) -> Option<&Arc<StreamActivity>> {
+        get_activity(&self.lease)
+    }
+
     /// Returns the bytes of the completed element.
     fn start_element(&mut self, element: Element) -> Vec<u8> {
         self.element = element;
@@ -223,7 +240,8 @@ impl FrameReceiver {
         }
         let mut destination =
             (&mut self.buffer).limit(max_bytes.min(self.throttle.get_grant_bytes()));
-        self.uncharged_bytes += await_progress(self.reader.read_buf(&mut destination)).await?;
+        self.uncharged_bytes +=
+            await_progress(&self.lease, self.reader.read_buf(&mut destination)).await?;
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! One connection's authentication state and the accounting of its streams.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use lumen_core::PeerId;
 use parking_lot::Mutex;
@@ -10,53 +10,24 @@ use tokio::time::{Instant, timeout};
 
 use crate::frame::STALL_TIMEOUT;
 use crate::header::{Proof, StreamHeader, StreamKind};
-use crate::{ByteStream, Connection, FrameReceiver, FrameSender, NetError, NetworkSecret};
+use crate::stream_activity::StreamActivity;
+use crate::{
+    ByteStream, Connection, FairQuota, FrameReceiver, FrameSender, NetError, NetworkSecret,
+    Reservation,
+};
 
 /// Bounds on incomplete frames of incoming streams, beyond each frame's first allocation. Outgoing
 /// streams are exempt: their callers bound them, and no remote peer can then make them fail.
-const MAX_BUFFERED_BYTES_PER_CONNECTION: usize = 16 << 20;
+const MAX_BUFFERED_BYTES_PER_PEER: usize = 16 << 20;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const MAX_INCOMING_STREAMS: usize = 4096;
-/// A connection's incoming streams are limited to this fraction of the unused quota, so connections
-/// with many streams are refused long before those with few.
-const INCOMING_STREAM_SHARE_DIVISOR: usize = 16;
-
-/// A counter with an upper bound.
-#[derive(Default)]
-pub(crate) struct Quota<const LIMIT: usize>(AtomicUsize);
-
-impl<const LIMIT: usize> Quota<LIMIT> {
-    fn acquire(&self, amount: usize, resource: &'static str) -> Result<(), NetError> {
-        self.acquire_with_margin(amount, 0, resource)
-    }
-
-    /// Fails unless `margin` stays unused.
-    fn acquire_with_margin(
-        &self,
-        amount: usize,
-        margin: usize,
-        resource: &'static str,
-    ) -> Result<(), NetError> {
-        let add_amount = |used| Some(used + amount).filter(|&total| total + margin <= LIMIT);
-        match self
-            .0
-            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_amount)
-        {
-            Ok(_) => Ok(()),
-            Err(_) => Err(NetError::Overloaded(resource)),
-        }
-    }
-
-    fn release(&self, amount: usize) {
-        self.0.fetch_sub(amount, Ordering::Relaxed);
-    }
-}
 
 /// The quotas that all connections of a network share.
 #[derive(Default)]
 pub(crate) struct NetworkQuotas {
-    buffered_bytes: Quota<MAX_BUFFERED_BYTES>,
-    incoming_streams: Quota<MAX_INCOMING_STREAMS>,
+    buffered_bytes: FairQuota<MAX_BUFFERED_BYTES_PER_PEER, MAX_BUFFERED_BYTES>,
+    /// The transport limits the streams of one connection.
+    incoming_streams: FairQuota<MAX_INCOMING_STREAMS, MAX_INCOMING_STREAMS>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +38,6 @@ pub(crate) struct Usage {
     is_local_authenticated: bool,
     has_drain_request: bool,
     pub lease_count: usize,
-    incoming_lease_count: usize,
     /// When a lease last ended, or else when the connection was established.
     pub last_used_at: Instant,
     /// Outgoing service streams that the remote side will see.
@@ -83,7 +53,6 @@ pub(crate) struct PooledConnection {
     remote_proof: Proof,
     usage: Mutex<Usage>,
     became_idle: Notify,
-    buffered_bytes: Quota<MAX_BUFFERED_BYTES_PER_CONNECTION>,
     network_quotas: Arc<NetworkQuotas>,
 }
 
@@ -105,13 +74,11 @@ impl PooledConnection {
                 is_local_authenticated: false,
                 has_drain_request: false,
                 lease_count: 0,
-                incoming_lease_count: 0,
                 last_used_at: Instant::now(),
                 sent_stream_count: 0,
                 received_stream_count: 0,
             }),
             became_idle: Notify::new(),
-            buffered_bytes: Quota::default(),
             network_quotas,
         })
     }
@@ -170,20 +137,18 @@ impl PooledConnection {
             .await
             .map_err(|_| NetError::Timeout)??;
         self.verify_proof(header.proof)?;
-        let role = match header.kind {
-            StreamKind::Drain => StreamRole::Drain,
+        let lease = Arc::new(match header.kind {
+            StreamKind::Drain => StreamLease::new(self, StreamRole::Drain),
             StreamKind::Service(_) => {
-                let margin = self.get_usage().incoming_lease_count * INCOMING_STREAM_SHARE_DIVISOR;
-                let admission = self.network_quotas.incoming_streams.acquire_with_margin(
-                    1,
-                    margin,
-                    "incoming streams",
-                );
-                admission.inspect_err(|_| self.usage.lock().received_stream_count += 1)?;
-                StreamRole::Incoming
+                let mut lease = StreamLease::new(self, StreamRole::Incoming);
+                let quota = &self.network_quotas.incoming_streams;
+                let reservation =
+                    quota.reserve_for_activity(self.remote_id, 1, lease.activity.as_ref());
+                lease.stream_reservation =
+                    Some(reservation.ok_or(NetError::Overloaded("incoming streams"))?);
+                lease
             }
-        };
-        let lease = Arc::new(StreamLease::new(self, role));
+        });
         let preamble = header.proof.map(|_| self.local_proof.as_bytes().to_vec());
         let sender = FrameSender::new(writer, preamble.unwrap_or_default(), lease.clone());
         Ok((
@@ -206,20 +171,24 @@ pub(crate) struct StreamLease {
     pub connection: Arc<PooledConnection>,
     role: StreamRole,
     has_written: AtomicBool,
-    buffered_bytes: AtomicUsize,
+    /// Only incoming streams can be preempted.
+    pub activity: Option<Arc<StreamActivity>>,
+    stream_reservation: Option<Reservation>,
+    buffer_reservations: Mutex<Vec<Reservation>>,
 }
 
 impl StreamLease {
     pub fn new(connection: &Arc<PooledConnection>, role: StreamRole) -> Self {
         let mut usage = connection.usage.lock();
         usage.lease_count += usize::from(role != StreamRole::Drain);
-        usage.incoming_lease_count += usize::from(role == StreamRole::Incoming);
         usage.received_stream_count += u64::from(role == StreamRole::Incoming);
         Self {
             connection: connection.clone(),
             role,
             has_written: AtomicBool::new(false),
-            buffered_bytes: AtomicUsize::new(0),
+            activity: (role == StreamRole::Incoming).then(Arc::default),
+            stream_reservation: None,
+            buffer_reservations: Mutex::default(),
         }
     }
 
@@ -249,40 +218,31 @@ impl StreamLease {
     /// Accounts for `byte_count` more bytes of an incomplete frame.
     pub fn reserve_buffer(&self, byte_count: usize) -> Result<(), NetError> {
         if self.role == StreamRole::Incoming {
-            let connection_quota = &self.connection.buffered_bytes;
-            let network_quota = &self.connection.network_quotas.buffered_bytes;
-            connection_quota.acquire(byte_count, "buffered bytes per connection")?;
-            network_quota
-                .acquire(byte_count, "buffered bytes")
-                .inspect_err(|_| connection_quota.release(byte_count))?;
-            self.buffered_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            let quota = &self.connection.network_quotas.buffered_bytes;
+            let reservation = quota
+                .reserve_for_activity(
+                    self.connection.remote_id,
+                    byte_count,
+                    self.activity.as_ref(),
+                )
+                .ok_or(NetError::Overloaded("buffered bytes"))?;
+            self.buffer_reservations.lock().push(reservation);
         }
         Ok(())
     }
 
     pub fn release_buffer(&self) {
-        let byte_count = self.buffered_bytes.swap(0, Ordering::Relaxed);
-        self.connection.buffered_bytes.release(byte_count);
-        self.connection
-            .network_quotas
-            .buffered_bytes
-            .release(byte_count);
+        self.buffer_reservations.lock().clear();
     }
 }
 
 impl Drop for StreamLease {
     fn drop(&mut self) {
-        match self.role {
-            StreamRole::Drain => return,
-            StreamRole::Outgoing => {}
-            StreamRole::Incoming => {
-                self.release_buffer();
-                self.connection.network_quotas.incoming_streams.release(1);
-            }
+        if self.role == StreamRole::Drain {
+            return;
         }
         let mut usage = self.connection.usage.lock();
         usage.lease_count -= 1;
-        usage.incoming_lease_count -= usize::from(self.role == StreamRole::Incoming);
         usage.last_used_at = Instant::now();
         if usage.lease_count == 0 {
             drop(usage);

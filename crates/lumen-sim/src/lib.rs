@@ -19,6 +19,7 @@ pub mod checker;
 mod clock;
 pub mod disk;
 mod executor;
+mod mock_peer;
 mod network;
 mod peer;
 mod process;
@@ -29,6 +30,7 @@ mod simulation;
 
 pub use clock::{START_TIME, SimulatedClock};
 pub use disk::{CrashKind, SimulatedDisk};
+pub use mock_peer::MockPeer;
 pub use network::{
     Direction, IDLE_TIMEOUT, LinkProfile, MachineIndex, MessageCounts, PacketFaults,
     SimulatedNetwork, TRAFFIC_CLASS_NAMES,

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{ChunkState, PeerId, Slice};
-use lumen_net::{NetError, Stream};
+use lumen_core::{ChunkState, Slice};
+use lumen_net::{FairQuota, NetError, Stream};
 use lumen_sync::Round;
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::SyncError;
@@ -22,39 +21,8 @@ const MAX_SERVED_ROUNDS: usize = 64;
 /// Enough for one source to serve all work units of a catch-up at once.
 pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;
 
-/// The initiator of each round that this peer now serves.
-#[derive(Default)]
-pub(super) struct ServedRounds(Mutex<Vec<PeerId>>);
-
-/// Counts toward the limits until dropped.
-struct ServingPermit<'a> {
-    rounds: &'a ServedRounds,
-    peer_id: PeerId,
-}
-
-impl ServedRounds {
-    fn acquire_permit(&self, peer_id: PeerId) -> Result<ServingPermit<'_>, Refusal> {
-        let mut peer_ids = self.0.lock();
-        let peer_round_count = peer_ids.iter().filter(|other| **other == peer_id).count();
-        if peer_ids.len() >= MAX_SERVED_ROUNDS || peer_round_count >= MAX_SERVED_ROUNDS_PER_PEER {
-            return Err(Refusal::Busy);
-        }
-        peer_ids.push(peer_id);
-        Ok(ServingPermit {
-            rounds: self,
-            peer_id,
-        })
-    }
-}
-
-impl Drop for ServingPermit<'_> {
-    fn drop(&mut self) {
-        let mut peer_ids = self.rounds.0.lock();
-        if let Some(index) = peer_ids.iter().position(|other| *other == self.peer_id) {
-            peer_ids.swap_remove(index);
-        }
-    }
-}
+/// The rounds that this peer now serves.
+pub(super) type ServedRounds = FairQuota<MAX_SERVED_ROUNDS_PER_PEER, MAX_SERVED_ROUNDS>;
 
 /// Serves one round.
 pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
@@ -79,7 +47,8 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
     let permit = check_request(node, &request, &node.slice.get_slice()).and_then(|()| {
         node.replication
             .served_rounds
-            .acquire_permit(stream.remote_id)
+            .try_reserve(stream.remote_id, 1, Some(&stream.receiver))
+            .ok_or(Refusal::Busy)
     });
     let _permit = match permit {
         Ok(permit) => permit,

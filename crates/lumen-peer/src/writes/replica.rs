@@ -42,11 +42,11 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
     } = stream;
     let header: RequestHeader = receiver.receive_message(MAX_HEADER_BYTES).await?;
     check_limit("content_bytes", header.content_bytes, MAX_BATCH_BYTES)?;
-    let Some(reservation) = node
-        .writes
-        .incoming_budget
-        .try_reserve(remote_id, header.content_bytes)
-    else {
+    let Some(reservation) = node.writes.incoming_budget.try_reserve_for_stream(
+        remote_id,
+        header.content_bytes,
+        &receiver,
+    ) else {
         tracing::debug!(
             ?remote_id,
             "write request refused: the incoming budget is exhausted"

@@ -11,15 +11,15 @@ use lumen_net::{
     FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream, encode_batch,
 };
 use lumen_peer::replication::frame::{Acceptance, Batch, Frame, Purpose, Request, Response};
-use lumen_sim::{Simulation, run_simulation};
+use lumen_sim::{MockPeer, Simulation, run_simulation};
 use lumen_sync::{Round, RoundInput};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::time::sleep;
 
 use crate::allocator::assert_peak_heap_below;
-use crate::mock_peer::{
-    MockPeer, create_complete_slice, create_round_input, discard_frames, get_address,
+use crate::support::{
+    create_complete_slice, create_round_input, discard_frames, get_address, start_round,
 };
 use crate::workload::{check_honest_peers, start_honest_peers};
 
@@ -105,7 +105,12 @@ impl MockHolder {
             requested_services: Mutex::default(),
             catch_up_request_count: Mutex::default(),
         });
-        tokio::spawn(holder.clone().serve_streams());
+        let server = holder.clone();
+        let intercept_stream = move |stream| server.clone().intercept_stream(stream);
+        holder
+            .peer
+            .join_ring(simulation, "mock", intercept_stream)
+            .await;
         for peer in simulation.get_peers() {
             tokio::spawn(holder.clone().send_requests(get_address(&peer)));
         }
@@ -128,18 +133,13 @@ impl MockHolder {
         }
     }
 
-    async fn serve_streams(self: Arc<Self>) {
-        let membership = self.peer.join_ring(&self.simulation).await;
-        while let Some(stream) = self.peer.network.accept_stream().await {
-            self.requested_services.lock().insert(stream.service);
-            let (holder, membership) = (self.clone(), membership.clone());
-            tokio::spawn(async move {
-                match stream.service {
-                    Service::Membership => membership.handle_stream(stream).await,
-                    _ => holder.send_response(stream).await,
-                }
-            });
+    fn intercept_stream(self: Arc<Self>, stream: Stream) -> Option<Stream> {
+        if stream.service == Service::Membership {
+            return Some(stream);
         }
+        self.requested_services.lock().insert(stream.service);
+        tokio::spawn(async move { self.send_response(stream).await });
+        None
     }
 
     async fn send_response(&self, mut stream: Stream) -> Result<(), NetError> {
@@ -207,10 +207,8 @@ impl MockHolder {
                 }
                 discard_frames(&mut stream.receiver).await;
             }
-            if let Ok(stream) = self
-                .peer
-                .start_round(&address, purpose, self.round_input.clone())
-                .await
+            if let Ok(stream) =
+                start_round(&self.peer, &address, purpose, self.round_input.clone()).await
             {
                 let _ = self.continue_round(stream).await;
             }

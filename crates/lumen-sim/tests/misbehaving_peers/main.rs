@@ -5,7 +5,8 @@
 mod allocator;
 mod behaviors;
 mod membership;
-mod mock_peer;
 mod raw_streams;
 mod reconciliation;
+mod stalled_requests;
+mod support;
 mod workload;

@@ -5,10 +5,10 @@ use std::time::Duration;
 use lumen_core::{RING_LENGTH, SecretKey};
 use lumen_net::{PeerAddress, Service};
 use lumen_peer::membership::PeerRecord;
-use lumen_sim::run_simulation;
+use lumen_sim::{MockPeer, run_simulation};
 use tokio::time::sleep;
 
-use crate::mock_peer::{MockPeer, create_complete_slice, get_address};
+use crate::support::{create_complete_slice, get_address};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
 #[test]
@@ -29,7 +29,10 @@ fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
             };
             let message = postcard::to_vec(&(&record, has_departed)).unwrap();
             let signature = signing_key.sign_message(b"lumen-peer-record-v1", &message);
-            let push = (3u8, vec![(record, has_departed, signature, false, 0u8)]);
+            let push = (
+                3u8,
+                vec![(record, has_departed, signature, false, 0u8, 0i64)],
+            );
             let mut stream = mock
                 .network
                 .open_stream(&get_address(&peers[0]), Service::Membership)

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::allocator::assert_peak_heap_below;
-use crate::mock_peer::{SERVICES, get_address};
+use crate::support::{SERVICES, get_address};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
 /// A connection to the first peer.
@@ -148,15 +148,14 @@ fn oversized_and_garbage_requests_are_refused_at_once() {
     assert_peak_heap_below(8);
 }
 
-#[test]
-fn flood_of_incomplete_requests_expires_and_blocks_nobody() {
+/// Each of `connection_count` connections keeps sending `stream_count` incomplete requests.
+fn check_flood(connection_count: usize, stream_count: usize) {
     run_simulation(3, async |simulation| {
         let records = start_honest_peers(&simulation).await;
         let connect_client = |_| RawClient::connect(&simulation, get_secret(&simulation));
-        let clients = join_all((0..80).map(connect_client)).await;
+        let clients = join_all((0..connection_count).map(connect_client)).await;
         let send_flood = async |client: &RawClient| loop {
-            // QUIC allows 128 streams per connection.
-            let services = SERVICES.into_iter().cycle().take(128);
+            let services = SERVICES.into_iter().cycle().take(stream_count);
             let streams =
                 join_all(services.map(|service| client.open_stream(service, 16, &[0]))).await;
             let responses = join_all(streams.into_iter().map(read_response));
@@ -184,4 +183,15 @@ fn flood_of_incomplete_requests_expires_and_blocks_nobody() {
         }
     });
     assert_peak_heap_below(48);
+}
+
+#[test]
+fn flood_of_incomplete_requests_expires_and_blocks_nobody() {
+    // QUIC allows 128 streams per connection.
+    check_flood(120, 128);
+}
+
+#[test]
+fn flood_from_a_thousand_connections_blocks_nobody() {
+    check_flood(1000, 12);
 }

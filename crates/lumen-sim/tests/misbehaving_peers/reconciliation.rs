@@ -6,12 +6,12 @@ use bytes::Bytes;
 use lumen_core::{SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::MAX_FRAME_BYTES;
 use lumen_peer::replication::frame::{Frame, Purpose};
-use lumen_sim::run_simulation;
+use lumen_sim::{MockPeer, run_simulation};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep};
 
 use crate::allocator::assert_peak_heap_below;
-use crate::mock_peer::{MockPeer, create_round_input, get_address};
+use crate::support::{create_round_input, get_address, start_round};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
 /// A reconciliation message whose only action splits the first open region into two address parts.
@@ -30,8 +30,7 @@ fn round_that_splits_without_end_is_closed() {
             MockPeer::start(&simulation),
             get_address(&simulation.get_peers()[0]),
         );
-        let mut stream = mock
-            .start_round(&address, Purpose::Full, input)
+        let mut stream = start_round(&mock, &address, Purpose::Full, input)
             .await
             .unwrap();
         let (started_at, mut split_count) = (Instant::now(), 0);
@@ -58,8 +57,7 @@ fn record_that_one_peer_offers_and_withholds_arrives_from_another() {
         let withheld = simulation.create_records(100, 100);
         for peer in &peers[1..] {
             let (address, input) = (get_address(peer), create_round_input(std::iter::empty()));
-            let mut stream = mock
-                .start_round(&address, Purpose::Gossip, input)
+            let mut stream = start_round(&mock, &address, Purpose::Gossip, input)
                 .await
                 .unwrap();
             let offer = Frame::Offer(withheld.iter().map(|record| record.id().prefix()).collect());

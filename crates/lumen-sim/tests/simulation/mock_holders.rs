@@ -6,15 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{
-    AddressRange, ChunkState, IdPrefix, RING_LENGTH, Record, RecordId, SecretKey, Slice, Timestamp,
-    VerifiedRecord,
-};
-use lumen_net::{
-    MAX_FRAME_BYTES, NetError, Network, NetworkOptions, Service, Stream, decode_batch, encode_batch,
-};
-use lumen_peer::membership::{Membership, MembershipConfig};
-use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_core::{IdPrefix, Record, RecordId, SecretKey, Timestamp, VerifiedRecord};
+use lumen_net::{MAX_FRAME_BYTES, NetError, Network, Service, Stream, decode_batch, encode_batch};
+use lumen_sim::{MockPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 use crate::reads::{UNFILTERED_QUERY, UNKNOWN_ID, get_sorted_ids, list_all_pages};
@@ -30,56 +24,29 @@ enum Behavior {
 /// of write and read requests that it has received.
 async fn start_mock_holder(
     simulation: &Simulation,
-    inviter: &SimulatedPeer,
     behavior: Behavior,
 ) -> (Arc<Network>, Arc<AtomicUsize>) {
-    let (key, ticket) = (simulation.create_key(), inviter.peer().create_ticket());
-    let process = simulation.create_process("mock", simulation.allocate_machine());
-    let executor = process.executor();
-    let network = Network::start(
-        process.bind_transport(key.peer_id()),
-        executor.clone(),
-        ticket.secret,
-        NetworkOptions::default(),
-    );
-    let config = MembershipConfig {
-        peer_key: key.clone(),
-        machine_id: "mock".into(),
-        secret: ticket.secret,
-        replication: ticket.replication,
-        is_founder: false,
-        tickets: vec![ticket],
-    };
-    let environment = process.create_environment(simulation.create_disk().mount());
-    let membership = Membership::start(config, environment, network.clone())
-        .await
-        .unwrap();
-    membership.advertise_slice(
-        Slice::with_state(AddressRange::FULL, ChunkState::Complete),
-        RING_LENGTH,
-    );
+    let mock = MockPeer::start(simulation);
     let request_count = Arc::new(AtomicUsize::new(0));
-    let handles = (network.clone(), request_count.clone());
-    process.executor().spawn_detached(async move {
-        while let Some(stream) = network.accept_stream().await {
-            let (membership, key) = (membership.clone(), key.clone());
-            request_count.fetch_add(
-                matches!(stream.service, Service::Write | Service::Read).into(),
-                Ordering::Relaxed,
-            );
-            executor.spawn_detached(async move {
-                let _ = match stream.service {
-                    Service::Membership => membership.handle_stream(stream).await,
-                    Service::Sync | Service::Slice => Ok(()),
-                    _ if behavior == Behavior::Stall => std::future::pending().await,
-                    Service::Write => forge_acknowledgements(stream, key).await,
-                    Service::Read => forge_read_response(stream, key).await,
-                };
-            });
+    let (key, counter) = (mock.key.clone(), request_count.clone());
+    let intercept_stream = move |stream: Stream| {
+        if !matches!(stream.service, Service::Write | Service::Read) {
+            return Some(stream);
         }
-    });
+        counter.fetch_add(1, Ordering::Relaxed);
+        let key = key.clone();
+        tokio::spawn(async move {
+            match stream.service {
+                _ if behavior == Behavior::Stall => std::future::pending().await,
+                Service::Write => forge_acknowledgements(stream, key).await,
+                _ => forge_read_response(stream, key).await,
+            }
+        });
+        None
+    };
+    mock.join_ring(simulation, "mock", intercept_stream).await;
     sleep(Duration::from_secs(5)).await;
-    handles
+    (mock.network, request_count)
 }
 
 /// Acknowledges with invented keys, with invented machine IDs, and with another nonce.
@@ -134,7 +101,7 @@ async fn forge_read_response(mut stream: Stream, key: SecretKey) -> Result<(), N
 fn forged_acknowledgements_do_not_complete_a_quorum() {
     run_simulation(1, async |simulation| {
         let peers = simulation.add_peers(3).await;
-        let (_, request_count) = start_mock_holder(&simulation, &peers[0], Behavior::Forge).await;
+        let (_, request_count) = start_mock_holder(&simulation, Behavior::Forge).await;
         assert_writes_stay_pending(&peers[0], &simulation.create_records(1, 100)).await;
         assert!(request_count.load(Ordering::Relaxed) > 0);
     });
@@ -147,7 +114,7 @@ fn forging_and_stalling_holders_cost_only_time() {
         let peers = simulation.add_peers(16).await;
         let mut request_counts = Vec::new();
         for behavior in [Behavior::Forge, Behavior::Stall] {
-            request_counts.push(start_mock_holder(&simulation, &peers[0], behavior).await.1);
+            request_counts.push(start_mock_holder(&simulation, behavior).await.1);
         }
         let records = simulation.create_records(40, 100);
         for record in &records {
@@ -181,7 +148,7 @@ fn forging_and_stalling_holders_cost_only_time() {
 fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
     run_simulation(3, async |simulation| {
         let peers = simulation.add_peers(4).await;
-        let (network, _) = start_mock_holder(&simulation, &peers[0], Behavior::Forge).await;
+        let (network, _) = start_mock_holder(&simulation, Behavior::Forge).await;
         let address = peers[1].peer().create_ticket().contacts.remove(0);
         let open_request = async |content_bytes: u64| {
             let mut stream = network.open_stream(&address, Service::Write).await.unwrap();

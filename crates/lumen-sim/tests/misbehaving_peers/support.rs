@@ -1,0 +1,78 @@
+//! Requests and values that several mocks send.
+
+use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp};
+use lumen_net::{FrameReceiver, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream};
+use lumen_peer::replication::frame::{PROTOCOL_VERSION, Purpose, Request};
+use lumen_sim::{MockPeer, SimulatedPeer};
+use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
+
+pub const SERVICES: [Service; 5] = [
+    Service::Membership,
+    Service::Sync,
+    Service::Slice,
+    Service::Write,
+    Service::Read,
+];
+
+/// Sends the request of a round.
+pub async fn start_round(
+    mock: &MockPeer,
+    address: &PeerAddress,
+    purpose: Purpose,
+    input: RoundInput,
+) -> Result<Stream, NetError> {
+    let range = input.range;
+    let (_, message) = Round::initiate(
+        input,
+        RoundOptions {
+            salt: 1,
+            excludes_recent_arrivals: false,
+        },
+    );
+    let request = Request {
+        version: PROTOCOL_VERSION,
+        purpose,
+        is_fallback: false,
+        is_probe: false,
+        range,
+        message: message.into(),
+    };
+    let mut stream = mock.network.open_stream(address, Service::Sync).await?;
+    stream.sender.send_message(&request).await?;
+    Ok(stream)
+}
+
+pub fn create_complete_slice() -> Slice {
+    Slice::with_state(AddressRange::FULL, ChunkState::Complete)
+}
+
+pub fn get_address(peer: &SimulatedPeer) -> PeerAddress {
+    PeerAddress {
+        peer_id: peer.peer_id(),
+        socket_addresses: vec![peer.address()],
+        relay_urls: Vec::new(),
+    }
+}
+
+pub fn create_round_input(records: impl Iterator<Item = (IdPrefix, Timestamp)>) -> RoundInput {
+    let entries: Vec<_> = records
+        .map(|(id, timestamp)| IndexEntry {
+            id,
+            timestamp,
+            location: 0,
+        })
+        .collect();
+    let mut index = RegionIndex::default();
+    index.insert_batch(&entries);
+    RoundInput {
+        index,
+        range: AddressRange::FULL,
+        admission_limit: Timestamp::MAX,
+        recent_arrivals: Default::default(),
+    }
+}
+
+/// Returns once the stream ends.
+pub async fn discard_frames(receiver: &mut FrameReceiver) {
+    while let Ok(_) | Err(NetError::Timeout) = receiver.receive_frame(MAX_FRAME_BYTES).await {}
+}
