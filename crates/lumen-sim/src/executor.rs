@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use slab::Slab;
+use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use tracing::Span;
 
@@ -25,7 +26,7 @@ pub(crate) enum RunState {
     Killed,
 }
 
-/// Runs tasks on the simulation's runtime. A job is atomic; a compute job takes no virtual time.
+/// Runs tasks on its machine's runtime. A job is atomic; a compute job takes no virtual time.
 #[derive(Clone)]
 pub(crate) struct SimulatedExecutor {
     span: Span,
@@ -34,6 +35,7 @@ pub(crate) struct SimulatedExecutor {
 
 struct ExecutorState {
     run_state: RunState,
+    runtime: Handle,
     tasks: Slab<AbortHandle>,
     /// The tasks woken during a suspend, by their key in `tasks`.
     deferred_wakers: BTreeMap<usize, Waker>,
@@ -43,9 +45,10 @@ struct ExecutorState {
 }
 
 impl SimulatedExecutor {
-    pub fn new(span: Span, seed: u64) -> Self {
+    pub fn new(runtime: Handle, span: Span, seed: u64) -> Self {
         let state = ExecutorState {
             run_state: RunState::Running,
+            runtime,
             tasks: Slab::new(),
             deferred_wakers: BTreeMap::new(),
             poll_hook: None,
@@ -96,9 +99,8 @@ impl Executor for SimulatedExecutor {
         if state.run_state == RunState::Killed {
             return;
         }
-        let entry = state.tasks.vacant_entry();
-        let (key, executor) = (entry.key(), self.clone());
-        let task = tokio::spawn(poll_fn(move |context| {
+        let (key, executor) = (state.tasks.vacant_key(), self.clone());
+        let task = state.runtime.spawn(poll_fn(move |context| {
             match executor.get_run_state() {
                 RunState::Killed => {}
                 RunState::Suspended => {
@@ -121,7 +123,7 @@ impl Executor for SimulatedExecutor {
             }
             Poll::Ready(())
         }));
-        entry.insert(task.abort_handle());
+        state.tasks.insert(task.abort_handle());
     }
 
     fn spawn_disk_job(&self, job: Job) {

@@ -41,9 +41,13 @@ impl Process {
         let span = tracing::error_span!(parent: None, "process", message = %name);
         Self {
             machine,
+            executor: Arc::new(SimulatedExecutor::new(
+                network.get_runtime(machine),
+                span,
+                rng.random(),
+            )),
             network,
             clock,
-            executor: Arc::new(SimulatedExecutor::new(span, rng.random())),
             endpoints: Arc::default(),
             rng_seed: rng.random(),
             started_at: Instant::now(),
@@ -84,8 +88,14 @@ impl Process {
         F: Future<Output: Send> + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.executor()
-            .spawn_detached(async move { drop(sender.send(future.await)) });
+        let called_at = Instant::now();
+        self.executor().spawn_detached(async move {
+            // A shard's clock is behind the test's.
+            if Instant::now() < called_at {
+                tokio::time::sleep_until(called_at).await;
+            }
+            drop(sender.send(future.await));
+        });
         async { receiver.await.ok() }
     }
 

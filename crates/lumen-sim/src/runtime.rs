@@ -1,14 +1,23 @@
-//! The paused, seeded, single-thread runtime under a simulation, and its log output.
+//! The paused, seeded, single-thread runtimes under a simulation, and its log output.
 
 use std::cell::Cell;
 use std::sync::Once;
+use std::time::Duration;
 
-use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
-use tokio::time::Instant;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{Builder, Handle, RngSeed, Runtime, UnhandledPanic};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::Simulation;
+
+/// The one-way delay between two default links, so a frame never arrives in the window in which it
+/// was sent. On a faster link, it may arrive up to one window late.
+const WINDOW_LENGTH: Duration = Duration::from_millis(40);
+/// Small shards let the other threads take over the work of one that is descheduled.
+const SHARDS_PER_THREAD: usize = 16;
 
 thread_local! {
     /// The start of the simulation that runs on this thread.
@@ -25,22 +34,74 @@ thread_local! {
 ///
 /// If any task of the simulation panics.
 pub fn run_simulation<T>(seed: u64, body: impl AsyncFnOnce(Simulation) -> T) -> T {
-    static INITIALIZATION: Once = Once::new();
-    INITIALIZATION.call_once(|| {
-        install_panic_counter();
-        install_logger();
+    run_on_runtimes(seed, || vec![Handle::current()], body)
+}
+
+/// Like [`run_simulation`], with the machines spread over shards that advance in lock step on
+/// `thread_count` threads. Such a run is not replayable. `body` never runs concurrently with a
+/// shard, and sees responses up to [`WINDOW_LENGTH`] late.
+pub(crate) fn run_sharded_simulation<T>(
+    seed: u64,
+    thread_count: usize,
+    body: impl AsyncFnOnce(Simulation) -> T,
+) -> T {
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .build()
+        .expect("the threads start");
+    let shards = Vec::from_iter((0..thread_count * SHARDS_PER_THREAD).map(|_| build_runtime(seed)));
+    let get_runtimes = || shards.iter().map(|shard| shard.handle().clone()).collect();
+    let result = run_on_runtimes(seed, get_runtimes, async |simulation| {
+        let start = START.get();
+        pool.broadcast(|_| START.set(start));
+        let result = tokio::select! {
+            biased;
+            result = body(simulation) => result,
+            () = advance_shards(&pool, &shards) => unreachable!("the shards do not end"),
+        };
+        let panic_count: u64 = pool.broadcast(|_| PANIC_COUNT.get()).iter().sum();
+        PANIC_COUNT.set(PANIC_COUNT.get() + panic_count);
+        result
     });
-    let runtime = Builder::new_current_thread()
+    pool.install(|| shards.into_par_iter().for_each(drop));
+    result
+}
+
+async fn advance_shards(pool: &ThreadPool, shards: &[Runtime]) {
+    loop {
+        sleep(WINDOW_LENGTH).await;
+        let end = Instant::now();
+        let advance_shard = |shard: &Runtime| shard.block_on(async { sleep_until(end).await });
+        pool.install(|| shards.par_iter().with_max_len(1).for_each(advance_shard));
+    }
+}
+
+fn build_runtime(seed: u64) -> Runtime {
+    Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
         .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .build()
-        .expect("a runtime without an I/O driver builds");
+        .expect("a runtime without an I/O driver builds")
+}
+
+/// Runs `body` on a new runtime, and the machines on those that `get_runtimes` returns inside it.
+fn run_on_runtimes<T>(
+    seed: u64,
+    get_runtimes: impl FnOnce() -> Vec<Handle>,
+    body: impl AsyncFnOnce(Simulation) -> T,
+) -> T {
+    static INITIALIZATION: Once = Once::new();
+    INITIALIZATION.call_once(|| {
+        install_panic_counter();
+        install_logger();
+    });
+    let runtime = build_runtime(seed);
     PANIC_COUNT.set(0);
     let result = runtime.block_on(async {
         START.set(Some(Instant::now()));
-        let simulation = Simulation::new(seed);
+        let simulation = Simulation::new(seed, get_runtimes());
         let result = body(simulation.clone()).await;
         simulation.remove_peers();
         result

@@ -1,15 +1,16 @@
 //! The machines and peers of one simulation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{ChunkState, PeerId, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{Address, ChunkState, PeerId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::Ticket;
 use lumen_peer::{NetworkChoice, Peer, PeerConfig};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::checker::{Event, Observation};
@@ -41,22 +42,25 @@ struct SimulationState {
     clocks: BTreeMap<MachineIndex, Arc<SimulatedClock>>,
     peers: Vec<SimulatedPeer>,
     peer_indexes: BTreeMap<PeerId, usize>,
+    /// The ring position of each peer ID, with its peer's index.
+    positions: BTreeSet<(Address, usize)>,
     replication: u8,
     latest_ticket: Option<Ticket>,
 }
 
 impl Simulation {
-    pub(crate) fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64, runtimes: Vec<Handle>) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
             start: Instant::now(),
-            network: SimulatedNetwork::start(rng.random()),
+            network: SimulatedNetwork::start(rng.random(), runtimes),
             rng: Arc::new(Mutex::new(rng)),
             history: Arc::default(),
             state: Arc::new(Mutex::new(SimulationState {
                 clocks: BTreeMap::new(),
                 peers: Vec::new(),
                 peer_indexes: BTreeMap::new(),
+                positions: BTreeSet::new(),
                 replication: NetworkChoice::DEFAULT_REPLICATION,
                 latest_ticket: None,
             })),
@@ -246,7 +250,25 @@ impl Simulation {
     }
 
     pub(crate) fn register_peer_id(&self, peer_id: PeerId, peer_index: usize) {
-        self.state.lock().peer_indexes.insert(peer_id, peer_index);
+        let mut state = self.state.lock();
+        state.peer_indexes.insert(peer_id, peer_index);
+        state.positions.insert((peer_id.position(), peer_index));
+    }
+
+    /// Every peer that ever started, once per ID, beginning with the likely holders of `address`.
+    pub(crate) fn iter_predecessors(
+        &self,
+        address: Address,
+    ) -> impl Iterator<Item = SimulatedPeer> {
+        let (mut cursor, position_count) =
+            ((address, usize::MAX), self.state.lock().positions.len());
+        (0..position_count).filter_map(move |_| {
+            let SimulationState {
+                positions, peers, ..
+            } = &*self.state.lock();
+            cursor = *positions.range(..cursor).next_back().or(positions.last())?;
+            Some(peers[cursor.1].clone())
+        })
     }
 
     /// The peers on `machine`, online or not.

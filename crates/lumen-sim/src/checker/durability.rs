@@ -66,6 +66,12 @@ pub(super) fn check_inspections(timeline: &Timeline, report: &mut Report) {
         };
         let message = if let Observation::DeletionInspected { peer_id, .. } = &event.observation {
             report.deletion_count += 1;
+            let durable_peers = durable_peer_ids
+                .iter()
+                .filter_map(|peer_id| timeline.peers.get(peer_id));
+            if count_distinct_machines(durable_peers) >= REQUIRED_MACHINE_COUNT {
+                continue;
+            }
             let machine_count = timeline.count_machines(|peer_id, _| has_copy(peer_id));
             (machine_count < REQUIRED_MACHINE_COUNT).then(|| {
                 format!(

@@ -6,12 +6,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use lumen_net::{Datagram, DatagramSocket};
 use rand::RngExt;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::endpoint::{Endpoint, EndpointState, SimulatedTransport};
 use super::link::reserve_capacity;
 use super::processor::TRANSPORT_CLASS;
-use super::{NetworkState, SimulatedNetwork};
 use crate::executor::RunState;
 
 /// The version, sender ID, nonce and authentication tag.
@@ -23,7 +22,7 @@ const MAX_RECENT_EXCHANGE_COUNT: usize = 64;
 #[async_trait]
 impl DatagramSocket for SimulatedTransport {
     fn generate_random_key(&self) -> [u8; 32] {
-        self.0.network.state.lock().rng.random()
+        self.0.shard.rng.lock().random()
     }
 
     fn send_datagram(&self, datagram: Datagram) {
@@ -41,7 +40,7 @@ impl DatagramSocket for SimulatedTransport {
             }
             (state.address, state.classify_datagram(&datagram.payload))
         };
-        network.state.lock().message_counts[class].datagram_count += 1;
+        sender.shard.message_counts.lock()[class].datagram_count += 1;
         let Some(queuing_delay) = sender.enqueue_datagram(now) else {
             return;
         };
@@ -52,11 +51,10 @@ impl DatagramSocket for SimulatedTransport {
             let free_at = &mut receiver.state.lock().download_free_at;
             departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
         }
-        for delay in network.draw_copy_delays() {
+        for delay in sender.draw_copy_delays() {
             let arrival = departed_at + queuing_delay + sender.get_latency_to(&receiver) + delay;
             let (sender, receiver, datagram) = (sender.clone(), receiver.clone(), datagram.clone());
-            tokio::spawn(async move {
-                sleep_until(arrival).await;
+            receiver.shard.clone().schedule_event(arrival, move || {
                 if receiver.peer_id == datagram.remote_id
                     && receiver.is_listening_at(datagram.remote_address)
                     && sender
@@ -68,7 +66,7 @@ impl DatagramSocket for SimulatedTransport {
                         remote_address: source,
                         ..datagram
                     };
-                    deliver_datagram(&receiver, datagram, wire_bytes).await;
+                    process_arrival(receiver, datagram, wire_bytes);
                 }
             });
         }
@@ -85,13 +83,18 @@ impl DatagramSocket for SimulatedTransport {
     }
 }
 
-async fn deliver_datagram(receiver: &Arc<Endpoint>, datagram: Datagram, wire_bytes: u64) {
-    let Some(queuing_delay) = receiver.enqueue_datagram(Instant::now()) else {
-        return;
-    };
-    if !queuing_delay.is_zero() {
-        tokio::time::sleep(queuing_delay).await;
+fn process_arrival(receiver: Arc<Endpoint>, datagram: Datagram, wire_bytes: u64) {
+    let now = Instant::now();
+    match receiver.enqueue_datagram(now) {
+        None => {}
+        Some(Duration::ZERO) => deliver_datagram(&receiver, datagram, wire_bytes),
+        Some(delay) => receiver.shard.clone().schedule_event(now + delay, move || {
+            deliver_datagram(&receiver, datagram, wire_bytes)
+        }),
     }
+}
+
+fn deliver_datagram(receiver: &Endpoint, datagram: Datagram, wire_bytes: u64) {
     let mut state = receiver.state.lock();
     state.classify_datagram(&datagram.payload);
     state.traffic.bytes_received += wire_bytes;
@@ -100,6 +103,17 @@ async fn deliver_datagram(receiver: &Arc<Endpoint>, datagram: Datagram, wire_byt
 }
 
 impl Endpoint {
+    /// Draws the extra delay of each copy of a datagram that arrives.
+    fn draw_copy_delays(&self) -> Vec<Duration> {
+        let faults = self.network.read_state().faults;
+        let mut rng = self.shard.rng.lock();
+        let copy_count = usize::from(!rng.random_bool(faults.loss_probability))
+            * (1 + usize::from(rng.random_bool(faults.duplication_probability)));
+        (0..copy_count)
+            .map(|_| faults.jitter.mul_f64(rng.random()))
+            .collect()
+    }
+
     /// Returns the queuing delay of one datagram, or `None` if the machine drops it.
     fn enqueue_datagram(&self, now: Instant) -> Option<Duration> {
         let mut processor = self.processor.lock();
@@ -126,17 +140,5 @@ impl EndpointState {
                 .map_or(TRANSPORT_CLASS, |(_, class)| *class),
             None => TRANSPORT_CLASS,
         }
-    }
-}
-
-impl SimulatedNetwork {
-    /// Draws the extra delay of each copy of a datagram that arrives.
-    fn draw_copy_delays(&self) -> Vec<Duration> {
-        let NetworkState { rng, faults, .. } = &mut *self.state.lock();
-        let copy_count = usize::from(!rng.random_bool(faults.loss_probability))
-            * (1 + usize::from(rng.random_bool(faults.duplication_probability)));
-        (0..copy_count)
-            .map(|_| faults.jitter.mul_f64(rng.random()))
-            .collect()
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::connection::SimulatedConnection;
 use super::link::{CLIENT, Link, SERVER, Side};
 use super::processor::{Processor, TRANSPORT_CLASS};
+use super::shard::Shard;
 use super::{LOOPBACK_LATENCY, MachineIndex, PACKET_BYTES, SimulatedNetwork};
 use crate::executor::RunState;
 
@@ -33,6 +34,7 @@ const DIAL_RETRY_SECONDS: [u64; 4] = [1, 2, 4, 8];
 
 pub(crate) struct Endpoint {
     pub(super) network: Arc<SimulatedNetwork>,
+    pub(super) shard: Arc<Shard>,
     pub(super) machine: MachineIndex,
     pub(super) peer_id: PeerId,
     pub(super) state: Mutex<EndpointState>,
@@ -87,6 +89,7 @@ impl Endpoint {
         let now = Instant::now();
         let endpoint = Arc::new(Self {
             network: network.clone(),
+            shard: network.get_shard(machine).clone(),
             machine,
             peer_id,
             state: Mutex::new(EndpointState {
@@ -107,8 +110,7 @@ impl Endpoint {
             datagram_notify: Notify::new(),
         });
         network
-            .state
-            .lock()
+            .write_state()
             .endpoints
             .insert(address, Arc::downgrade(&endpoint));
         endpoint
@@ -135,7 +137,7 @@ impl Endpoint {
     pub fn change_address(self: &Arc<Self>, address: SocketAddr) {
         let old_address = std::mem::replace(&mut self.state.lock().address, address);
         {
-            let endpoints = &mut self.network.state.lock().endpoints;
+            let endpoints = &mut self.network.write_state().endpoints;
             endpoints.remove(&old_address);
             endpoints.insert(address, Arc::downgrade(self));
         }
@@ -196,9 +198,22 @@ impl Endpoint {
     }
 
     async fn send_flight(&self) {
-        self.network.state.lock().message_counts[TRANSPORT_CLASS].datagram_count +=
-            FLIGHT_DATAGRAM_COUNT;
+        self.shard.message_counts.lock()[TRANSPORT_CLASS].datagram_count += FLIGHT_DATAGRAM_COUNT;
         self.process_flight().await;
+    }
+
+    /// Charges this machine for a flight from `client` and its answer. Returns the queuing delay.
+    fn answer_flight(&self, client: &Self) -> Duration {
+        self.shard.message_counts.lock()[TRANSPORT_CLASS].datagram_count += FLIGHT_DATAGRAM_COUNT;
+        let (processor, datagram_count) = (self.processor.clone(), 2 * FLIGHT_DATAGRAM_COUNT);
+        let processing_time = processor.lock().time_per_datagram * datagram_count as u32;
+        self.shard
+            .schedule_event(Instant::now() + client.get_latency_to(self), move || {
+                processor
+                    .lock()
+                    .enqueue_datagrams(Instant::now(), datagram_count);
+            });
+        self.get_backlog() + processing_time
     }
 
     pub(super) fn get_backlog(&self) -> Duration {
@@ -238,12 +253,11 @@ impl Transport for SimulatedTransport {
             if let Some(server) = client.find_server(address)
                 && server.get_backlog() <= MAX_HANDSHAKE_BACKLOG
             {
-                tokio::join!(biased; server.process_flight(), server.send_flight());
+                let queuing_delay = server.answer_flight(client);
                 let round_trip_time = 2 * client.get_latency_to(&server);
-                let (fault_delay, _) = client
-                    .network
-                    .draw_fault_cost(HANDSHAKE_BYTES_PER_SIDE, round_trip_time);
-                sleep(round_trip_time + fault_delay).await;
+                let (fault_delay, _) =
+                    client.draw_fault_cost(HANDSHAKE_BYTES_PER_SIDE, round_trip_time);
+                sleep(round_trip_time + queuing_delay + fault_delay).await;
                 client.process_flight().await;
                 client.check_open()?;
                 if let Some(server) = client.find_server(address) {

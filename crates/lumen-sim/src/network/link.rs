@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lumen_net::Traffic;
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -105,9 +107,8 @@ impl Link {
     /// Creates the link at the moment when the client completes the handshake.
     pub fn establish(endpoints: [Arc<Endpoint>; 2]) -> Arc<Self> {
         let network = endpoints[CLIENT].network.clone();
-        network.state.lock().handshake_count += 1;
         let link = Arc::new(Self {
-            id: network.get_handshake_count(),
+            id: network.handshake_count.fetch_add(1, Ordering::Relaxed),
             latency: endpoints[CLIENT].get_latency_to(&endpoints[SERVER]),
             addresses: endpoints
                 .each_ref()
@@ -127,6 +128,8 @@ impl Link {
             }
             link.send_frame(state, CLIENT, Frame::HandshakeDone, None);
         }
+        // Another thread may have killed the server since the handshake.
+        link.refresh_reachability();
         link
     }
 
@@ -157,9 +160,8 @@ impl Link {
         let packet_count = state.sides[sender].count_new_packets(now, payload_bytes);
         let frame_bytes =
             payload_bytes + FRAME_OVERHEAD_BYTES + packet_count * PACKET_OVERHEAD_BYTES;
-        let (fault_delay, fault_bytes) = self
-            .network()
-            .draw_fault_cost(frame_bytes, 2 * self.latency);
+        let (fault_delay, fault_bytes) =
+            self.endpoints[sender].draw_fault_cost(frame_bytes, 2 * self.latency);
         let wire_bytes = frame_bytes + fault_bytes;
         self.count_bytes(state, sender, wire_bytes);
         if packet_count > 0 && state.sides[sender].silent_since.is_none() {
@@ -174,7 +176,7 @@ impl Link {
             let free_at = &mut self.endpoints[receiver].state.lock().download_free_at;
             departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
         }
-        let datagram_count = self.count_datagrams(state, &frame, packet_count, idle_time);
+        let datagram_count = self.count_datagrams(state, sender, &frame, packet_count, idle_time);
         let queuing_delay = self.endpoints[sender]
             .processor
             .lock()
@@ -184,9 +186,8 @@ impl Link {
         }
         let arrival = (departed_at + queuing_delay + self.latency + fault_delay)
             .max(earliest_arrival.unwrap_or(now));
-        self.network().schedule_event(
+        self.schedule_event(
             arrival,
-            self,
             LinkEvent::Arrival {
                 receiver,
                 departed_at,
@@ -202,11 +203,12 @@ impl Link {
     fn count_datagrams(
         &self,
         state: &mut LinkState,
+        sender: Side,
         frame: &Frame,
         packet_count: u64,
         idle_time: Duration,
     ) -> u64 {
-        let counts = &mut self.network().state.lock().message_counts;
+        let counts = &mut self.endpoints[sender].shard.message_counts.lock();
         let mut class = TRANSPORT_CLASS;
         if let Frame::Stream(stream_id, frame) = frame
             && let Some(stream) = state.streams.get_mut(stream_id)
@@ -254,7 +256,7 @@ impl Link {
             let delay = processor.enqueue_datagrams(now, datagram_count);
             // Even with a zero delay, the frame must follow those that leave the queue now.
             if !processor.time_per_datagram.is_zero() {
-                return self.network().schedule_event(now + delay, self, event);
+                return self.schedule_event(now + delay, event);
             }
         }
         match event {
@@ -325,15 +327,26 @@ impl Link {
         self.refresh_side(state, SERVER);
     }
 
+    fn schedule_event(self: &Arc<Self>, due_at: Instant, event: LinkEvent) {
+        let (LinkEvent::Arrival { receiver: side, .. }
+        | LinkEvent::Retransmission { receiver: side }
+        | LinkEvent::IdleTimeout { side }) = event;
+        let link = self.clone();
+        self.endpoints[side]
+            .shard
+            .schedule_event(due_at, move || link.handle_event(event));
+    }
+
     fn network(&self) -> &SimulatedNetwork {
         &self.endpoints[CLIENT].network
     }
 
     fn trace_payload(&self, stream_id: StreamId, byte_count: u64) {
-        if let Some(trace) = &mut self.network().state.lock().traced_streams {
+        if let Some(trace) = &self.network().read_state().traced_streams {
             let mut peer_ids = self.endpoints.each_ref().map(|endpoint| endpoint.peer_id);
             peer_ids.sort();
             *trace
+                .lock()
                 .entry(peer_ids)
                 .or_default()
                 .entry((self.id, stream_id))
@@ -407,19 +420,18 @@ impl Link {
         match (is_sender_active && !side.is_blocked, side.silent_since) {
             (false, None) => {
                 side.silent_since = Some(now);
-                self.network().schedule_event(
+                self.schedule_event(
                     now + IDLE_TIMEOUT,
-                    self,
                     LinkEvent::IdleTimeout { side: receiver },
                 );
             }
             (true, Some(silent_since)) => {
                 side.silent_since = None;
                 // Under exponential backoff, the next probe is due within the length of the outage.
-                let due_at =
-                    now + self.latency + self.network().draw_delay((now - silent_since) / 2);
-                self.network()
-                    .schedule_event(due_at, self, LinkEvent::Retransmission { receiver });
+                let due_at = now
+                    + self.latency
+                    + ((now - silent_since) / 2).mul_f64(source.shard.rng.lock().random());
+                self.schedule_event(due_at, LinkEvent::Retransmission { receiver });
             }
             _ => {}
         }

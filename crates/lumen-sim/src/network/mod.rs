@@ -9,24 +9,25 @@ mod datagram;
 mod endpoint;
 mod link;
 mod processor;
+mod shard;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::task::{Poll, Waker};
+use std::task::Waker;
 use std::time::Duration;
 
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 pub(crate) use endpoint::{Endpoint, SimulatedTransport};
-use link::{Link, LinkEvent};
 use lumen_core::PeerId;
 use parking_lot::Mutex;
 use processor::Processor;
 pub use processor::{MessageCounts, TRAFFIC_CLASS_NAMES};
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
+use shard::Shard;
+use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 /// A connection closes after this long without a packet from the remote side.
@@ -93,55 +94,61 @@ pub enum Direction {
 
 /// The machines, paths and frames in flight of one simulation.
 pub struct SimulatedNetwork {
-    start: Instant,
-    state: Mutex<NetworkState>,
+    /// Every frame reads it, from any thread.
+    state: ShardedLock<NetworkState>,
+    shards: Vec<Arc<Shard>>,
+    handshake_count: AtomicU64,
 }
 
 /// Payload bytes by link ID and stream.
 type StreamBytes = BTreeMap<(u64, stream::StreamId), u64>;
 
+#[derive(Default)]
 struct NetworkState {
-    rng: Xoshiro256PlusPlus,
-    /// Events by their due time in milliseconds since `start`, the resolution of tokio's timers.
-    events: BTreeMap<u64, Vec<(Arc<Link>, LinkEvent)>>,
-    driver_waker: Option<Waker>,
     endpoints: BTreeMap<SocketAddr, Weak<Endpoint>>,
     default_profile: LinkProfile,
     profiles: BTreeMap<MachineIndex, LinkProfile>,
     partitions: Vec<(BTreeSet<MachineIndex>, Direction)>,
     faults: PacketFaults,
     allocated_address_count: u32,
-    handshake_count: u64,
-    event_count: u64,
-    message_counts: [MessageCounts; TRAFFIC_CLASS_NAMES.len()],
     processors: BTreeMap<MachineIndex, Arc<Mutex<Processor>>>,
     /// While a trace runs, the payload bytes of each stream, by its two peers in ID order.
-    traced_streams: Option<BTreeMap<[PeerId; 2], StreamBytes>>,
+    traced_streams: Option<Mutex<BTreeMap<[PeerId; 2], StreamBytes>>>,
 }
 
 impl SimulatedNetwork {
-    pub(crate) fn start(seed: u64) -> Arc<Self> {
-        let network = Arc::new(Self {
-            start: Instant::now(),
-            state: Mutex::new(NetworkState {
-                rng: Xoshiro256PlusPlus::seed_from_u64(seed),
-                events: BTreeMap::new(),
-                driver_waker: None,
-                endpoints: BTreeMap::new(),
-                default_profile: LinkProfile::default(),
-                profiles: BTreeMap::new(),
-                partitions: Vec::new(),
-                faults: PacketFaults::default(),
-                allocated_address_count: 0,
-                handshake_count: 0,
-                event_count: 0,
-                message_counts: Default::default(),
-                processors: BTreeMap::new(),
-                traced_streams: None,
-            }),
-        });
-        tokio::spawn(EventDriver(network.clone()).deliver_events());
-        network
+    /// Spreads the machines over `runtimes`.
+    pub(crate) fn start(seed: u64, runtimes: Vec<Handle>) -> Arc<Self> {
+        let shards = runtimes.into_iter().zip(0..);
+        Arc::new(Self {
+            state: ShardedLock::default(),
+            shards: Vec::from_iter(
+                shards.map(|(runtime, index)| Shard::start(runtime, seed ^ index)),
+            ),
+            handshake_count: AtomicU64::new(0),
+        })
+    }
+
+    /// The runtime of the processes on `machine`.
+    pub(crate) fn get_runtime(&self, machine: MachineIndex) -> Handle {
+        self.get_shard(machine).runtime.clone()
+    }
+
+    /// Whether the machines run on other runtimes than the test.
+    pub(crate) fn is_sharded(&self) -> bool {
+        self.shards.len() > 1
+    }
+
+    fn get_shard(&self, machine: MachineIndex) -> &Arc<Shard> {
+        &self.shards[machine % self.shards.len()]
+    }
+
+    fn read_state(&self) -> ShardedLockReadGuard<'_, NetworkState> {
+        self.state.read().expect("no writer has panicked")
+    }
+
+    fn write_state(&self) -> ShardedLockWriteGuard<'_, NetworkState> {
+        self.state.write().expect("no writer has panicked")
     }
 
     /// Blocks `direction` between `machines` and all others, in addition to earlier partitions.
@@ -152,36 +159,36 @@ impl SimulatedNetwork {
     ) {
         let machines: BTreeSet<_> = machines.into_iter().collect();
         tracing::info!(?machines, ?direction, "partition");
-        self.state.lock().partitions.push((machines, direction));
+        self.write_state().partitions.push((machines, direction));
         self.refresh_links();
     }
 
     /// Ends every partition.
     pub fn heal_partitions(&self) {
         tracing::info!("partitions healed");
-        self.state.lock().partitions.clear();
+        self.write_state().partitions.clear();
         self.refresh_links();
     }
 
     /// Sets the packet faults of every path.
     pub fn set_packet_faults(&self, faults: PacketFaults) {
         tracing::info!(?faults, "packet faults");
-        self.state.lock().faults = faults;
+        self.write_state().faults = faults;
     }
 
     /// Sets the link of every machine without a profile of its own, for later connections.
     pub fn set_default_link_profile(&self, profile: LinkProfile) {
-        self.state.lock().default_profile = profile;
+        self.write_state().default_profile = profile;
     }
 
     /// Sets the link of `machine`, for later connections.
     pub fn set_link_profile(&self, machine: MachineIndex, profile: LinkProfile) {
-        self.state.lock().profiles.insert(machine, profile);
+        self.write_state().profiles.insert(machine, profile);
     }
 
     /// Returns a socket address that was never used.
     pub fn allocate_address(&self) -> SocketAddr {
-        let mut state = self.state.lock();
+        let mut state = self.write_state();
         state.allocated_address_count += 1;
         SocketAddr::from((
             (0x0b00_0000 + state.allocated_address_count).to_be_bytes(),
@@ -191,17 +198,20 @@ impl SimulatedNetwork {
 
     /// The number of connections established so far.
     pub fn get_handshake_count(&self) -> u64 {
-        self.state.lock().handshake_count
-    }
-
-    /// The number of frames and transport timers scheduled so far.
-    pub fn get_event_count(&self) -> u64 {
-        self.state.lock().event_count
+        self.handshake_count.load(Ordering::Relaxed)
     }
 
     /// What has been sent so far, in the order of [`TRAFFIC_CLASS_NAMES`].
     pub fn get_message_counts(&self) -> [MessageCounts; TRAFFIC_CLASS_NAMES.len()] {
-        self.state.lock().message_counts
+        let mut totals = [MessageCounts::default(); TRAFFIC_CLASS_NAMES.len()];
+        for shard in &self.shards {
+            for (total, counts) in totals.iter_mut().zip(*shard.message_counts.lock()) {
+                total.datagram_count += counts.datagram_count;
+                total.frame_count += counts.frame_count;
+                total.handshake_count += counts.handshake_count;
+            }
+        }
+        totals
     }
 
     /// Limits the sum of the datagrams that `machine` sends and receives. The excess is queued.
@@ -221,8 +231,7 @@ impl SimulatedNetwork {
     }
 
     fn get_processor(&self, machine: MachineIndex) -> Arc<Mutex<Processor>> {
-        self.state
-            .lock()
+        self.write_state()
             .processors
             .entry(machine)
             .or_default()
@@ -231,25 +240,23 @@ impl SimulatedNetwork {
 
     /// Starts counting the payload bytes of every stream.
     pub(crate) fn start_stream_trace(&self) {
-        self.state.lock().traced_streams = Some(BTreeMap::new());
+        self.write_state().traced_streams = Some(Mutex::default());
     }
 
     /// Ends the trace and returns the payload bytes of each stream between `peer_ids`.
     pub(crate) fn finish_stream_trace(&self, mut peer_ids: [PeerId; 2]) -> Vec<u64> {
         peer_ids.sort();
         let streams = self
-            .state
-            .lock()
+            .write_state()
             .traced_streams
             .take()
-            .and_then(|mut trace| trace.remove(&peer_ids));
+            .and_then(|trace| trace.into_inner().remove(&peer_ids));
         streams.unwrap_or_default().into_values().collect()
     }
 
     /// Whether packets from `source` reach `destination`.
     pub fn is_path_open(&self, source: MachineIndex, destination: MachineIndex) -> bool {
-        self.state
-            .lock()
+        self.read_state()
             .partitions
             .iter()
             .all(|(machines, direction)| {
@@ -262,7 +269,7 @@ impl SimulatedNetwork {
     }
 
     fn get_link_profile(&self, machine: MachineIndex) -> LinkProfile {
-        let state = self.state.lock();
+        let state = self.read_state();
         *state
             .profiles
             .get(&machine)
@@ -270,13 +277,12 @@ impl SimulatedNetwork {
     }
 
     fn find_endpoint(&self, address: &SocketAddr) -> Option<Arc<Endpoint>> {
-        self.state.lock().endpoints.get(address)?.upgrade()
+        self.read_state().endpoints.get(address)?.upgrade()
     }
 
     fn refresh_links(&self) {
         let endpoints: Vec<_> = self
-            .state
-            .lock()
+            .read_state()
             .endpoints
             .values()
             .filter_map(Weak::upgrade)
@@ -285,14 +291,13 @@ impl SimulatedNetwork {
             .iter()
             .for_each(|endpoint| endpoint.refresh_links());
     }
+}
 
-    fn draw_delay(&self, max_delay: Duration) -> Duration {
-        max_delay.mul_f64(self.state.lock().rng.random())
-    }
-
+impl Endpoint {
     /// Draws the extra delay and the extra bytes that packet faults add to `byte_count` bytes.
     fn draw_fault_cost(&self, byte_count: u64, round_trip_time: Duration) -> (Duration, u64) {
-        let NetworkState { rng, faults, .. } = &mut *self.state.lock();
+        let faults = self.network.read_state().faults;
+        let mut rng = self.shard.rng.lock();
         let mut delay = Duration::ZERO;
         if !faults.jitter.is_zero() {
             delay += faults.jitter.mul_f64(rng.random());
@@ -310,64 +315,10 @@ impl SimulatedNetwork {
         let extra_fraction = faults.loss_probability + faults.duplication_probability;
         (delay, (byte_count as f64 * extra_fraction) as u64)
     }
-
-    /// Events of one millisecond run in the order in which they were scheduled.
-    fn schedule_event(&self, due_at: Instant, link: &Arc<Link>, event: LinkEvent) {
-        let due_ms = ((due_at - self.start).as_micros() as u64).div_ceil(1000);
-        let mut state = self.state.lock();
-        if state
-            .events
-            .first_key_value()
-            .is_none_or(|(first_ms, _)| due_ms < *first_ms)
-        {
-            wake_task(&mut state.driver_waker);
-        }
-        state.event_count += 1;
-        state
-            .events
-            .entry(due_ms)
-            .or_default()
-            .push((link.clone(), event));
-    }
 }
 
 fn wake_task(waker: &mut Option<Waker>) {
     if let Some(waker) = waker.take() {
         waker.wake();
-    }
-}
-
-/// The task that delivers due events.
-struct EventDriver(Arc<SimulatedNetwork>);
-
-impl EventDriver {
-    async fn deliver_events(self) {
-        let network = &self.0;
-        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        loop {
-            let due_events = poll_fn(|context| {
-                let mut state = network.state.lock();
-                state.driver_waker = Some(context.waker().clone());
-                let Some(first_entry) = state.events.first_entry() else {
-                    return Poll::Pending;
-                };
-                let due_at = network.start + Duration::from_millis(*first_entry.key());
-                if timer.deadline() != due_at {
-                    timer.as_mut().reset(due_at);
-                }
-                timer.as_mut().poll(context).map(|()| first_entry.remove())
-            });
-            for (link, event) in due_events.await {
-                link.handle_event(event);
-            }
-        }
-    }
-}
-
-impl Drop for EventDriver {
-    /// Breaks the reference cycle from events through links to the network.
-    fn drop(&mut self) {
-        let events = std::mem::take(&mut self.0.state.lock().events);
-        drop(events);
     }
 }

@@ -26,7 +26,8 @@ pub(super) struct Processor {
     /// Zero is unlimited capacity.
     pub time_per_datagram: Duration,
     pub datagram_count: u64,
-    free_at: Option<Instant>,
+    /// When the latest datagram was enqueued, and its queuing delay.
+    latest_entry: Option<(Instant, Duration)>,
 }
 
 impl Processor {
@@ -34,11 +35,13 @@ impl Processor {
     pub fn enqueue_datagrams(&mut self, now: Instant, datagram_count: u64) -> Duration {
         self.datagram_count += datagram_count;
         let delay = self.get_backlog(now) + self.time_per_datagram * datagram_count as u32;
-        self.free_at = Some(now + delay);
+        self.latest_entry = Some((now, delay));
         delay
     }
 
     pub fn get_backlog(&self, now: Instant) -> Duration {
-        self.free_at.map_or(Duration::ZERO, |free_at| free_at - now)
+        self.latest_entry.map_or(Duration::ZERO, |(time, delay)| {
+            delay.saturating_sub(now - time)
+        })
     }
 }

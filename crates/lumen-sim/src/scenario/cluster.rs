@@ -46,7 +46,7 @@ impl<'a> Cluster<'a> {
         Self {
             simulation,
             scenario,
-            observer: Observer::new(simulation),
+            observer: Observer::new(simulation, scenario.peer_count),
             ledger: RefCell::new(Ledger::new(simulation)),
             contact_graph: RefCell::default(),
             stale_machines: RefCell::default(),

@@ -24,6 +24,10 @@ type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
 pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
     cluster.remove_faults().await;
     contacts::reconnect_groups(cluster).await;
+    inspect_until_converged(cluster).await;
+}
+
+pub(super) async fn inspect_until_converged(cluster: &Cluster<'_>) {
     // The checker counts a peer as online throughout only if it started before `LoadEnded`.
     sleep(Duration::from_millis(1)).await;
     cluster
@@ -82,6 +86,15 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
             .into_iter()
             .map(add_status)
             .collect();
+        let mut saved_ids = Vec::from_iter(
+            cluster
+                .ledger
+                .borrow()
+                .saved_writes
+                .iter()
+                .map(|(id, _)| *id),
+        );
+        saved_ids.sort_unstable_by_key(|id| id.address());
         let mut is_settled = pending_count == 0;
         for (peer, status) in &peers {
             let was_converged = converged_ids.contains(&status.peer_id);
@@ -90,14 +103,14 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
             }
             let index = peer.peer().store().get_index();
             if status.state == ChunkState::Syncing
-                || !has_all_records(cluster, &peers, status.slice, |id| {
+                || !has_all_records(cluster, &saved_ids, status.slice, |id| {
                     index.get(&id.prefix()).is_some()
                 })
             {
                 is_settled = false;
             } else if !was_converged {
                 let inventory = cluster.observer.take_inventory(peer);
-                if has_all_records(cluster, &peers, status.slice, |id| {
+                if has_all_records(cluster, &saved_ids, status.slice, |id| {
                     inventory.valid_ids.contains(id)
                 }) {
                     converged_ids.insert(status.peer_id);
@@ -112,7 +125,7 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
                 }
             }
         }
-        if is_settled && is_ring_covered(&peers) {
+        if is_settled && is_ring_covered(cluster, &peers) {
             return;
         }
         sleep(POLL_INTERVAL).await;
@@ -120,29 +133,38 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
 }
 
 /// Whether `has_record` holds for every saved record in `slice` of which a copy is online.
+/// `saved_ids` are in address order.
 fn has_all_records(
     cluster: &Cluster<'_>,
-    peers: &OnlinePeers,
+    saved_ids: &[RecordId],
     slice: AddressRange,
     has_record: impl Fn(&RecordId) -> bool,
 ) -> bool {
-    cluster.ledger.borrow().saved_writes.iter().all(|(id, _)| {
-        !slice.contains(id.address())
-            || has_record(id)
-            || !peers.iter().any(|(peer, _)| peer.has_record(*id))
+    let (head, tail) =
+        saved_ids.split_at(saved_ids.partition_point(|id| id.address() < slice.start()));
+    let mut slice_ids = tail
+        .iter()
+        .chain(head)
+        .take_while(|id| slice.contains(id.address()));
+    slice_ids.all(|id| {
+        has_record(id)
+            || !cluster
+                .simulation
+                .iter_predecessors(id.address())
+                .any(|peer| peer.is_online() && peer.has_record(*id))
     })
 }
 
-fn is_ring_covered(peers: &OnlinePeers) -> bool {
+fn is_ring_covered(cluster: &Cluster<'_>, peers: &OnlinePeers) -> bool {
     peers.iter().all(|(_, status)| {
-        let holders = peers
-            .iter()
-            .filter(|(_, other)| other.slice.contains(status.slice.end()));
-        holders
-            .map(|(peer, _)| peer.machine())
-            .collect::<BTreeSet<_>>()
-            .len()
-            >= REQUIRED_MACHINE_COUNT
+        let (address, mut machines) = (status.slice.end(), BTreeSet::new());
+        cluster
+            .simulation
+            .iter_predecessors(address)
+            .filter(|peer| {
+                peer.is_online() && peer.peer().watch_slice().borrow().range().contains(address)
+            })
+            .any(|peer| machines.insert(peer.machine()) && machines.len() >= REQUIRED_MACHINE_COUNT)
     })
 }
 

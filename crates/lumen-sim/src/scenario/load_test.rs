@@ -15,7 +15,8 @@ use super::cluster::Cluster;
 use super::load_test_metrics::{Latencies, Metrics};
 use super::{FOUNDING_PEER_COUNT, Fault, Scenario, convergence, workload};
 use crate::checker::{CONVERGENCE_DEADLINE, Report, check_history};
-use crate::{Direction, LinkProfile, SimulatedPeer, run_simulation};
+use crate::runtime::run_sharded_simulation;
+use crate::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 
 const MAX_CLOCK_OFFSET_US: i64 = 240_000_000;
 /// 3,000 writes per second over 40,000 peers.
@@ -66,6 +67,9 @@ pub struct LoadTest {
     /// The number of peers that are killed under load and restart 20 s later, besides the churn.
     #[arg(long, default_value_t = 300)]
     pub returns: usize,
+    /// The number of threads. With more than one, the seed does not replay the run.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub jobs: u8,
     /// Seeds the simulation.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -90,7 +94,7 @@ impl LoadTest {
             faults: Vec::new(),
             ..Scenario::from_seed(self.seed)
         };
-        let history = run_simulation(self.seed, async |simulation| {
+        let record_history = async |simulation: Simulation| {
             let run = LoadRun {
                 options: self,
                 cluster: Cluster::new(&simulation, &scenario),
@@ -103,7 +107,11 @@ impl LoadTest {
                 () = run.metrics.print_timeline() => {}
             }
             simulation.take_history()
-        });
+        };
+        let history = match self.jobs {
+            1 => run_simulation(self.seed, record_history),
+            jobs => run_sharded_simulation(self.seed, jobs.into(), record_history),
+        };
         let report = check_history(&history);
         let mut summary = report.clone();
         summary.violations.truncate(MAX_PRINTED_VIOLATION_COUNT);
@@ -154,7 +162,8 @@ impl LoadRun<'_> {
             "# the load ends at {:.0?}",
             cluster.simulation.get_elapsed_time()
         );
-        convergence::run_convergence_phase(cluster).await;
+        cluster.remove_faults().await;
+        convergence::inspect_until_converged(cluster).await;
         metrics.finish_phase("convergence");
     }
 
@@ -270,21 +279,15 @@ impl LoadRun<'_> {
             cluster, metrics, ..
         } = self;
         let write_record = async || {
-            let (peer, started_at) = (
-                &peers[workload::draw_zipf_index(cluster, peers.len())],
-                Instant::now(),
-            );
+            let peer = &peers[workload::draw_zipf_index(cluster, peers.len())];
             if peer.is_online() {
-                let machines = workload::write_ordinary_records(cluster, peer, 1).await;
-                metrics.add_write((!machines.is_empty()).then(|| started_at.elapsed()));
+                metrics.add_write(workload::measure_write(cluster, peer).await);
             }
         };
         let read_record = async || {
-            let (peer, started_at) = (&peers[cluster.draw_number(0..peers.len())], Instant::now());
+            let peer = &peers[cluster.draw_number(0..peers.len())];
             if peer.is_online() {
-                let is_available =
-                    workload::read_record(cluster, peer, self.draw_record_id()).await;
-                metrics.add_read(is_available.then(|| started_at.elapsed()));
+                metrics.add_read(workload::read_record(cluster, peer, self.draw_record_id()).await);
             }
         };
         tokio::join!(

@@ -15,8 +15,12 @@ use crate::{SimulatedPeer, Simulation};
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 /// The most deletions inspected per peer and sample, spread evenly over the deleted range.
 const MAX_INSPECTED_DELETION_COUNT: usize = 16;
+/// A larger network is sampled less often, and only some of its saves are inspected.
+const MAX_FULLY_INSPECTED_PEER_COUNT: usize = 1000;
 
 pub(super) struct Observer<'a> {
+    /// Multiplies the sampling interval. Its square is the number of saves per inspected one.
+    sampling_factor: usize,
     simulation: &'a Simulation,
     samples: RefCell<BTreeMap<PeerId, RegionIndex>>,
     saved_ids: RefCell<BTreeMap<IdPrefix, RecordId>>,
@@ -43,8 +47,9 @@ impl DurableStores {
 }
 
 impl<'a> Observer<'a> {
-    pub fn new(simulation: &'a Simulation) -> Self {
+    pub fn new(simulation: &'a Simulation, peer_count: usize) -> Self {
         Self {
+            sampling_factor: peer_count.div_ceil(MAX_FULLY_INSPECTED_PEER_COUNT),
             simulation,
             samples: RefCell::default(),
             saved_ids: RefCell::default(),
@@ -55,7 +60,7 @@ impl<'a> Observer<'a> {
     pub async fn sample_periodically(&self) {
         loop {
             self.sample_peers();
-            sleep(SAMPLING_INTERVAL).await;
+            sleep(SAMPLING_INTERVAL * self.sampling_factor as u32).await;
         }
     }
 
@@ -69,6 +74,14 @@ impl<'a> Observer<'a> {
     /// Records which of `peers`, the author and replicas of a newly saved record, have it fsynced.
     pub fn inspect_save(&self, id: RecordId, peers: &[SimulatedPeer], stores: &mut DurableStores) {
         self.saved_ids.borrow_mut().insert(id.prefix(), id);
+        if !self
+            .saved_ids
+            .borrow()
+            .len()
+            .is_multiple_of(self.sampling_factor.pow(2))
+        {
+            return;
+        }
         peers
             .iter()
             .filter(|peer| peer.is_online())
@@ -124,13 +137,15 @@ impl<'a> Observer<'a> {
     /// Returns one peer on each of up to 4 machines that have the record fsynced.
     fn find_durable_copies(&self, id: RecordId, stores: &mut DurableStores) -> Vec<PeerId> {
         let mut machines = BTreeSet::new();
-        let mut peers = self.simulation.get_peers();
-        peers.sort_by_cached_key(|peer| !(peer.is_online() && peer.has_record(id)));
-        peers
-            .iter()
+        let iter_peers = |is_indexed| {
+            let peers = self.simulation.iter_predecessors(id.address());
+            peers.filter(move |peer| (peer.is_online() && peer.has_record(id)) == is_indexed)
+        };
+        iter_peers(true)
+            .chain(iter_peers(false))
             .filter(|peer| stores.contains_record(peer, &id) && machines.insert(peer.machine()))
             .take(REQUIRED_MACHINE_COUNT)
-            .map(SimulatedPeer::peer_id)
+            .map(|peer| peer.peer_id())
             .collect()
     }
 }

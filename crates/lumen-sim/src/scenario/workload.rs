@@ -13,7 +13,7 @@ use lumen_core::{
 use lumen_peer::reads::ReadError;
 use lumen_peer::writes::{WriteResult, WriteStatus};
 use rand::{Rng, RngExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::observer::DurableStores;
@@ -102,7 +102,20 @@ pub(super) async fn write_ordinary_records(
     record_count: usize,
 ) -> BTreeSet<MachineIndex> {
     let records = (0..record_count).map(|_| sign_record(cluster, draw_past_offset_us(cluster)));
-    write_records(cluster, peer, records.collect()).await
+    write_records(cluster, peer, records.collect()).await.0
+}
+
+/// Writes one valid record. Returns the latency if it is saved.
+pub(super) async fn measure_write(cluster: &Cluster<'_>, peer: &SimulatedPeer) -> Option<Duration> {
+    let record = sign_record(cluster, draw_past_offset_us(cluster));
+    let (machines, latency) = write_records(cluster, peer, vec![record]).await;
+    latency.filter(|_| !machines.is_empty())
+}
+
+/// Measures on the peer's runtime, because a sharded simulation delays the response.
+async fn measure_latency<T>(request: impl Future<Output = T>) -> (T, Duration) {
+    let started_at = Instant::now();
+    (request.await, started_at.elapsed())
 }
 
 /// Reads a saved record or, in a tenth of the calls, one that was never written.
@@ -115,13 +128,18 @@ pub(super) async fn read_random_record(cluster: &Cluster<'_>, peer: &SimulatedPe
     read_record(cluster, peer, id).await;
 }
 
-/// Reads `id` through `peer`. Returns whether the result is a record or a confirmed absence.
-pub(super) async fn read_record(cluster: &Cluster<'_>, peer: &SimulatedPeer, id: RecordId) -> bool {
+/// Reads `id` through `peer`. Returns the latency if the result is a record or a confirmed absence.
+pub(super) async fn read_record(
+    cluster: &Cluster<'_>,
+    peer: &SimulatedPeer,
+    id: RecordId,
+) -> Option<Duration> {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
-    let outcome = match peer
-        .call_peer(async move |peer| peer.read_record(id).await)
+    let (response, latency) = peer
+        .call_peer(async move |peer| measure_latency(peer.read_record(id)).await)
         .await
-    {
+        .unzip();
+    let outcome = match response {
         Some(Ok(record)) => ReadOutcome::Found(record.bytes().to_vec()),
         Some(Err(ReadError::NotFound)) => ReadOutcome::NotFound,
         _ => ReadOutcome::Unavailable,
@@ -133,21 +151,24 @@ pub(super) async fn read_record(cluster: &Cluster<'_>, peer: &SimulatedPeer, id:
         id,
         outcome,
     });
-    is_available
+    latency.filter(|_| is_available)
 }
 
 /// Asks the online authors about their unresolved writes. Returns how many are still pending.
 pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
     let mut pending_count = 0;
     let unresolved_writes = cluster.ledger.borrow().unresolved_writes.clone();
-    for (id, peer_id) in unresolved_writes {
-        let Some(peer) = cluster.simulation.find_peer(peer_id) else {
-            continue;
-        };
-        let Some(Ok(result)) = peer
-            .call_peer(async move |peer| peer.get_write_result(id).await)
-            .await
-        else {
+    let query_write = async |(id, peer_id)| {
+        let peer = cluster.simulation.find_peer(peer_id)?;
+        let response = peer.call_peer(async move |peer| peer.get_write_result(id).await);
+        Some((id, peer_id, response.await?.ok()?))
+    };
+    // Each call into a shard takes up to 40 ms.
+    let is_sharded = cluster.simulation.network().is_sharded();
+    let queries = futures::stream::iter(unresolved_writes).map(|write| query_write(write));
+    let mut responses = queries.buffered(if is_sharded { usize::MAX } else { 1 });
+    while let Some(response) = responses.next().await {
+        let Some((id, peer_id, result)) = response else {
             continue;
         };
         let outcome = convert_write_result(result.as_ref());
@@ -180,12 +201,15 @@ async fn write_records(
     cluster: &Cluster<'_>,
     peer: &SimulatedPeer,
     records: Vec<Bytes>,
-) -> BTreeSet<MachineIndex> {
+) -> (BTreeSet<MachineIndex>, Option<Duration>) {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     let request = records.clone();
-    let response = peer
-        .call_peer(async move |peer| peer.write_records(request, WRITE_TIMEOUT).await)
-        .await;
+    let (response, latency) = peer
+        .call_peer(async move |peer| {
+            measure_latency(peer.write_records(request, WRITE_TIMEOUT)).await
+        })
+        .await
+        .unzip();
     let results = response.and_then(Result::ok).unwrap_or_default();
     let (mut machines, mut stores) = (BTreeSet::new(), DurableStores::default());
     for (index, record) in records.into_iter().enumerate() {
@@ -217,7 +241,7 @@ async fn write_records(
             outcome,
         });
     }
-    machines
+    (machines, latency)
 }
 
 /// Inspects the disks of a newly saved record and returns their machines.
