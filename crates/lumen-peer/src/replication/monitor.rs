@@ -25,6 +25,8 @@ const RATE_DECAY: f64 = 0.8;
 const MIN_ACTIVITY_BYTES: u64 = 1000;
 /// While the connection delivers other bytes, a wait counts as a stall this many times shorter.
 const ACTIVE_CONNECTION_TOLERANCE: u32 = 8;
+/// New records count as progress in units of this size, an eighth of the smallest full batch.
+const PRODUCTIVE_RECORD_BYTES: usize = 16 << 10;
 
 /// Shared by a round and its scheduler.
 pub(super) struct RoundMonitor {
@@ -45,6 +47,11 @@ struct State {
     batch_record_count: f64,
     last_batch_wait: Duration,
     total_wait: Duration,
+    /// The latest wait, whose frame may not be ingested yet.
+    last_wait: Duration,
+    /// The earlier waits, and the bytes of new records, since the last unit of progress.
+    unproductive_wait: Duration,
+    new_record_bytes: usize,
     remaining_count: u32,
     records_sent: u64,
     records_received: u64,
@@ -77,6 +84,9 @@ pub(super) struct RoundProgress {
     pub remaining_wait: Duration,
     /// The sum of all waits for frames.
     pub total_wait: Duration,
+    /// How long frames have been arriving with hardly any new record. A slow link does not raise
+    /// this, because it delivers few frames with many records each.
+    pub unproductive_wait: Duration,
     pub remaining_count: u32,
     pub records_sent: u64,
     pub records_received: u64,
@@ -111,7 +121,29 @@ impl RoundMonitor {
             .take()
             .map_or(Duration::ZERO, |since| since.elapsed());
         state.total_wait += wait;
+        let previous_wait = std::mem::replace(&mut state.last_wait, wait);
+        state.unproductive_wait += previous_wait;
         wait
+    }
+
+    /// Counts stored records of `byte_count` that were not duplicates.
+    pub fn add_new_records(&self, byte_count: usize) {
+        self.extend_deadline(byte_count);
+        let mut state = self.state.lock();
+        state.new_record_bytes += byte_count;
+        if state.new_record_bytes >= PRODUCTIVE_RECORD_BYTES {
+            drop(state);
+            self.reset_unproductive_wait();
+        }
+    }
+
+    pub fn reset_unproductive_wait(&self) {
+        let mut state = self.state.lock();
+        (
+            state.new_record_bytes,
+            state.unproductive_wait,
+            state.last_wait,
+        ) = Default::default();
     }
 
     pub fn add_received_batch(&self, wait: Duration, record_count: u32, remaining_count: u32) {
@@ -152,6 +184,7 @@ impl RoundMonitor {
                 seconds_per_record * f64::from(state.remaining_count),
             ),
             total_wait: state.total_wait + current_wait,
+            unproductive_wait: state.unproductive_wait,
             remaining_count: state.remaining_count,
             records_sent: state.records_sent,
             records_received: state.records_received,

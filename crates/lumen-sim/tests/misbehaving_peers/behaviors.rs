@@ -10,17 +10,15 @@ use lumen_core::{IdPrefix, Record, Timestamp, VerifiedRecord};
 use lumen_net::{
     FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream, encode_batch,
 };
-use lumen_peer::replication::frame::{Acceptance, Batch, Frame, Purpose, Request, Response};
+use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
 use lumen_sim::{MockPeer, Simulation, run_simulation};
-use lumen_sync::{Round, RoundInput};
+use lumen_sync::RoundInput;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::time::sleep;
 
 use crate::allocator::assert_peak_heap_below;
-use crate::support::{
-    create_complete_slice, create_round_input, discard_frames, get_address, start_round,
-};
+use crate::support::{accept_round, create_round_input, discard_frames, get_address, start_round};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
 /// Shorter than every stall threshold.
@@ -168,13 +166,7 @@ impl MockHolder {
             }
             (_, Service::Sync, _) => {
                 let request: Request = postcard::from_bytes(&request)?;
-                let step =
-                    Round::respond(self.round_input.clone()).handle_message(&request.message);
-                let acceptance = Acceptance {
-                    chunks: create_complete_slice().chunks().to_vec(),
-                    message: step.unwrap_or_default().message.unwrap_or_default().into(),
-                };
-                sender.send_message(&Response::Ok(acceptance)).await?;
+                accept_round(sender, &request, self.round_input.clone()).await?;
                 self.continue_round(stream).await
             }
             // `Accepted`, repeated in place of an acknowledgement.

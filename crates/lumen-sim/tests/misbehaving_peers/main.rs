@@ -4,6 +4,7 @@
 
 mod allocator;
 mod behaviors;
+mod catch_up;
 mod membership;
 mod raw_streams;
 mod reconciliation;

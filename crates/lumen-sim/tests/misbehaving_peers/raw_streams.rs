@@ -15,6 +15,8 @@ use crate::allocator::assert_peak_heap_below;
 use crate::support::{SERVICES, get_address};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
+const FLOOD_GROUP_SIZE: usize = 120;
+
 /// A connection to the first peer.
 struct RawClient {
     _transport: Arc<dyn Transport>,
@@ -153,7 +155,6 @@ fn check_flood(connection_count: usize, stream_count: usize) {
     run_simulation(3, async |simulation| {
         let records = start_honest_peers(&simulation).await;
         let connect_client = |_| RawClient::connect(&simulation, get_secret(&simulation));
-        let clients = join_all((0..connection_count).map(connect_client)).await;
         let send_flood = async |client: &RawClient| loop {
             let services = SERVICES.into_iter().cycle().take(stream_count);
             let streams =
@@ -166,8 +167,15 @@ fn check_flood(connection_count: usize, stream_count: usize) {
             .await;
             result.expect("every stream expires");
         };
+        // The peer closes connections once 256 have not authenticated, so they start in groups.
+        let group_count = connection_count / FLOOD_GROUP_SIZE;
+        let run_group = async |index: usize| {
+            sleep(Duration::from_secs(index as u64)).await;
+            let clients = join_all((0..FLOOD_GROUP_SIZE).map(connect_client)).await;
+            join_all(clients.iter().map(send_flood)).await
+        };
         let check_peers = async {
-            sleep(Duration::from_secs(2)).await;
+            sleep(Duration::from_secs(1 + group_count as u64)).await;
             let member = RawClient::connect(&simulation, get_secret(&simulation)).await;
             assert!(
                 member
@@ -178,7 +186,7 @@ fn check_flood(connection_count: usize, stream_count: usize) {
             check_honest_peers(&simulation, records).await;
         };
         tokio::select! {
-            _ = join_all(clients.iter().map(send_flood)) => {}
+            _ = join_all((0..group_count).map(run_group)) => {}
             () = check_peers => {}
         }
     });
@@ -192,6 +200,6 @@ fn flood_of_incomplete_requests_expires_and_blocks_nobody() {
 }
 
 #[test]
-fn flood_from_a_thousand_connections_blocks_nobody() {
-    check_flood(1000, 12);
+fn flood_from_1200_connections_blocks_nobody() {
+    check_flood(1200, 10);
 }

@@ -11,11 +11,8 @@ use lumen_store::Origin;
 use tokio::time::{Instant, sleep};
 
 use crate::allocator::assert_peak_heap_below;
-use crate::support::{create_round_input, get_address, start_round};
+use crate::support::{SPLIT_MESSAGE, create_round_input, get_address, start_round};
 use crate::workload::{check_honest_peers, start_honest_peers};
-
-/// A reconciliation message whose only action splits the first open region into two address parts.
-const SPLIT_MESSAGE: &[u8] = &[0x80, 0x02, 0x10];
 
 #[test]
 fn round_that_splits_without_end_is_closed() {

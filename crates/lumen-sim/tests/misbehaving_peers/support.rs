@@ -1,8 +1,10 @@
 //! Requests and values that several mocks send.
 
 use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp};
-use lumen_net::{FrameReceiver, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream};
-use lumen_peer::replication::frame::{PROTOCOL_VERSION, Purpose, Request};
+use lumen_net::{
+    FrameReceiver, FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream,
+};
+use lumen_peer::replication::frame::{Acceptance, PROTOCOL_VERSION, Purpose, Request, Response};
 use lumen_sim::{MockPeer, SimulatedPeer};
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 
@@ -13,6 +15,23 @@ pub const SERVICES: [Service; 5] = [
     Service::Write,
     Service::Read,
 ];
+
+/// A reconciliation message whose only action splits the first open region into two address parts.
+pub const SPLIT_MESSAGE: &[u8] = &[0x80, 0x02, 0x10];
+
+/// Answers `request` as a complete holder of the records in `input`.
+pub async fn accept_round(
+    sender: &mut FrameSender,
+    request: &Request,
+    input: RoundInput,
+) -> Result<(), NetError> {
+    let step = Round::respond(input).handle_message(&request.message);
+    let acceptance = Acceptance {
+        chunks: create_complete_slice().chunks().to_vec(),
+        message: step.unwrap_or_default().message.unwrap_or_default().into(),
+    };
+    sender.send_message(&Response::Ok(acceptance)).await
+}
 
 /// Sends the request of a round.
 pub async fn start_round(

@@ -31,8 +31,11 @@ const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
 const DIAL_MARGIN: Duration = Duration::from_millis(300);
 /// How long a connected holder is awaited if it is not redundant.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a redundant holder that keeps sending frames is awaited while no new record arrives.
-const NEW_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a redundant holder that keeps sending frames is awaited.
+const REDUNDANT_HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
+/// While all rounds together store this many new records per check, one round may send only offers.
+const MIN_NEW_RECORD_COUNT: u64 = 100;
+const PRODUCTIVITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -177,7 +180,7 @@ impl CrossCheck<'_> {
             biased;
             result = initiator.run_round(None) => return result.map(drop),
             () = redundant_stall => {}
-            () = self.wait_for_new_record_timeout(&monitor) => {}
+            () = self.wait_for_unproductive_holder(&monitor, stall_timeout) => {}
             () = monitor.wait_for_stall(stall_timeout) => {}
         }
         Err(NetError::Timeout.into())
@@ -193,21 +196,36 @@ impl CrossCheck<'_> {
         }
     }
 
-    /// Offers and empty batches prevent a stall, but deliver nothing.
-    async fn wait_for_new_record_timeout(&self, monitor: &RoundMonitor) {
+    /// Ends a round that frames keep from stalling: if they have lacked new records for
+    /// `stall_timeout`, or if the other holders have been reconciled for long.
+    async fn wait_for_unproductive_holder(&self, monitor: &RoundMonitor, stall_timeout: Duration) {
         let count_new_records = || {
             let status = self.node.replication.get_status();
             status.records_received - status.duplicate_records_received
         };
-        self.wait_for_counts(|counts| counts.running <= REDUNDANT_HOLDER_COUNT)
-            .await;
-        loop {
-            let previous_count = count_new_records();
-            sleep(NEW_RECORD_TIMEOUT).await;
-            monitor.wait_for_ingest().await;
-            if count_new_records() == previous_count {
-                return;
+        let lack_of_records = async {
+            loop {
+                let previous_count = count_new_records();
+                sleep(PRODUCTIVITY_CHECK_INTERVAL).await;
+                monitor.wait_for_ingest().await;
+                if count_new_records() >= previous_count + MIN_NEW_RECORD_COUNT {
+                    monitor.reset_unproductive_wait();
+                } else if monitor.get_progress().unproductive_wait >= stall_timeout {
+                    return;
+                }
             }
+        };
+        let redundancy = async {
+            self.wait_for_counts(|counts| {
+                counts.are_running_checks_redundant() && counts.reconciled > REDUNDANT_HOLDER_COUNT
+            })
+            .await;
+            sleep(REDUNDANT_HOLDER_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            () = lack_of_records => {}
+            () = redundancy => {}
         }
     }
 

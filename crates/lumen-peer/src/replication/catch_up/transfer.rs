@@ -4,6 +4,7 @@
 //! received batches are stored, and the unit is reconciled again in parts. The new rounds start
 //! from the disk, so they fetch only what is still missing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -37,6 +38,8 @@ const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 const SATURATING_SOURCE_COUNT: usize = 8;
 /// Multiplies the stall threshold while that many are active and queue behind each other.
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
+/// Multiplies the stall threshold for a round whose frames arrive without new records.
+const UNPRODUCTIVE_STALL_FACTOR: u32 = 4;
 /// With two round trips, how long a unit waits for a dial before it shares a busy source.
 const DIAL_WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// With four round trips, the estimated time until a new round delivers records.
@@ -75,6 +78,8 @@ struct Transfer<'a> {
     running: Vec<RunningUnit>,
     rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
     finished: Vec<FinishedUnit>,
+    /// Sources that get no unit which a source of a finished unit can take.
+    demoted_ids: BTreeSet<PeerId>,
     longest_unit_duration: Duration,
     bytes_received: u64,
     /// When the bytes received so far would have arrived at half of the download limit.
@@ -93,6 +98,7 @@ pub(super) async fn transfer_ranges(
         running: Vec::new(),
         rounds: FuturesUnordered::new(),
         finished: Vec::new(),
+        demoted_ids: BTreeSet::new(),
         longest_unit_duration: Duration::ZERO,
         bytes_received: node.network.transport().get_traffic().bytes_received,
         throttled_until: Instant::now(),
@@ -280,7 +286,13 @@ impl Transfer<'_> {
             let is_straggler = straggler_age
                 .is_some_and(|limit| age > limit.saturating_mul(factor))
                 && progress.total_wait > age / 2;
-            if progress.stall_duration > stall_factor * threshold || is_straggler {
+            let is_unproductive =
+                progress.unproductive_wait > UNPRODUCTIVE_STALL_FACTOR * threshold;
+            if is_unproductive {
+                self.demoted_ids.insert(unit.peer_id);
+            }
+            if progress.stall_duration > stall_factor * threshold || is_straggler || is_unproductive
+            {
                 self.sources.record_failure(unit.peer_id);
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
             } else if remaining_wait > 2 * threshold {
@@ -304,6 +316,10 @@ impl Transfer<'_> {
         tracing::debug!(range = ?unit.range, peer_id = ?unit.peer_id, part_count, "preempting a work unit");
         unit.abort_handle.abort();
         self.sources.record_preemption(unit.peer_id);
+        // Otherwise a source could win parts of its unit back, each with twice the threshold.
+        if self.boundaries.count_preemptions(unit.range) > 0 && !self.finished.is_empty() {
+            self.demoted_ids.insert(unit.peer_id);
+        }
         self.boundaries
             .split_unit(unit.range, part_count.min(SATURATING_SOURCE_COUNT) as u64);
     }
@@ -348,10 +364,22 @@ impl Transfer<'_> {
         unit: AddressRange,
         max_round_count: usize,
     ) -> impl Iterator<Item = &'a Source> {
-        filter_candidates(sources, unit).filter(move |source| {
-            matches!(source.link, Link::Connected { .. })
-                && self.count_rounds(source) < max_round_count
+        let list_connected = || {
+            filter_candidates(sources, unit)
+                .filter(|source| matches!(source.link, Link::Connected { .. }))
+        };
+        let excludes_demoted = !self.demoted_ids.is_empty()
+            && list_connected().any(|source| self.has_finished_unit(source));
+        list_connected().filter(move |source| {
+            let is_excluded = excludes_demoted
+                && self.demoted_ids.contains(&source.peer.peer_id())
+                && !self.has_finished_unit(source);
+            !is_excluded && self.count_rounds(source) < max_round_count
         })
+    }
+
+    fn has_finished_unit(&self, source: &Source) -> bool {
+        (self.finished.iter()).any(|unit| unit.outcome.report.peer_id == source.peer.peer_id())
     }
 
     fn count_rounds(&self, source: &Source) -> usize {
@@ -365,7 +393,7 @@ impl Transfer<'_> {
         self.running
             .iter()
             .map(|unit| unit.peer_id)
-            .collect::<std::collections::BTreeSet<_>>()
+            .collect::<BTreeSet<_>>()
             .len()
     }
 

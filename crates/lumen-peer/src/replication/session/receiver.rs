@@ -147,7 +147,7 @@ fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {
 fn count_records(session: &Session, records: &[&IngestedRecord]) {
     let node = &session.node;
     let new_records = records.iter().copied().filter(|ingested| ingested.is_new);
-    session.monitor.extend_deadline(
+    session.monitor.add_new_records(
         new_records
             .clone()
             .map(|ingested| ingested.record.bytes().len())
