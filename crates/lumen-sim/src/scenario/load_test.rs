@@ -42,7 +42,7 @@ pub struct LoadTest {
     /// Apply the capacity only from the middle of the idle time, which allows a short join time.
     #[arg(long)]
     pub unlimited_formation: bool,
-    /// The time in which the network grows exponentially to its full size, with one ticket.
+    /// The time in which the network grows to its full size with one ticket. The join rate rises linearly.
     #[arg(long, default_value_t = 120)]
     pub join_seconds: u64,
     /// The time without requests or churn. Idle costs are measured in its second half.
@@ -257,9 +257,8 @@ impl LoadRun<'_> {
         }
         simulation.wait_until_complete().await;
         let ticket = &simulation.get_peers()[0].peer().create_ticket();
-        let get_growth = |peer_count: usize| (peer_count as f64 / FOUNDING_PEER_COUNT as f64).ln();
         let join_network = async |index: usize| {
-            let fraction = get_growth(index) / get_growth(scenario.peer_count);
+            let fraction = (index as f64 / scenario.peer_count as f64).sqrt();
             sleep(Duration::from_secs(self.options.join_seconds).mul_f64(fraction)).await;
             let peer = self.cluster.create_peer(index % scenario.machine_count);
             peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket.clone()]));
