@@ -47,11 +47,7 @@ check_bug "two replicas on one machine" lumen-peer/src/writes/tally.rs \
     'other.machine_id == replica.machine_id' 'other.peer_id == replica.peer_id' \
     'Durability.* are on 3 machines'
 check_bug "deletion before handoff" lumen-peer/src/slice/handoff.rs \
-    'let statistics = node.store.get_statistics();' \
-    'node.slice.set_length(&mut node.slice.lock_state(), 0);
-     let ids: Vec<_> = node.store.get_index().iter_range(AddressRange::FULL).map(|entry| entry.id).collect();
-     let _ = node.run_store_job(move |store| store.delete_records(&ids)).await;
-     let statistics = node.store.get_statistics();' \
+    'machines.len() >= HANDOFF_MACHINE_COUNT' 'machines.len() <= HANDOFF_MACHINE_COUNT' \
     'Durability.* deleted record'
 check_bug "skipped signature check" lumen-peer/src/ingest.rs \
     'return verify_batch(records);' \

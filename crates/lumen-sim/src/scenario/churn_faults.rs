@@ -6,6 +6,8 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
+use super::workload;
+use crate::checker::REQUIRED_MACHINE_COUNT;
 use crate::{Direction, SimulatedPeer};
 
 /// Peers are gone for good only while this many machines remain.
@@ -115,4 +117,33 @@ pub(super) async fn shrink_all_holders(cluster: &Cluster<'_>) {
         }
     }))
     .await;
+    withhold_handoff_confirmations(cluster).await;
+}
+
+/// Records are saved while only 4 peers can sync their disks. Then the 3 replicas leave, and the
+/// other holders, which are still complete, can confirm nothing.
+async fn withhold_handoff_confirmations(cluster: &Cluster<'_>) {
+    let address = cluster.draw_number(0..=u32::MAX);
+    let mut peers = cluster.simulation.get_online_peers();
+    peers.retain(|peer| !cluster.is_disk_impaired(peer));
+    peers.sort_by_cached_key(|peer| address.wrapping_sub(peer.peer_id().position()));
+    let Some(([author, replicas @ ..], others)) =
+        peers.split_first_chunk::<REQUIRED_MACHINE_COUNT>()
+    else {
+        return;
+    };
+    for peer in others {
+        cluster.mark_disk_impaired(peer);
+        peer.disk().fail_syncs(0, u64::MAX);
+    }
+    let leave_network = async |peer| {
+        cluster.sleep_randomly(2.0..4.0).await;
+        cluster.leave_network(peer, LEAVE_TIMEOUT / 4).await;
+    };
+    // Separate writes, because a batch is reported only once its last record is saved.
+    let writes = (0..16).map(|_| workload::write_ordinary_records(cluster, author, 1));
+    tokio::join!(join_all(writes), async {
+        join_all(replicas.iter().map(leave_network)).await;
+        others.iter().for_each(|peer| cluster.repair_disk(peer));
+    });
 }

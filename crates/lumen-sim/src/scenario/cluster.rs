@@ -149,14 +149,14 @@ impl<'a> Cluster<'a> {
         if !peer.is_stopped() || self.is_retired(peer) {
             return;
         }
-        let was_impaired = self.impaired_peers.borrow().contains(&peer.index());
+        let was_impaired = self.is_disk_impaired(peer);
         if let (Err(StartError::Peer(error)), false) = (peer.try_start().await, was_impaired) {
             let message = format!("peer-{} cannot start: {error}", peer.index());
             self.simulation
                 .record_observation(Observation::PeerFailed { message });
         }
         // An erased peer has a new ID but keeps its lowered quota.
-        if self.impaired_peers.borrow().contains(&peer.index()) {
+        if self.is_disk_impaired(peer) {
             self.mark_disk_impaired(peer);
         }
     }
@@ -242,6 +242,10 @@ impl<'a> Cluster<'a> {
             tracing::info!(peer = peer.index(), quota_bytes, "new quota");
             peer.kill();
         }
+    }
+
+    pub fn is_disk_impaired(&self, peer: &SimulatedPeer) -> bool {
+        self.impaired_peers.borrow().contains(&peer.index())
     }
 
     pub fn mark_disk_impaired(&self, peer: &SimulatedPeer) {

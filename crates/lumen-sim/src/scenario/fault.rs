@@ -54,7 +54,8 @@ define_faults! {
     FastChurn => churn_faults::run_fast_churn,
     /// Half of the peers stop at once, in half of the runs for good.
     HalfOutage => churn_faults::stop_half_of_the_peers,
-    /// All holders of an address leave at once, or restart with a quota below their size.
+    /// All holders of an address leave at once, or restart with a quota below their size. Then
+    /// the only replicas of some records leave while no other peer can store them.
     RangeShrink => churn_faults::shrink_all_holders,
     /// Half of the machines are cut off.
     EvenPartition => network_faults::partition_evenly,
