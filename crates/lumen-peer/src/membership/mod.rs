@@ -80,6 +80,8 @@ pub struct Neighborhood {
     /// The online peers in `known_range` and all others whose slices overlap that range,
     /// clockwise from the own position. Excludes this peer.
     pub neighbors: Vec<Arc<PeerRecord>>,
+    /// The `neighbors` that failed a probe and have not yet refuted that.
+    pub suspected_ids: BTreeSet<PeerId>,
     /// Over a quarter of the neighbor machines, and at least 4, were lost within 5 minutes, and
     /// neither have they returned nor has an hour passed.
     pub is_partition_suspected: bool,

@@ -330,6 +330,7 @@ impl State {
     /// Starts the suspicion timeout of `peer_id` and reports it, so that the peer can refute it.
     pub fn suspect_member(&mut self, peer_id: PeerId) {
         self.view.suspect_member(peer_id, self.now);
+        self.has_changed = true;
         if let Some(member) = self.view.get_member(peer_id) {
             self.links.queue_where_relevant(member);
             self.links.request_selection();
@@ -398,6 +399,10 @@ impl State {
                 .view
                 .iter_online()
                 .map(|member| member.signed.record.clone())
+                .collect(),
+            suspected_ids: (self.view.iter_online())
+                .filter(|member| member.has_failed())
+                .map(Member::peer_id)
                 .collect(),
             is_partition_suspected: self.partition.is_partition_suspected(),
         }

@@ -17,8 +17,8 @@ use super::merge_progress::{MergeLevel, iter_acknowledging_ranges};
 use super::protocol::request_density;
 use super::ring_map::split_at_boundaries;
 use super::sizing::{
-    SizingInput, Successor, compute_chunk_length, compute_grace_period, compute_reach,
-    compute_required_length, round_outward,
+    MIN_WRITABLE_MACHINE_COUNT, SizingInput, Successor, compute_chunk_length, compute_grace_period,
+    compute_reach, compute_required_length, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use crate::node::Node;
@@ -175,11 +175,6 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         .map(Arc::as_ref)
         .filter(|peer| peer.machine_id != node.config.machine_id)
         .collect();
-    let successors = others.iter().map(|peer| Successor {
-        distance: peer.position().wrapping_sub(position),
-        reach: peer.reach,
-        machine: &*peer.machine_id,
-    });
     let known_length = match neighborhood.known_range {
         AddressRange::FULL => RING_LENGTH,
         range => range.end().wrapping_sub(position).into(),
@@ -187,13 +182,23 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     let mut state = node.slice.lock_state();
     let (length, reach) = (state.persisted.length, state.reach);
     let mut required_length = compute_required_length(
-        successors,
+        others.iter().map(|peer| create_successor(position, peer)),
         node.membership.replication(),
         reach.min(known_length),
     );
     if required_length == known_length {
         // The true value lies beyond the known range, which is no reason to shrink.
         required_length = required_length.max(length.min(reach));
+    }
+    // Writes that lack a quorum do not wait for suspicions to expire, unless overload causes those.
+    if !neighborhood.suspected_ids.is_empty() && !node.network.is_saturated() {
+        let responsive =
+            (others.iter()).filter(|peer| !neighborhood.suspected_ids.contains(&peer.peer_id()));
+        required_length = required_length.max(compute_required_length(
+            responsive.map(|peer| create_successor(position, peer)),
+            MIN_WRITABLE_MACHINE_COUNT as u8,
+            reach.min(known_length),
+        ));
     }
     let is_syncing = get_lowest_state(&state) == Some(ChunkState::Syncing);
     let missing_ranges = round_outward(position, required_length).subtract(state.range);
@@ -256,11 +261,22 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     new_length == target_length && new_length >= required_length
 }
 
-/// The lowest number, over the addresses of `range`, of machines on which a neighbor acknowledges
-/// writes within its reach.
+fn create_successor(position: Address, peer: &PeerRecord) -> Successor<&str> {
+    Successor {
+        distance: peer.position().wrapping_sub(position),
+        reach: peer.reach,
+        machine: &peer.machine_id,
+    }
+}
+
+/// The lowest number, over the addresses of `range`, of machines on which an unsuspected neighbor
+/// acknowledges writes within its reach.
 fn count_acknowledging_machines(range: AddressRange, neighborhood: &Neighborhood) -> usize {
     let mut held_ranges = Vec::new();
     for peer in &neighborhood.neighbors {
+        if neighborhood.suspected_ids.contains(&peer.peer_id()) {
+            continue;
+        }
         let reachable_range = round_outward(peer.position(), peer.reach.min(RING_LENGTH));
         let parts = iter_acknowledging_ranges(peer.slice.chunks())
             .flat_map(|held| held.intersect(reachable_range))

@@ -15,7 +15,7 @@ const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(30);
 /// the peers on one side of a partition do not all grow at once.
 const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
 /// With fewer acknowledging machines, an author among them cannot save a write.
-const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
+pub(super) const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
 const SUFFICIENT_MACHINE_COUNT: usize = 8;
 /// The same while a partition is suspected, whose other side has further copies.
 const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::RING_LENGTH;
+use lumen_core::{RING_LENGTH, VerifiedRecord};
 use lumen_peer::slice::LeaveProgress;
 use lumen_sim::run_simulation;
 use tokio::time::{Instant, sleep};
@@ -142,4 +142,33 @@ fn peer_on_a_full_disk_hands_off_replicas_and_stores_new_ones() {
             .wait_until("the slice has grown", Duration::from_secs(180), has_grown)
             .await;
     });
+}
+
+#[test]
+fn write_is_saved_soon_after_three_of_five_holders_fail() {
+    for seed in 0..4 {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5);
+            let peers = simulation.add_peers(32).await;
+            sleep(Duration::from_secs(60)).await;
+            let partition_peers = |record: &VerifiedRecord| -> (Vec<_>, Vec<_>) {
+                (peers.iter())
+                    .partition(|peer| peer.peer().get_status().slice.contains(record.address()))
+            };
+            let records = simulation.create_records(200, 10).into_iter();
+            let record = records
+                .min_by_key(|record| partition_peers(record).0.len())
+                .unwrap();
+            let (holders, others) = partition_peers(&record);
+            holders[2..].iter().for_each(|holder| holder.kill());
+            let started_at = Instant::now();
+            others[0].save_records(&[record]).await;
+            println!(
+                "2 of {} holders: saved after {:?}",
+                holders.len(),
+                started_at.elapsed()
+            );
+            assert!(started_at.elapsed() < Duration::from_secs(20));
+        });
+    }
 }

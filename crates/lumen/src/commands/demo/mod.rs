@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use lumen_core::{RING_LENGTH, Timestamp};
-use lumen_peer::{Clock, PeerStatus};
+use lumen_peer::{Clock, NetworkChoice, PeerStatus};
 use tokio_util::sync::CancellationToken;
 
 use self::report::Report;
@@ -23,9 +23,6 @@ use crate::workload::{HISTORY_DURATION, WEEK};
 /// The first peers take the writes. The next `CHURN_PEER_COUNT` fail during the catch-up.
 const WRITING_PEER_COUNT: usize = 4;
 const CHURN_PEER_COUNT: usize = 2;
-/// Leaves every address 3 holders besides the author while 3 peers are down. With fewer, writes
-/// would wait about a minute for the slices to grow.
-const REPLICATION: u8 = 7;
 /// The promised convergence time. Every wait of the demo fails after it.
 const TIMEOUT: Duration = Duration::from_mins(10);
 
@@ -45,7 +42,7 @@ pub(super) async fn run_command(
 ) -> anyhow::Result<Outcome> {
     let directory = tempfile::Builder::new().prefix("lumen-demo-").tempdir()?;
     let mut spec = ClusterSpec::new(std::env::current_exe()?, directory.path());
-    spec.replication = REPLICATION;
+    spec.replication = NetworkChoice::MIN_REPLICATION;
     let scenario = run_scenario(spec, arguments.peers.into(), arguments.records as usize / 2);
     context.print_result(&run_until_interrupted(scenario).await?, Report::format_text)?;
     Ok(Outcome::Success)
