@@ -71,10 +71,12 @@ pub(crate) fn read_indexed_records(
     while !ids.is_empty() {
         let guard = catalog.read();
         let mut targets: Vec<_> = ids
-            .drain(..)
-            .filter_map(|id| Some((id, guard.get_location(&id)?)))
+            .iter()
+            .zip(guard.get_locations(&ids))
+            .filter_map(|(id, location)| Some((*id, location?)))
             .collect();
         drop(guard);
+        ids.clear();
         targets.sort_unstable_by_key(|(_, location)| location.0);
         let mut failed_targets = Vec::new();
         for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1)) {

@@ -1,13 +1,14 @@
 //! Turns appends, receipts and deletions into log entries.
 
-use std::collections::HashMap;
 use std::io;
 
+use foldhash::{HashMap, HashMapExt};
 use lumen_core::{IdPrefix, Timestamp, VerifiedRecord};
 
 use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, LogEntry, MAX_IDS_PER_FRAME};
 use crate::group_commit::GroupCommit;
+use crate::location::Location;
 use crate::quota::get_record_cost;
 use crate::{Origin, Replica, Store, StoreError};
 
@@ -177,16 +178,21 @@ impl Group {
         let first_index = self.entries.len();
         let mut cost_bytes = 0;
         let mut new_flags = vec![false; request.len()];
+        let ids: Vec<_> = request
+            .iter()
+            .filter_map(|entry| match entry {
+                LogEntry::Record { id, .. } => Some(*id),
+                LogEntry::Control(_) => None,
+            })
+            .collect();
+        let mut locations = catalog.get_locations(&ids);
         for (mut entry, is_new) in request.into_iter().zip(&mut new_flags) {
             if let LogEntry::Record { id, origin, bytes } = &mut entry {
                 if catalog.receipts.get(id).is_some() {
                     *origin = Origin::Own;
                 }
-                let stored_origin = self
-                    .origins
-                    .get(id)
-                    .copied()
-                    .or_else(|| Some(catalog.get_location(id)?.origin()));
+                let indexed_origin = locations.next().flatten().map(Location::origin);
+                let stored_origin = self.origins.get(id).copied().or(indexed_origin);
                 if stored_origin == Some(Origin::Own) || stored_origin == Some(*origin) {
                     continue;
                 }

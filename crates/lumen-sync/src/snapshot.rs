@@ -1,11 +1,10 @@
 //! The records that one side compares in a round, and the queries on their regions.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
-use crate::index::{MAX_LEAF_ENTRIES, to_intervals};
+use crate::index::{Leaf, MAX_LEAF_ENTRIES, to_intervals};
 use crate::lthash::LtHash;
 use crate::region::{Members, Region, Split, list_time_boundaries, to_quantum, to_timestamp};
 use crate::sketch::toggle_tags;
@@ -31,7 +30,7 @@ pub(crate) struct Snapshot {
     /// Sorted short IDs.
     excluded: Vec<u64>,
     /// A handle is an index into this table times `MAX_LEAF_ENTRIES`, plus an index into the leaf.
-    leaves: Vec<Arc<[IndexEntry]>>,
+    leaves: Vec<Leaf>,
 }
 
 impl Snapshot {

@@ -68,6 +68,11 @@ impl Catalog {
         self.index.get(id).as_ref().map(Location::from_entry)
     }
 
+    pub fn get_locations(&self, ids: &[IdPrefix]) -> impl Iterator<Item = Option<Location>> {
+        let entries = self.index.get_batch(ids).into_iter();
+        entries.map(|entry| entry.as_ref().map(Location::from_entry))
+    }
+
     pub fn is_own_record(&self, id: &IdPrefix) -> bool {
         self.get_location(id).map(Location::origin) == Some(Origin::Own)
     }
@@ -133,23 +138,15 @@ impl Catalog {
         let mut entries = std::mem::take(&mut self.staged_entries);
         self.applied_id_count += entries.len() as u64;
         entries.sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
-        let mut unique_count = 0;
-        for index in 0..entries.len() {
-            let entry = entries[index];
-            let previous = if entries[..unique_count]
-                .last()
-                .is_some_and(|last| last.id == entry.id)
-            {
-                unique_count -= 1;
-                Some(Location::from_entry(&entries[unique_count]))
-            } else {
-                self.get_location(&entry.id)
-            };
-            self.account_for_record(entry.id, Location::from_entry(&entry), previous);
-            entries[unique_count] = entry;
-            unique_count += 1;
+        let mut replaced = self.index.insert_batch(&entries).into_iter().peekable();
+        for same_id in entries.chunk_by(|left, right| left.id == right.id) {
+            let replaced_entry = replaced.next_if(|entry| entry.id == same_id[0].id);
+            let mut previous = replaced_entry.as_ref().map(Location::from_entry);
+            for entry in same_id {
+                let location = Location::from_entry(entry);
+                self.account_for_record(entry.id, location, previous.replace(location));
+            }
         }
-        self.index.insert_batch(&entries[..unique_count]);
     }
 
     /// Updates everything but the index for a record that replaces `previous`.

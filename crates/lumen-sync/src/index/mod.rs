@@ -1,6 +1,7 @@
 //! The in-memory index: a copy-on-write B+ tree in ID order whose branches carry fingerprints.
 
 mod accumulator;
+mod leaf;
 mod node;
 mod query;
 mod serialization;
@@ -10,11 +11,15 @@ use std::ops::Range;
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use self::accumulator::{Accumulator, Fingerprints};
+pub(crate) use self::leaf::Leaf;
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
-use self::node::{Content, Node, to_sort_key};
+use self::node::{Content, Insertion, Node, to_sort_key};
 pub(crate) use self::query::to_intervals;
 use self::query::{LeafPart, Subtree};
 use crate::lthash::LtHash;
+
+/// This many leaves fit the first-level cache.
+const PREFETCHED_LEAF_COUNT: usize = 16;
 
 /// One record in the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +32,7 @@ pub struct IndexEntry {
     pub location: u64,
 }
 
-/// A set of records, searchable by ID and by region, in about 38 B per record.
+/// A set of records, searchable by ID and by region, in about 41 B per record.
 ///
 /// `clone` increments one reference count and gives a snapshot. While a snapshot exists, it retains
 /// the old version of each leaf (up to 2 kB) that is updated.
@@ -38,23 +43,28 @@ pub struct RegionIndex {
 
 impl RegionIndex {
     /// Inserts entries. An entry whose ID is present, or earlier in `entries`, replaces that entry.
-    pub fn insert_batch(&mut self, entries: &[IndexEntry]) {
+    /// Returns the previous entries of the IDs that were present, in ID order.
+    pub fn insert_batch(&mut self, entries: &[IndexEntry]) -> Vec<IndexEntry> {
         if entries.is_empty() {
-            return;
+            return Vec::new();
         }
         let mut sorted: Vec<_> = entries.iter().rev().copied().collect();
         sorted.sort_by_key(|entry| to_sort_key(&entry.id));
         sorted.dedup_by_key(|entry| entry.id);
+        let mut insertion = Insertion::default();
         let nodes = match self.root.take() {
             None => Node::build_leaves(&sorted).collect(),
             Some(mut root) => {
                 let mut added = Fingerprints::EMPTY;
-                let mut nodes = root.insert_entries(&sorted, &mut added, &mut Vec::new());
+                let mut nodes = root.insert_entries(&sorted, &mut added, &mut insertion);
                 nodes.insert(0, root);
                 nodes
             }
         };
         self.root = Node::build_root(nodes);
+        let mut replaced = insertion.replaced_entries;
+        replaced.sort_unstable_by_key(|entry| to_sort_key(&entry.id));
+        replaced
     }
 
     /// Removes entries and returns those that were present, in ID order.
@@ -76,13 +86,38 @@ impl RegionIndex {
 
     /// Looks up one entry.
     pub fn get(&self, id: &IdPrefix) -> Option<IndexEntry> {
+        // A linear search, unlike a binary one, lets the CPU prefetch the uncached leaf.
+        self.find_leaf(id)?
+            .iter()
+            .find(|entry| entry.id == *id)
+            .copied()
+    }
+
+    /// Gives the result of [`get`](Self::get) for each ID, with overlapping cache misses.
+    pub fn get_batch(&self, ids: &[IdPrefix]) -> Vec<Option<IndexEntry>> {
+        let mut entries = Vec::with_capacity(ids.len());
+        for chunk in ids.chunks(PREFETCHED_LEAF_COUNT) {
+            let leaves: [_; PREFETCHED_LEAF_COUNT] =
+                std::array::from_fn(|index| self.find_leaf(chunk.get(index)?));
+            leaves
+                .into_iter()
+                .flatten()
+                .for_each(Leaf::prefetch_entries);
+            entries.extend(chunk.iter().zip(leaves).map(|(id, leaf)| {
+                let index =
+                    leaf?.binary_search_by_key(&to_sort_key(id), |entry| to_sort_key(&entry.id));
+                Some(leaf?[index.ok()?])
+            }));
+        }
+        entries
+    }
+
+    fn find_leaf(&self, id: &IdPrefix) -> Option<&Leaf> {
         let mut node = self.root.as_ref()?;
         loop {
             match &node.content {
                 Content::Branch(branch) => node = &branch.children[branch.find_child(id)],
-                Content::Leaf(entries) => {
-                    return entries.iter().find(|entry| entry.id == *id).copied();
-                }
+                Content::Leaf(leaf) => return Some(leaf),
             }
         }
     }

@@ -6,8 +6,9 @@ use lumen_core::{IdPrefix, Timestamp};
 
 use super::IndexEntry;
 use super::accumulator::{Accumulator, Fingerprints, Operation};
+use super::leaf::Leaf;
 
-/// A leaf is reallocated at its exact size on every update, so it is small.
+/// A leaf is copied on every update, so it is small.
 pub(crate) const MAX_LEAF_ENTRIES: usize = 64;
 /// Trades the 2 kB hash of a branch against the entries that are hashed at the ends of a range.
 pub(super) const MAX_BRANCH_CHILDREN: usize = 32;
@@ -28,7 +29,7 @@ pub(super) struct Node {
 
 #[derive(Clone)]
 pub(super) enum Content {
-    Leaf(Arc<[IndexEntry]>),
+    Leaf(Leaf),
     Branch(Arc<Branch>),
 }
 
@@ -38,15 +39,30 @@ pub(super) struct Branch {
     pub fingerprints: Fingerprints,
 }
 
+/// The state of one batch insertion.
+#[derive(Default)]
+pub(super) struct Insertion {
+    /// The entries whose IDs were inserted again.
+    pub replaced_entries: Vec<IndexEntry>,
+    /// New entries of leaves, which their branch hashes together.
+    unhashed_entries: Vec<IndexEntry>,
+    /// The output of the latest `merge_entries`.
+    merged_entries: Vec<IndexEntry>,
+}
+
 impl Node {
     /// `entries` must be sorted by ID and non-empty.
     pub fn from_entries(entries: &[IndexEntry]) -> Self {
+        Self::from_leaf(Leaf::new(entries))
+    }
+
+    fn from_leaf(entries: Leaf) -> Self {
         let timestamps = entries.iter().map(|entry| entry.timestamp);
         Self {
             first_id: entries[0].id,
             entry_count: entries.len(),
             latest_timestamp: timestamps.fold(Timestamp::MIN, Ord::max),
-            content: Content::Leaf(entries.into()),
+            content: Content::Leaf(entries),
         }
     }
 
@@ -75,17 +91,22 @@ impl Node {
         split_evenly(entries, MAX_LEAF_ENTRIES).map(Self::from_entries)
     }
 
-    /// Inserts the sorted, non-empty `entries` and adds the new IDs to `added`. Returns the right
-    /// siblings that were split off. `buffer` is scratch space.
+    /// Inserts the sorted, non-empty `entries`. A branch adds the new IDs to `added`. Returns the
+    /// right siblings that were split off.
     pub fn insert_entries(
         &mut self,
         entries: &[IndexEntry],
         added: &mut Fingerprints,
-        buffer: &mut Vec<IndexEntry>,
+        insertion: &mut Insertion,
     ) -> Vec<Self> {
         match &mut self.content {
             Content::Leaf(existing) => {
-                merge_entries(existing, entries, added, buffer);
+                let buffer = insertion.merge_entries(existing, entries);
+                if buffer.len() <= MAX_LEAF_ENTRIES {
+                    existing.replace_entries(buffer);
+                    *self = Self::from_leaf(existing.clone());
+                    return Vec::new();
+                }
                 let mut leaves = Self::build_leaves(buffer);
                 *self = leaves.next().expect("a merged leaf is not empty");
                 leaves.collect()
@@ -94,16 +115,25 @@ impl Node {
                 let branch = Arc::make_mut(shared);
                 let mut branch_added = Fingerprints::EMPTY;
                 let mut remaining = entries;
+                while let Some((index, _)) =
+                    branch.take_last_batch(&mut remaining, |entry| &entry.id)
+                    && let Content::Leaf(leaf) = &branch.children[index].content
+                {
+                    leaf.prefetch_entries();
+                }
+                remaining = entries;
                 while let Some((index, batch)) =
                     branch.take_last_batch(&mut remaining, |entry| &entry.id)
                 {
                     let siblings =
-                        branch.children[index].insert_entries(batch, &mut branch_added, buffer);
+                        branch.children[index].insert_entries(batch, &mut branch_added, insertion);
                     if !siblings.is_empty() {
                         branch.children.reserve_exact(siblings.len());
                         branch.children.splice(index + 1..index + 1, siblings);
                     }
                 }
+                branch_added.apply_entries(Operation::Add, &insertion.unhashed_entries);
+                insertion.unhashed_entries.clear();
                 branch
                     .fingerprints
                     .apply_branch(Operation::Add, &branch_added);
@@ -248,28 +278,30 @@ fn split_evenly<T>(items: &[T], max_length: usize) -> impl Iterator<Item = &[T]>
     items.chunks(items.len().div_ceil(group_count).max(1))
 }
 
-/// Writes the union of two sorted lists to `merged`, and adds the new IDs to `added`.
-fn merge_entries(
-    mut existing: &[IndexEntry],
-    inserted: &[IndexEntry],
-    added: &mut Fingerprints,
-    merged: &mut Vec<IndexEntry>,
-) {
-    merged.clear();
-    for entry in inserted {
-        let key = to_sort_key(&entry.id);
-        // A linear search, unlike a binary one, lets the CPU prefetch the uncached leaf.
-        let lower_count = existing
-            .iter()
-            .take_while(|other| to_sort_key(&other.id) < key)
-            .count();
-        merged.extend_from_slice(&existing[..lower_count]);
-        merged.push(*entry);
-        existing = &existing[lower_count..];
-        match existing {
-            [replaced, rest @ ..] if replaced.id == entry.id => existing = rest,
-            _ => added.apply_entries(Operation::Add, &[*entry]),
+impl Insertion {
+    /// Returns the union of two sorted lists.
+    fn merge_entries(
+        &mut self,
+        mut existing: &[IndexEntry],
+        inserted: &[IndexEntry],
+    ) -> &[IndexEntry] {
+        self.merged_entries.clear();
+        for entry in inserted {
+            let key = to_sort_key(&entry.id);
+            let lower_count = existing.partition_point(|other| to_sort_key(&other.id) < key);
+            self.merged_entries
+                .extend_from_slice(&existing[..lower_count]);
+            self.merged_entries.push(*entry);
+            existing = &existing[lower_count..];
+            match existing {
+                [replaced, rest @ ..] if replaced.id == entry.id => {
+                    self.replaced_entries.push(*replaced);
+                    existing = rest;
+                }
+                _ => self.unhashed_entries.push(*entry),
+            }
         }
+        self.merged_entries.extend_from_slice(existing);
+        &self.merged_entries
     }
-    merged.extend_from_slice(existing);
 }

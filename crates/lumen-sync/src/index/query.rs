@@ -1,12 +1,12 @@
 //! Queries over an interval of addresses that does not wrap.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use lumen_core::{AddressRange, RING_LENGTH, Timestamp};
 
 use super::IndexEntry;
 use super::accumulator::{Accumulator, Operation};
+use super::leaf::Leaf;
 use super::node::{Branch, Content, Node};
 
 /// The addresses of `range` as up to two intervals, clockwise from its start.
@@ -18,7 +18,7 @@ pub(crate) fn to_intervals(range: AddressRange) -> impl Iterator<Item = Range<u6
 }
 
 /// A leaf with the indexes of its selected entries.
-pub(crate) type LeafPart<'a> = (&'a Arc<[IndexEntry]>, Range<usize>);
+pub(crate) type LeafPart<'a> = (&'a Leaf, Range<usize>);
 
 /// A node with an exclusive upper bound of its addresses.
 #[derive(Clone, Copy)]

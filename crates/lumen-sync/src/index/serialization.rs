@@ -106,9 +106,9 @@ fn read_node(reader: &mut dyn Read, height: u8, last_key: &mut Option<u128>) -> 
     }
     let mut buffer = [0; MAX_LEAF_ENTRIES * ENTRY_BYTES];
     reader.read_exact(&mut buffer[..length * ENTRY_BYTES])?;
-    let bytes = &mut &buffer[..];
     let mut entries = Vec::with_capacity(length);
-    for _ in 0..length {
+    for entry_bytes in &buffer.as_chunks::<ENTRY_BYTES>().0[..length] {
+        let bytes = &mut &entry_bytes[..];
         let id = IdPrefix(read_array(bytes)?);
         let key = to_sort_key(&id);
         if last_key.replace(key) >= Some(key) {
