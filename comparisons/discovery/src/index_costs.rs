@@ -67,7 +67,7 @@ pub fn measure_index(record_count: usize) -> Result<()> {
         },
     );
     let mut bytes = Vec::new();
-    measure_operation("Serialize", 1, || index.write_to(&mut bytes))?;
+    measure_operation("Serialize", 1, || index.clone().write_to(&mut bytes))?;
     let loaded = measure_operation("Load", 1, || RegionIndex::read_from(&mut &bytes[..]))?;
     ensure!(
         loaded.iter_range(SLICE).eq(index.iter_range(SLICE)),

@@ -58,6 +58,8 @@ pub(crate) struct MaintenanceState {
     attempt_progress: Progress,
     previous_call_progress: Progress,
     call_count: u64,
+    /// Whether a bulk append has written a snapshot since the previous maintenance call.
+    has_bulk_snapshot: bool,
     /// A compacted file whose removal is not durable yet.
     obsolete_file_number: Option<u32>,
 }
@@ -76,6 +78,7 @@ impl Store {
     pub fn run_maintenance(&self) -> Result<(), StoreError> {
         let mut state = self.maintenance.lock();
         state.call_count += 1;
+        state.has_bulk_snapshot = false;
         if state.call_count.is_multiple_of(MEASUREMENT_INTERVAL_CALLS) {
             self.other_file_bytes.store(
                 measure_other_files(&*self.log_files.file_system)?,
@@ -98,15 +101,18 @@ impl Store {
         self.retry_with_reserve(|| self.replace_snapshot(&mut self.maintenance.lock()))
     }
 
-    /// Bounds the tail between two maintenance calls. Appends of other threads continue meanwhile.
+    /// Shortens a long tail once between two maintenance calls. More snapshots would take as much disk
+    /// time as the records of a fast ingest. Appends of other threads continue meanwhile.
     pub(crate) fn limit_tail_length(&self) {
         let Some(mut state) = self.maintenance.try_lock() else {
             return;
         };
         let progress = Progress::from_catalog(&self.catalog.read());
-        if progress.get_replay_cost(state.attempt_progress)
-            >= MIN_BULK_TAIL_ID_COUNT.max(progress.stored_id_count / BUSY_TAIL_DIVISOR)
+        if !state.has_bulk_snapshot
+            && progress.get_replay_cost(state.attempt_progress)
+                >= MIN_BULK_TAIL_ID_COUNT.max(progress.stored_id_count / BUSY_TAIL_DIVISOR)
         {
+            state.has_bulk_snapshot = true;
             // The append has succeeded. `run_maintenance` repeats a failed snapshot and reports its error.
             let _ = self.replace_snapshot(&mut state);
         }
@@ -138,9 +144,10 @@ impl Store {
         let catalog = self.catalog.read().clone();
         drop(writer);
         state.attempt_progress = Progress::from_catalog(&catalog);
-        let length = write_snapshot(&*self.log_files.file_system, &catalog)?;
+        let replay_start = catalog.files.get_replay_start();
+        let length = write_snapshot(&*self.log_files.file_system, catalog)?;
         self.snapshot_bytes.store(length, Ordering::Relaxed);
-        state.replay_start = catalog.files.get_replay_start();
+        state.replay_start = replay_start;
         state.snapshot_progress = state.attempt_progress;
         Ok(())
     }

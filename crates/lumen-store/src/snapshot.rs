@@ -30,7 +30,7 @@ struct Metadata {
 }
 
 /// Durably replaces the snapshot. Returns its length.
-pub(crate) fn write_snapshot(file_system: &dyn FileSystem, catalog: &Catalog) -> io::Result<u64> {
+pub(crate) fn write_snapshot(file_system: &dyn FileSystem, catalog: Catalog) -> io::Result<u64> {
     let metadata = Metadata {
         files: catalog.files.clone(),
         totals: catalog.totals,

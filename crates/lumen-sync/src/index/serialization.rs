@@ -19,15 +19,15 @@ const MAX_HEIGHT: u8 = 16;
 
 impl RegionIndex {
     /// Serializes entries and fingerprints, with a format version. The caller adds a checksum and
-    /// buffering.
-    pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
+    /// buffering. Each written part is released at once, so a snapshot retains only what is unwritten.
+    pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
         let leftmost_path = std::iter::successors(self.root.as_ref(), |node| match &node.content {
             Content::Leaf(_) => None,
             Content::Branch(branch) => branch.children.first(),
         });
         writer.write_all(&[FORMAT_VERSION, leftmost_path.count() as u8])?;
         self.root
-            .iter()
+            .into_iter()
             .try_for_each(|root| write_node(root, writer))
     }
 
@@ -47,17 +47,17 @@ impl RegionIndex {
     }
 }
 
-fn write_node(node: &Node, writer: &mut dyn Write) -> io::Result<()> {
-    match &node.content {
+fn write_node(node: Node, writer: &mut dyn Write) -> io::Result<()> {
+    match node.content {
         Content::Leaf(entries) => {
-            let mut bytes = Vec::with_capacity(1 + entries.len() * ENTRY_BYTES);
-            bytes.push(entries.len() as u8);
-            for entry in entries.iter() {
-                bytes.extend_from_slice(&entry.id.0);
-                bytes.extend_from_slice(&entry.timestamp.0.to_le_bytes());
-                bytes.extend_from_slice(&entry.location.to_le_bytes());
+            let mut buffer = [[0; ENTRY_BYTES]; MAX_LEAF_ENTRIES];
+            for (bytes, entry) in buffer.iter_mut().zip(entries.iter()) {
+                bytes[..16].copy_from_slice(&entry.id.0);
+                bytes[16..24].copy_from_slice(&entry.timestamp.0.to_le_bytes());
+                bytes[24..].copy_from_slice(&entry.location.to_le_bytes());
             }
-            writer.write_all(&bytes)
+            writer.write_all(&[entries.len() as u8])?;
+            writer.write_all(buffer[..entries.len()].as_flattened())
         }
         Content::Branch(branch) => {
             writer.write_all(&[branch.children.len() as u8])?;
@@ -69,9 +69,9 @@ fn write_node(node: &Node, writer: &mut dyn Write) -> io::Result<()> {
                     .map(u32::to_le_bytes)
                     .as_flattened(),
             )?;
-            branch
+            Arc::unwrap_or_clone(branch)
                 .children
-                .iter()
+                .into_iter()
                 .try_for_each(|child| write_node(child, writer))
         }
     }

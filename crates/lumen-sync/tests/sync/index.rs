@@ -13,7 +13,7 @@ type Model = BTreeMap<IdPrefix, IndexEntry>;
 
 fn serialize_index(index: &RegionIndex) -> Vec<u8> {
     let mut bytes = Vec::new();
-    index.write_to(&mut bytes).unwrap();
+    index.clone().write_to(&mut bytes).unwrap();
     bytes
 }
 
@@ -26,6 +26,15 @@ fn check_index(index: &RegionIndex, model: &Model, rng: &mut ChaCha8Rng, seed: u
         model
             .values()
             .all(|entry| index.get(&entry.id) == Some(*entry))
+    );
+    let ids: Vec<_> = model
+        .keys()
+        .flat_map(|id| [*id, IdPrefix(id.0.map(|byte| !byte))])
+        .collect();
+    assert!(
+        ids.iter()
+            .map(|id| model.get(id).copied())
+            .eq(index.get_batch(&ids))
     );
     let (range, time_bound) = (generate_range(rng), generate_timestamp(rng, seed));
     let mut expected: Vec<_> = model
