@@ -39,12 +39,12 @@ pub fn measure_index(record_count: usize) -> Result<()> {
     let mut index = RegionIndex::default();
     measure_operation("Insert, in batches of 1,000", bulk.len(), || {
         bulk.chunks(1000)
-            .for_each(|batch| index.insert_batch(batch))
+            .for_each(|batch| drop(index.insert_batch(batch)))
     });
     measure_operation("Insert, single", singles.len(), || {
         singles
             .chunks(1)
-            .for_each(|batch| index.insert_batch(batch))
+            .for_each(|batch| drop(index.insert_batch(batch)))
     });
     println!(
         "| Memory per record | {:.1} B |",
@@ -87,7 +87,7 @@ pub fn measure_index(record_count: usize) -> Result<()> {
         || {
             grouped
                 .chunks(1000)
-                .for_each(|batch| index.insert_batch(batch))
+                .for_each(|batch| drop(index.insert_batch(batch)))
         },
     );
     ensure!(

@@ -65,14 +65,13 @@ impl Store {
         self.copy_live_frames(file_number, frames)?;
         // A separate commit: a torn write must not keep this frame and lose a copy.
         let removal = LogEntry::Control(ControlEntry::FileRemoved { file_number });
-        self.writer
-            .lock()
+        self.lock_writer()
             .commit_entries(vec![removal], &self.catalog)
     }
 
     fn copy_live_frames(&self, file_number: u32, frames: Vec<Frame>) -> io::Result<()> {
         // The writer's lock keeps a deletion from falling between the selection and the commit.
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         let catalog = self.catalog.read();
         let entries = frames
             .into_iter()

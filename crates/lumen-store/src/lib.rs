@@ -14,6 +14,7 @@ mod file_system;
 mod frame;
 mod group_commit;
 mod id_map;
+mod indexing;
 mod location;
 mod log_files;
 mod maintenance;

@@ -139,7 +139,7 @@ impl Store {
         // Recovery discards a snapshot that does not list an existing file.
         self.remove_obsolete_file(state)?;
         // The writer's lock excludes a partly applied commit.
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         writer.finish_failed_commit(&self.catalog)?;
         let catalog = self.catalog.read().clone();
         drop(writer);
@@ -160,7 +160,7 @@ impl Store {
             return Ok(false);
         };
         if file_number == self.catalog.read().files.get_replay_start() {
-            self.writer.lock().rotate_file(&self.catalog)?;
+            self.lock_writer().rotate_file(&self.catalog)?;
         }
         // Replay after the durable snapshot must not depend on the file.
         if file_number >= state.replay_start {

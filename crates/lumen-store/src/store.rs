@@ -75,12 +75,14 @@ pub struct StoreStatistics {
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `maintenance`, `writer`, `catalog`. Only the first two are held during I/O.
+// Lock order: `maintenance`, `writer`, `indexer`, `catalog`. Only the first two are held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) log_files: LogFiles,
     pub(crate) maintenance: Mutex<MaintenanceState>,
     pub(crate) writer: Mutex<LogWriter>,
+    /// Lets one indexing thread at a time wait for `catalog`, so that readers queue behind only one.
+    pub(crate) indexer: Mutex<()>,
     pub(crate) catalog: RwLock<Catalog>,
     pub(crate) append_queue: AppendQueue,
     pub(crate) append_error: Mutex<Option<String>>,
@@ -106,6 +108,7 @@ impl Store {
             maintenance: MaintenanceState::new(recovery.replay_start).into(),
             writer: LogWriter::new(file_system, options.log_file_bytes, recovery.active_file)?
                 .into(),
+            indexer: Mutex::default(),
             catalog: recovery.catalog.into(),
             append_queue: AppendQueue::new(),
             append_error: Mutex::default(),
@@ -114,7 +117,7 @@ impl Store {
             options,
         };
         if store.is_new {
-            store.writer.lock().rotate_file(&store.catalog)?;
+            store.lock_writer().rotate_file(&store.catalog)?;
             store.update_reserve(0);
         }
         Ok(store)

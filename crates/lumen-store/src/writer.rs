@@ -9,7 +9,7 @@ use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_files::format_log_name;
-use crate::{File, FileSystem};
+use crate::{File, FileSystem, Origin};
 
 /// A batch is written in parts of about this size.
 pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -18,7 +18,7 @@ pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) const MAX_TRAILER_BYTES: u64 = 20;
 
 /// Readers of the catalog wait for at most this many frames to be applied.
-const MAX_FRAMES_PER_LOCK: usize = 4096;
+pub(crate) const MAX_FRAMES_PER_LOCK: usize = 1024;
 
 /// The log file that takes appends.
 pub(crate) struct ActiveFile {
@@ -86,7 +86,7 @@ impl ActiveFile {
         entries: &mut impl Iterator<Item = LogEntry>,
         max_length: u64,
     ) -> io::Result<(Vec<Frame>, u64)> {
-        let mut frames = Vec::new();
+        let mut frames = Vec::with_capacity(entries.size_hint().0 + 1);
         let mut buffer = Vec::new();
         let mut end_offset = self.length;
         for entry in std::iter::once(LogEntry::Control(self.trailer.clone())).chain(entries) {
@@ -107,6 +107,13 @@ impl ActiveFile {
         self.sync_data()?;
         Ok((frames, end_offset))
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Indexing {
+    Immediate,
+    /// Left to [`Store::finish_indexing`](crate::Store::finish_indexing).
+    Deferred,
 }
 
 pub(crate) struct LogWriter {
@@ -154,7 +161,32 @@ impl LogWriter {
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         self.finish_failed_commit(catalog)?;
-        self.write_entries(entries, catalog)
+        self.write_entries(entries, Indexing::Immediate, catalog)
+    }
+
+    /// Like `commit_entries`, for `entries` without duplicates. If all are replicas, they may remain
+    /// staged in the catalog.
+    pub fn commit_appends(
+        &mut self,
+        entries: Vec<LogEntry>,
+        catalog: &RwLock<Catalog>,
+    ) -> io::Result<()> {
+        self.finish_failed_commit(catalog)?;
+        let is_replica = |entry: &LogEntry| {
+            matches!(
+                entry,
+                LogEntry::Record {
+                    origin: Origin::Replica,
+                    ..
+                }
+            )
+        };
+        let indexing = if entries.iter().all(is_replica) {
+            Indexing::Deferred
+        } else {
+            Indexing::Immediate
+        };
+        self.write_entries(entries, indexing, catalog)
     }
 
     /// Like `commit_entries`, but the records leave the index even if writing `tombstones` fails,
@@ -165,7 +197,7 @@ impl LogWriter {
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         self.finish_failed_commit(catalog)?;
-        self.write_entries(tombstones.clone(), catalog)
+        self.write_entries(tombstones.clone(), Indexing::Immediate, catalog)
             .inspect_err(|_| {
                 for entry in &tombstones {
                     if let LogEntry::Control(ControlEntry::Tombstones {
@@ -183,7 +215,11 @@ impl LogWriter {
     /// Makes the durable log agree with the catalog after a failed commit, if there was one.
     pub fn finish_failed_commit(&mut self, catalog: &RwLock<Catalog>) -> io::Result<()> {
         self.finish_truncation()?;
-        self.write_entries(self.deferred_tombstones.clone(), catalog)?;
+        self.write_entries(
+            self.deferred_tombstones.clone(),
+            Indexing::Immediate,
+            catalog,
+        )?;
         self.deferred_tombstones.clear();
         Ok(())
     }
@@ -191,11 +227,12 @@ impl LogWriter {
     fn write_entries(
         &mut self,
         entries: Vec<LogEntry>,
+        indexing: Indexing,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
-            if let Err(error) = self.commit_to_one_file(&mut entries, catalog) {
+            if let Err(error) = self.commit_to_one_file(&mut entries, indexing, catalog) {
                 self.needs_truncation = true;
                 // If this fails too, the next commit repeats it.
                 let _ = self.finish_truncation();
@@ -215,6 +252,7 @@ impl LogWriter {
     fn commit_to_one_file(
         &mut self,
         entries: &mut impl Iterator<Item = LogEntry>,
+        indexing: Indexing,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         let active_file = match self.active_file.take() {
@@ -241,7 +279,18 @@ impl LogWriter {
         active_file.write_trailer();
 
         let mut catalog = catalog.write();
+        while catalog.staged_count() > 0 {
+            catalog.index_staged_suffix(MAX_FRAMES_PER_LOCK);
+            RwLockWriteGuard::bump(&mut catalog);
+        }
         catalog.files.set_length(active_file.file_number, length);
+        if indexing == Indexing::Deferred {
+            for frame in &frames {
+                catalog.apply_frame(active_file.file_number, frame);
+            }
+            catalog.sort_staged_records();
+            return Ok(());
+        }
         for chunk in frames.chunks(MAX_FRAMES_PER_LOCK) {
             for frame in chunk {
                 catalog.apply_frame(active_file.file_number, frame);

@@ -94,7 +94,7 @@ impl Store {
     }
 
     fn delete_batch(&self, ids: &[IdPrefix]) -> Result<usize, StoreError> {
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         let catalog = self.catalog.read();
         let mut replicas: Vec<_> = ids
             .iter()
@@ -126,8 +126,11 @@ impl Store {
     }
 
     fn append_entries(&self, entries: Vec<LogEntry>) -> AppendResult {
-        self.append_queue
-            .submit_request(entries, |requests| self.commit_group(requests))
+        let result = self
+            .append_queue
+            .submit_request(entries, |requests| self.commit_group(requests));
+        self.finish_indexing();
+        result
     }
 
     fn commit_group(&self, requests: Vec<Vec<LogEntry>>) -> Vec<AppendResult> {
@@ -154,7 +157,7 @@ impl Store {
             .map(|request| group.add_request(request, &catalog))
             .collect();
         drop(catalog);
-        if let Err(error) = writer.commit_entries(group.entries, &self.catalog) {
+        if let Err(error) = writer.commit_appends(group.entries, &self.catalog) {
             results.fill_with(|| Err(io::Error::new(error.kind(), error.to_string()).into()));
             if let StoreError::Full = error.into() {
                 self.measure_disk_capacity();
@@ -191,8 +194,12 @@ impl Group {
                 if catalog.receipts.get(id).is_some() {
                     *origin = Origin::Own;
                 }
-                let indexed_origin = locations.next().flatten().map(Location::origin);
-                let stored_origin = self.origins.get(id).copied().or(indexed_origin);
+                let durable_origin = locations
+                    .next()
+                    .flatten()
+                    .map(Location::origin)
+                    .or_else(|| catalog.is_staged_replica(id).then_some(Origin::Replica));
+                let stored_origin = self.origins.get(id).copied().or(durable_origin);
                 if stored_origin == Some(Origin::Own) || stored_origin == Some(*origin) {
                     continue;
                 }

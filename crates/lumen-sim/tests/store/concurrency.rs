@@ -123,6 +123,37 @@ fn concurrent_appends_share_fsyncs() {
 }
 
 #[test]
+fn overlapping_bulk_appends_store_and_index_each_record_once() {
+    let disk = SimulatedDisk::new(0);
+    let store = open_store(&disk, 1 << 18);
+    let records = create_records(0..30_000, 10);
+    let append_all = |batch_length| {
+        let mut new_count = 0;
+        for (batch_index, batch) in records.chunks(batch_length).enumerate() {
+            let new_flags = store.append_records(batch, Origin::Replica).unwrap();
+            new_count += new_flags.iter().filter(|is_new| **is_new).count();
+            let index = store.get_index();
+            assert!(
+                batch
+                    .iter()
+                    .all(|record| index.get(&record.id().prefix()).is_some())
+            );
+            if batch_index == 7 {
+                store.write_snapshot().unwrap();
+            }
+        }
+        new_count
+    };
+    let new_counts = thread::scope(|scope| {
+        [300, 1100, 1700, 2300, 2900, 3500]
+            .map(|batch_length| scope.spawn(move || append_all(batch_length)))
+            .map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(new_counts.iter().sum::<usize>(), records.len());
+    assert_holds_exactly(&open_store(&disk.clone_durable_image(), 1 << 18), &records);
+}
+
+#[test]
 fn open_file_count_is_bounded() {
     let disk = SimulatedDisk::new(0);
     let (store, hook) = open_instrumented_store(&disk, 100);

@@ -60,6 +60,8 @@ pub(crate) struct Catalog {
     pub applied_id_count: u64,
     /// The frame bytes applied by this process.
     pub applied_bytes: u64,
+    /// Durable records that are not indexed yet. While the catalog is unlocked, they are sorted,
+    /// distinct replicas that the index lacks.
     staged_entries: Vec<IndexEntry>,
 }
 
@@ -135,9 +137,34 @@ impl Catalog {
 
     /// Inserts the records of the preceding [`Catalog::apply_frame`] calls as one batch.
     pub fn index_staged_records(&mut self) {
-        let mut entries = std::mem::take(&mut self.staged_entries);
+        self.sort_staged_records();
+        self.index_staged_suffix(usize::MAX);
+    }
+
+    pub fn sort_staged_records(&mut self) {
+        self.staged_entries
+            .sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
+    }
+
+    pub fn staged_count(&self) -> usize {
+        self.staged_entries.len()
+    }
+
+    pub fn is_staged_replica(&self, id: &IdPrefix) -> bool {
+        self.staged_entries
+            .binary_search_by_key(&u128::from_be_bytes(id.0), |entry| {
+                u128::from_be_bytes(entry.id.0)
+            })
+            .is_ok()
+    }
+
+    /// Inserts the last `max_count` of the sorted staged records.
+    pub fn index_staged_suffix(&mut self, max_count: usize) {
+        let entries = match self.staged_count().saturating_sub(max_count) {
+            0 => std::mem::take(&mut self.staged_entries),
+            start => self.staged_entries.split_off(start),
+        };
         self.applied_id_count += entries.len() as u64;
-        entries.sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
         let mut replaced = self.index.insert_batch(&entries).into_iter().peekable();
         for same_id in entries.chunk_by(|left, right| left.id == right.id) {
             let replaced_entry = replaced.next_if(|entry| entry.id == same_id[0].id);

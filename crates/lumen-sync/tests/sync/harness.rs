@@ -54,7 +54,9 @@ pub fn generate_entries(
 
 pub fn create_input(parts: &[&[IndexEntry]]) -> RoundInput {
     let mut index = RegionIndex::default();
-    parts.iter().for_each(|entries| index.insert_batch(entries));
+    parts
+        .iter()
+        .for_each(|entries| drop(index.insert_batch(entries)));
     RoundInput {
         index,
         range: AddressRange::FULL,

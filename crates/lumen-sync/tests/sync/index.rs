@@ -86,7 +86,7 @@ fn incremental_updates_equal_a_rebuild_and_leave_snapshots_unchanged() {
             });
             entries
                 .chunks(1 << rng.random_range(0..14))
-                .for_each(|batch| index.insert_batch(batch));
+                .for_each(|batch| drop(index.insert_batch(batch)));
             model.extend(entries.iter().map(|entry| (entry.id, *entry)));
 
             let (range, fraction) = (
