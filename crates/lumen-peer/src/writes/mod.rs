@@ -4,6 +4,7 @@
 //! `attempt`, which sends it to one holder, the coordinator. There `replica` stores it, forwards it
 //! as `forwarding` plans, and returns the signed acknowledgements, which `tally` counts.
 
+mod admission;
 mod attempt;
 mod dispatch;
 mod forwarding;
@@ -22,6 +23,7 @@ use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+use self::admission::Admission;
 use self::queue::SendQueue;
 use self::recheck::RecheckSchedule;
 pub(crate) use self::replica::handle_stream;
@@ -90,6 +92,7 @@ pub enum WriteError {
 pub(crate) struct Writes {
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
+    admission: Admission,
     attempt_permits: Semaphore,
     queue: Mutex<SendQueue>,
     queue_changed: Notify,
@@ -106,6 +109,7 @@ impl Default for Writes {
     fn default() -> Self {
         Self {
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
+            admission: Admission::default(),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
             queue: Mutex::default(),
             queue_changed: Notify::new(),

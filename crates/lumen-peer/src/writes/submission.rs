@@ -63,6 +63,11 @@ pub(crate) async fn write_records(
     if permit.is_err() || node.writes.queue.lock().is_overloaded() {
         return Err(WriteError::Overloaded);
     }
+    let mut admission_permit = node
+        .writes
+        .admission
+        .admit_request(&node.network, records.len(), record_bytes, timeout)
+        .await?;
     let verified = verify_records(node, records.clone()).await;
     // Waiters are added before the append, after which the retry loop may save the records.
     let mut waiters = Waiters::register(
@@ -100,6 +105,9 @@ pub(crate) async fn write_records(
             results[waiter.result_index].set_saved(replicas);
         }
     }
+    admission_permit.is_saved = results
+        .iter()
+        .all(|result| result.status == WriteStatus::Saved);
     Ok(results)
 }
 

@@ -1,0 +1,215 @@
+//! Admission control: delays or refuses client requests before they enter the outbox.
+//!
+//! Overload is usually spread over many authors, none of which has a long queue. So each author
+//! limits itself, in two ways:
+//!
+//! - While the network has a queuing delay, a token bucket paces the records.
+//! - A limit on concurrent requests holds back a surge until that delay has been measured.
+//!
+//! Only a queuing delay causes a refusal. It is measured on responses, so unreachable peers cause none.
+
+use std::time::Duration;
+
+use lumen_net::Network;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::WriteError;
+
+/// A request that would wait longer for a token is refused at once.
+const MAX_PACING_DELAY: Duration = Duration::from_secs(3);
+/// How long a request waits at the concurrency limit.
+const MAX_CONCURRENCY_DELAY: Duration = Duration::from_secs(3);
+/// How long the concurrency limit is suspended after such a wait that showed no queuing delay.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
+/// A paced author may add one record per this many queuing delays to its reserved rate.
+const QUEUING_DELAYS_PER_RECORD: f64 = 6.0;
+/// A remembered queuing delay below this many seconds ends the pacing.
+const MIN_QUEUING_SECONDS: f64 = 0.02;
+/// A higher queuing delay counts as this many seconds, which bounds the recovery time.
+const MAX_QUEUING_SECONDS: f64 = 2.0;
+/// The reserved rate relative to the usual one. Saturation that has another cause, such as a ring
+/// merge, therefore does not refuse an author's normal load.
+const RESERVED_RATE_FACTOR: f64 = 1.25;
+/// A burst is this many records, plus [`BURST_SECONDS`] of the usual rate.
+const MIN_BURST_SIZE: f64 = 2.0;
+const BURST_SECONDS: f64 = 10.0;
+/// A request with more records than tokens delays later ones by at most this many seconds.
+const MAX_DEBT_SECONDS: f64 = 15.0;
+/// A request of this size saturates the own uplink by itself, and the send window limits it instead.
+const MIN_BULK_REQUEST_BYTES: usize = 256 << 10;
+
+/// A value that decays exponentially with a time constant of `SECONDS`.
+#[derive(Default)]
+struct DecayingValue<const SECONDS: u32>(f64);
+
+impl<const SECONDS: u32> DecayingValue<SECONDS> {
+    fn apply_decay(&mut self, elapsed_seconds: f64) {
+        self.0 *= (-elapsed_seconds / f64::from(SECONDS)).exp();
+    }
+
+    /// The average rate per second at which the value was increased.
+    fn get_rate(&self) -> f64 {
+        self.0 / f64::from(SECONDS)
+    }
+}
+
+#[derive(Default)]
+struct State {
+    updated_at: Option<Instant>,
+    /// The recent maximum. Its decay raises the rate gradually after the delay has ended.
+    queuing_seconds: DecayingValue<6>,
+    /// Requests saved without saturation. Each raises the concurrency limit, which thus doubles per
+    /// round trip.
+    recent_save_count: DecayingValue<5>,
+    /// The same over a longer time, which gives the usual rate.
+    usual_save_count: DecayingValue<120>,
+    /// The tokens missing from a full bucket, at one per record.
+    used_token_count: f64,
+    request_count: usize,
+    bulk_request_count: usize,
+    limit_suspended_until: Option<Instant>,
+}
+
+impl State {
+    fn advance_time(&mut self, queuing_delay: Duration) {
+        let now = Instant::now();
+        let seconds = (now - self.updated_at.replace(now).unwrap_or(now)).as_secs_f64();
+        self.queuing_seconds.apply_decay(seconds);
+        self.recent_save_count.apply_decay(seconds);
+        self.usual_save_count.apply_decay(seconds);
+        if self.bulk_request_count == 0 {
+            let current_seconds = queuing_delay.as_secs_f64().min(MAX_QUEUING_SECONDS);
+            self.queuing_seconds.0 = self.queuing_seconds.0.max(current_seconds);
+        }
+        self.used_token_count = self.get_paced_rate().map_or(0.0, |rate| {
+            (self.used_token_count - rate * seconds)
+                .clamp(0.0, self.get_burst_size() + rate * MAX_DEBT_SECONDS)
+        });
+    }
+
+    /// In records per second; `None` without a recent queuing delay.
+    fn get_paced_rate(&self) -> Option<f64> {
+        (self.queuing_seconds.0 >= MIN_QUEUING_SECONDS).then(|| {
+            RESERVED_RATE_FACTOR * self.usual_save_count.get_rate()
+                + 1.0 / (QUEUING_DELAYS_PER_RECORD * self.queuing_seconds.0)
+        })
+    }
+
+    fn get_burst_size(&self) -> f64 {
+        MIN_BURST_SIZE + BURST_SECONDS * self.usual_save_count.get_rate()
+    }
+
+    /// Returns the delay until the first token is available; `None` if it exceeds `max_delay`.
+    fn reserve_tokens(&mut self, record_count: usize, max_delay: Duration) -> Option<Duration> {
+        let Some(rate) = self.get_paced_rate() else {
+            return Some(Duration::ZERO);
+        };
+        let missing_count = (self.used_token_count + 1.0 - self.get_burst_size()).max(0.0);
+        let delay = Duration::from_secs_f64(missing_count / rate);
+        (delay <= max_delay).then(|| {
+            self.used_token_count += record_count as f64;
+            delay
+        })
+    }
+
+    fn is_below_concurrency_limit(&self) -> bool {
+        (self.request_count as f64) < self.get_burst_size() + self.recent_save_count.0
+            || self.limit_suspended_until > self.updated_at
+    }
+}
+
+/// Decides when client requests may enter the outbox.
+#[derive(Default)]
+pub(super) struct Admission {
+    state: Mutex<State>,
+    capacity_available: Notify,
+}
+
+impl Admission {
+    /// Waits, for at most `max_delay`, until a request may proceed.
+    pub async fn admit_request<'a>(
+        &'a self,
+        network: &'a Network,
+        record_count: usize,
+        byte_count: usize,
+        max_delay: Duration,
+    ) -> Result<AdmissionPermit<'a>, WriteError> {
+        let is_bulk = byte_count >= MIN_BULK_REQUEST_BYTES;
+        if is_bulk {
+            self.state.lock().bulk_request_count += 1;
+        } else {
+            let pacing_delay = self
+                .lock_state(network)
+                .reserve_tokens(record_count, max_delay.min(MAX_PACING_DELAY))
+                .ok_or(WriteError::Overloaded)?;
+            if !pacing_delay.is_zero() {
+                sleep(pacing_delay).await;
+            }
+            self.add_request(network, max_delay - pacing_delay).await?;
+        }
+        Ok(AdmissionPermit {
+            admission: self,
+            network,
+            is_bulk,
+            is_saved: false,
+        })
+    }
+
+    /// Counts a request once the concurrency limit allows it, or after `max_delay` without pacing.
+    async fn add_request(&self, network: &Network, max_delay: Duration) -> Result<(), WriteError> {
+        let deadline = Instant::now() + max_delay.min(MAX_CONCURRENCY_DELAY);
+        loop {
+            {
+                let mut state = self.lock_state(network);
+                let is_below_limit = state.is_below_concurrency_limit();
+                if is_below_limit || Instant::now() >= deadline {
+                    if !is_below_limit && state.get_paced_rate().is_some() {
+                        return Err(WriteError::Overloaded);
+                    }
+                    if !is_below_limit && max_delay >= MAX_CONCURRENCY_DELAY {
+                        state.limit_suspended_until = Some(deadline + SUSPENSION_DURATION);
+                    }
+                    state.request_count += 1;
+                    if state.is_below_concurrency_limit() {
+                        self.capacity_available.notify_one();
+                    }
+                    return Ok(());
+                }
+            }
+            let _ = timeout_at(deadline, self.capacity_available.notified()).await;
+        }
+    }
+
+    fn lock_state(&self, network: &Network) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        state.advance_time(network.get_queuing_delay());
+        state
+    }
+}
+
+/// Counts a request as in progress until it is dropped.
+pub(super) struct AdmissionPermit<'a> {
+    admission: &'a Admission,
+    network: &'a Network,
+    is_bulk: bool,
+    /// Whether the request's records were saved.
+    pub is_saved: bool,
+}
+
+impl Drop for AdmissionPermit<'_> {
+    fn drop(&mut self) {
+        let mut state = self.admission.lock_state(self.network);
+        if self.is_bulk {
+            state.bulk_request_count -= 1;
+            return;
+        }
+        state.request_count -= 1;
+        if self.is_saved && !self.network.is_saturated() {
+            state.recent_save_count.0 += 1.0;
+            state.usual_save_count.0 += 1.0;
+        }
+        self.admission.capacity_available.notify_one();
+    }
+}
