@@ -16,14 +16,20 @@ const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// Added to two round trips on an open connection, for scheduling and a disk read.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 
-/// The holders other than this peer: connected ones first, otherwise in random order.
+/// The holders other than this peer: connected ones first, then those that recently sent a
+/// datagram, otherwise in random order.
 pub(crate) fn rank_holders(node: &Node, holders: &Holders) -> Vec<Arc<PeerRecord>> {
     let own_id = node.identity.peer_key.peer_id();
     let mut ranked = holders.peers.clone();
     ranked.retain(|peer| peer.peer_id() != own_id);
     node.environment.with_rng(|rng| ranked.shuffle(rng));
     let connected = BTreeSet::from_iter(node.network.get_connected_peers());
-    ranked.sort_by_cached_key(|peer| !connected.contains(&peer.peer_id()));
+    ranked.sort_by_cached_key(|peer| {
+        (
+            !connected.contains(&peer.peer_id()),
+            !node.network.is_recent_peer(&peer.peer_id()),
+        )
+    });
     ranked
 }
 

@@ -19,6 +19,8 @@ use crate::slice::AbsenceAuthority;
 pub(super) const MAX_REQUEST_BYTES: usize = 256;
 /// Bounds one request and its response, on both sides.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A larger record takes one more round trip.
+const EXPECTED_RECORD_BYTES: usize = 1500;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
@@ -95,6 +97,16 @@ pub(super) async fn send_request<Response: DeserializeOwned>(
     request: Request,
 ) -> Option<Response> {
     let exchange = async {
+        if matches!(request, Request::Get(_)) {
+            let response = node.network.send_short_request(
+                &peer.address,
+                Service::Read,
+                &request,
+                EXPECTED_RECORD_BYTES,
+                REQUEST_TIMEOUT,
+            );
+            return response.await;
+        }
         let mut stream = node
             .network
             .open_stream(&peer.address, Service::Read)

@@ -1,6 +1,7 @@
 //! Reads one record: from the own store, then from one holder, then from all of them.
 
 use std::cmp::Reverse;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,13 +17,15 @@ use super::hedging::ask_hedged;
 use super::is_future_record;
 use super::message::{Absence, GetResponse, Request, send_request};
 use super::server::read_local_record;
-use crate::holder_selection::{rank_holders, report_failure};
+use crate::holder_selection::{get_saturation_margin, rank_holders, report_failure};
 use crate::ingest::wait_for_first_neighborhood;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
 
 /// After this time a read is `Unavailable`.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
+/// Added while responses arrive late, which shows that other peers are slow rather than unreachable.
+const SATURATED_TIMEOUT_EXTENSION: Duration = Duration::from_secs(12);
 /// How long cached holders are tried before a fresh look-up.
 const CACHED_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long silent holders are awaited even if the others prove the absence.
@@ -40,14 +43,25 @@ pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record
             return Ok(record);
         }
         wait_for_first_neighborhood(node).await;
-        match timeout(CACHED_HOLDER_TIMEOUT, ask_one_holder(node, id)).await {
+        let mut first_answer = pin!(ask_one_holder(node, id));
+        let first_timeout = CACHED_HOLDER_TIMEOUT + get_saturation_margin(node);
+        match timeout(first_timeout, &mut first_answer).await {
             Ok(Some(record)) => Ok(record),
-            _ => ask_all_holders(node, id).await,
+            Ok(None) => ask_all_holders(node, id).await,
+            // Holders that are only slow answer the earlier request first.
+            Err(_) => tokio::select! {
+                biased;
+                Some(record) = first_answer => Ok(record),
+                result = ask_all_holders(node, id) => result,
+            },
         }
     };
-    timeout(READ_TIMEOUT, reading)
-        .await
-        .unwrap_or(Err(ReadError::Unavailable))
+    let mut reading = pin!(reading);
+    let mut result = timeout(READ_TIMEOUT, &mut reading).await;
+    if result.is_err() && node.network.is_saturated() {
+        result = timeout(SATURATED_TIMEOUT_EXTENSION, reading).await;
+    }
+    result.unwrap_or(Err(ReadError::Unavailable))
 }
 
 /// The other holders of `id`, those in the most advanced state first.

@@ -29,6 +29,7 @@ pub(super) struct ForwardingInput<'a> {
     pub own_record: &'a PeerRecord,
     pub ids: &'a [IdPrefix],
     pub targets: Vec<Arc<PeerRecord>>,
+    /// The peers that the request reaches without a dial.
     pub connected: BTreeSet<PeerId>,
     /// `Some` at the coordinator, which must reach a quorum without delegation.
     pub author_machine_id: Option<&'a str>,
@@ -38,6 +39,14 @@ pub(super) struct ForwardingInput<'a> {
 /// Whether `peer` advertises a state in which it acknowledges the record `id`.
 pub(super) fn can_acknowledge(peer: &PeerRecord, id: &IdPrefix) -> bool {
     peer.slice.get_state_at(id.address()) >= Some(ChunkState::Partial)
+}
+
+/// The indices of the `ids` in the slice of `peer`.
+pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec<usize> {
+    let range = peer.slice.range();
+    (0..ids.len())
+        .filter(|&index| range.contains(ids[index].address()))
+        .collect()
 }
 
 fn get_ring_distance(first: Address, second: Address) -> u32 {
@@ -74,10 +83,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
     quorum.add_peer(own_record);
     let mut forwards: Vec<(Address, Forward)> = Vec::new();
     for peer in &targets {
-        let range = peer.slice.range();
-        let indices: Vec<usize> = (0..ids.len())
-            .filter(|&index| range.contains(ids[index].address()))
-            .collect();
+        let indices = select_covered_indices(peer, ids);
         if indices.is_empty() {
             continue;
         }

@@ -1,8 +1,11 @@
 //! The messages of the write service; see `docs/protocol/writes-and-reads.md`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lumen_core::{IdPrefix, PeerId, Record, SecretKey, Signature};
 use lumen_net::{NetError, Service, Stream, encode_batch};
 use lumen_store::Replica;
@@ -16,17 +19,23 @@ pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
 /// The most holders that one request reaches besides its receiver.
 pub(super) const MAX_TARGET_COUNT: usize = 1024;
 pub(super) const MAX_HEADER_BYTES: usize = 256 + MAX_TARGET_COUNT * size_of::<PeerId>();
-const MAX_RESPONSE_BYTES: usize = 256 + MAX_REQUEST_RECORD_COUNT / 8;
+/// An acknowledgement of a short batch fits in this size.
+const SHORT_RESPONSE_BYTES: usize = 256;
+const MAX_RESPONSE_BYTES: usize = SHORT_RESPONSE_BYTES + MAX_REQUEST_RECORD_COUNT / 8;
 /// Larger bodies are compressed and decompressed on a compute thread.
 pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size costs less than a handshake.
 const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
+/// A batch up to this size fits in 2 datagrams.
+const MAX_SHORT_BATCH_BYTES: usize = 2400;
+/// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
+const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v1";
 
 /// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
 pub(super) type Nonce = [u8; 16];
 
-/// The first frame of a stream. The second is the body.
+/// The first frame of a stream. The second is the body, unless `targets` contains it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct RequestHeader {
     pub kind: RequestKind,
@@ -51,6 +60,11 @@ pub(super) enum Targets {
     All { author_machine_id: Arc<str> },
     /// The holders that the sender delegates to the receiver.
     Delegated(Vec<PeerId>),
+    /// None. The request is a single frame and has at most one response, so it needs no stream.
+    ReceiverOnly {
+        needs_acknowledgement: bool,
+        body: Bytes,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -157,6 +171,18 @@ impl Body {
     pub fn is_large(&self) -> bool {
         self.frame.len() > MAX_SMALL_BODY_BYTES
     }
+
+    fn into_single_frame(self, nonce: Nonce, needs_acknowledgement: bool) -> RequestHeader {
+        RequestHeader {
+            kind: self.kind,
+            nonce,
+            content_bytes: self.content_bytes,
+            targets: Targets::ReceiverOnly {
+                needs_acknowledgement,
+                body: self.frame,
+            },
+        }
+    }
 }
 
 impl Batch {
@@ -169,6 +195,31 @@ impl Batch {
 
     pub fn from_ids(ids: Vec<IdPrefix>) -> Self {
         Self { ids, records: None }
+    }
+
+    /// False for a check.
+    pub fn has_records(&self) -> bool {
+        self.records.is_some()
+    }
+
+    /// Whether the batch is small enough to be sent without congestion control.
+    pub fn is_short(&self) -> bool {
+        let content_bytes = match &self.records {
+            Some(records) => records.iter().map(|record| record.bytes().len()).sum(),
+            None => size_of_val(&*self.ids),
+        };
+        content_bytes <= MAX_SHORT_BATCH_BYTES
+    }
+
+    /// Encodes each selection of indices. Most holders cover the same records and share one.
+    pub async fn encode_bodies<'a>(
+        &self,
+        node: &Node,
+        selections: BTreeSet<&'a [usize]>,
+    ) -> BTreeMap<&'a [usize], Body> {
+        let encodings = (selections.iter()).map(|indices| self.encode_body(node, indices));
+        let bodies = join_all(encodings).await;
+        selections.into_iter().zip(bodies).collect()
     }
 
     /// Encodes the records or IDs at `indices`.
@@ -204,6 +255,37 @@ impl Batch {
     }
 }
 
+/// Sends `body` to `peer` alone, and returns its unverified acknowledgement.
+pub(super) async fn request_acknowledgement(
+    node: &Node,
+    peer: &PeerRecord,
+    nonce: Nonce,
+    body: Body,
+) -> Result<Acknowledgement, NetError> {
+    let request = body.into_single_frame(nonce, true);
+    let response = node.network.send_short_request(
+        &peer.address,
+        Service::Write,
+        &request,
+        SHORT_RESPONSE_BYTES,
+        SHORT_REQUEST_TIMEOUT,
+    );
+    match response.await? {
+        Response::Acknowledged(acknowledgement) => Ok(acknowledgement),
+        Response::Accepted => Err(NetError::Protocol(
+            "a single-frame request was answered with Accepted".into(),
+        )),
+    }
+}
+
+/// Sends `body` to `peer` alone, without a response or a retransmission.
+pub(super) async fn push_body(node: &Node, peer: &PeerRecord, body: Body) -> Result<(), NetError> {
+    let request = body.into_single_frame(Nonce::default(), false);
+    (node.network)
+        .send_notification(&peer.address, Service::Write, &request)
+        .await
+}
+
 /// Sends one request and passes on its responses until the stream ends. The caller applies the
 /// timeout.
 pub(super) async fn send_request(
@@ -218,6 +300,7 @@ pub(super) async fn send_request(
     let max_response_count = 2 + match &targets {
         Targets::All { .. } => MAX_TARGET_COUNT,
         Targets::Delegated(peer_ids) => peer_ids.len(),
+        Targets::ReceiverOnly { .. } => 0,
     };
     let waits_for_acceptance = body.is_large() && matches!(targets, Targets::All { .. });
     let Body {

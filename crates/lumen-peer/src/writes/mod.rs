@@ -1,11 +1,14 @@
 //! Writes: the outbox, replication to 3 other machines, push and the author's recheck.
 //!
-//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping` and
-//! `attempt`, which sends it to one holder, the coordinator. There `replica` stores it, forwards it
-//! as `forwarding` plans, and returns the signed acknowledgements, which `tally` counts.
+//! At the author, a record passes through `submission`, `admission`, `queue`, `dispatch`, `grouping`
+//! and `attempt`, which sends it to all holders (`direct`) or to one (`coordinated`). There `replica`
+//! stores it, forwards it as `forwarding` plans, and returns the signed acknowledgements, which
+//! `tally` counts.
 
 mod admission;
 mod attempt;
+mod coordinated;
+mod direct;
 mod dispatch;
 mod forwarding;
 mod grouping;

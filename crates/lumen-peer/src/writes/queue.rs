@@ -69,6 +69,11 @@ impl SendQueue {
         self.queued_bytes > self.max_queued_bytes
     }
 
+    /// The size of the records that are queued or in flight.
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.queued_bytes + self.in_flight_bytes
+    }
+
     /// An upper estimate of how long a new request waits on the uplink behind those in flight.
     pub fn estimate_queuing_delay(&self) -> Duration {
         TARGET_SAVE_LATENCY.mul_f64(2.0 * self.in_flight_bytes as f64 / self.window_bytes as f64)
@@ -76,7 +81,7 @@ impl SendQueue {
 
     /// Whether retries may be added. They leave half of the window to new writes.
     pub fn has_capacity_for_retries(&self) -> bool {
-        self.queued_bytes + self.in_flight_bytes < self.window_bytes / 2
+        self.get_backlog_bytes() < self.window_bytes / 2
     }
 
     /// Does nothing if the record is already queued or in flight.

@@ -1,12 +1,12 @@
 //! The holder's side of a write: store, acknowledge, forward, and relay acknowledgements.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::{join_all, join3};
+use futures::future::join3;
 use futures::stream::FuturesUnordered;
 use lumen_core::{ChunkState, IdPrefix, PeerId, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
@@ -17,7 +17,7 @@ use super::forwarding::{Forward, ForwardingInput, plan_forwards};
 use super::message::{
     Acknowledgement, Batch, Body, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
     MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce, RequestHeader, RequestKind, Response,
-    Targets, send_request,
+    Targets, request_acknowledgement, send_request,
 };
 use crate::holder_selection::report_failure;
 use crate::ingest::{IngestSource, admit_records, verify_records};
@@ -57,12 +57,18 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
         sender.send_message(&Response::Accepted).await?;
     }
     // Incompressible records grow by their length fields and the compression headers.
-    let frame = receiver
-        .receive_frame(header.content_bytes * 9 / 8 + 1024)
-        .await?;
+    let max_frame_bytes = header.content_bytes * 9 / 8 + 1024;
+    let (frame, needs_acknowledgement) = match &header.targets {
+        Targets::ReceiverOnly {
+            needs_acknowledgement,
+            body,
+        } => (body.clone(), *needs_acknowledgement),
+        _ => (receiver.receive_frame(max_frame_bytes).await?, true),
+    };
+    check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let (batch, records) = decode_body(node, &header, frame).await?;
     let ids = batch.ids.clone();
-    let forwards = select_forwards(node, remote_id, &header.targets, &ids);
+    let forwards = select_forwards(node, remote_id, &header.targets, &batch);
 
     let (own_sender, mut acknowledgements) = mpsc::unbounded();
     let forwarding = forward_batch(node, header.nonce, batch, forwards, own_sender.clone());
@@ -74,8 +80,9 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
                 .collect(),
         };
         drop(reservation);
-        if let Some(acknowledgement) =
-            acknowledge_records(node, &header.nonce, &ids, stored_indices)
+        if needs_acknowledgement
+            && let Some(acknowledgement) =
+                acknowledge_records(node, &header.nonce, &ids, stored_indices)
         {
             let _ = own_sender.unbounded_send(acknowledgement);
         }
@@ -175,10 +182,11 @@ fn select_forwards(
     node: &Node,
     sender_id: PeerId,
     targets: &Targets,
-    ids: &[IdPrefix],
+    batch: &Batch,
 ) -> Vec<Forward> {
     let (author_machine_id, delegated) = match targets {
         Targets::All { author_machine_id } => (Some(&**author_machine_id), None),
+        Targets::ReceiverOnly { .. } => return Vec::new(),
         Targets::Delegated(peer_ids) if peer_ids.is_empty() => return Vec::new(),
         Targets::Delegated(peer_ids) => (None, Some(BTreeSet::from_iter(peer_ids))),
     };
@@ -193,11 +201,18 @@ fn select_forwards(
         .neighbors
         .iter()
         .filter(|peer| is_target(peer.peer_id()));
+    let targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
+    let mut connected = BTreeSet::from_iter(node.network.get_connected_peers());
+    if batch.is_short() {
+        let reachable =
+            (targets.iter()).filter(|peer| node.network.has_datagram_path(&peer.address));
+        connected.extend(reachable.map(|peer| peer.peer_id()));
+    }
     plan_forwards(ForwardingInput {
         own_record: &node.membership.get_own_record(),
-        ids,
-        targets: targets.take(MAX_TARGET_COUNT).cloned().collect(),
-        connected: BTreeSet::from_iter(node.network.get_connected_peers()),
+        ids: &batch.ids,
+        targets,
+        connected,
         author_machine_id,
         // Gossip delivers the omitted copies in batches, which costs far fewer packets.
         is_push_enabled: node.config.is_push_enabled && !node.network.is_saturated(),
@@ -211,15 +226,11 @@ async fn forward_batch(
     forwards: Vec<Forward>,
     acknowledgements: AcknowledgementSender,
 ) {
-    // Most holders cover the same records, so each distinct body is compressed once.
-    let selections: BTreeSet<&[usize]> = forwards.iter().map(|forward| &*forward.indices).collect();
-    let bodies = join_all(
-        selections
-            .iter()
-            .map(|indices| batch.encode_body(node, indices)),
-    )
-    .await;
-    let bodies: BTreeMap<&[usize], Body> = selections.into_iter().zip(bodies).collect();
+    let selections = forwards.iter().map(|forward| &*forward.indices).collect();
+    let (bodies, is_short) = (
+        batch.encode_bodies(node, selections).await,
+        batch.is_short(),
+    );
     let requests: FuturesUnordered<_> = forwards
         .iter()
         .map(|forward| {
@@ -228,6 +239,7 @@ async fn forward_batch(
                 nonce,
                 forward,
                 bodies[&*forward.indices].clone(),
+                is_short,
                 &acknowledgements,
             )
         })
@@ -241,6 +253,7 @@ async fn forward_body(
     nonce: Nonce,
     forward: &Forward,
     body: Body,
+    is_short: bool,
     acknowledgements: &AcknowledgementSender,
 ) {
     let peer_id = forward.peer.peer_id();
@@ -259,9 +272,13 @@ async fn forward_body(
         }
     };
     let targets = Targets::Delegated(forward.delegated.clone());
-    if let Err(error) =
+    let result = if is_short && forward.delegated.is_empty() {
+        let result = request_acknowledgement(node, &forward.peer, nonce, body).await;
+        result.map(Response::Acknowledged).map(relay_response)
+    } else {
         send_request(node, &forward.peer, nonce, targets, body, relay_response).await
-    {
+    };
+    if let Err(error) = result {
         report_failure(node, peer_id, &error);
     }
 }

@@ -1,6 +1,6 @@
 //! Counts the distinct machines that acknowledged each record of one attempt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lumen_core::IdPrefix;
@@ -66,6 +66,14 @@ impl Tally {
             .iter()
             .copied()
             .zip(self.replicas_by_record.iter().map(Vec::len))
+    }
+
+    /// For each record, the machines that acknowledged it.
+    pub fn list_machines(&self) -> Vec<BTreeSet<Arc<str>>> {
+        let get_machine_id = |&index: &usize| self.replicas[index].machine_id.clone();
+        (self.replicas_by_record.iter())
+            .map(|indices| indices.iter().map(get_machine_id).collect())
+            .collect()
     }
 
     /// Returns the records that newly reached their quorum, grouped by quorum.

@@ -14,6 +14,9 @@ use tokio::time::sleep;
 use crate::reads::{UNFILTERED_QUERY, UNKNOWN_ID, get_sorted_ids, list_all_pages};
 use crate::writes::assert_writes_stay_pending;
 
+/// The encoding of `Targets::ReceiverOnly`.
+const RECEIVER_ONLY_TAG: u8 = 2;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Behavior {
     Forge,
@@ -33,12 +36,12 @@ async fn start_mock_holder(
         if !matches!(stream.service, Service::Write | Service::Read) {
             return Some(stream);
         }
-        counter.fetch_add(1, Ordering::Relaxed);
+        let request_index = counter.fetch_add(1, Ordering::Relaxed);
         let key = key.clone();
         tokio::spawn(async move {
             match stream.service {
                 _ if behavior == Behavior::Stall => std::future::pending().await,
-                Service::Write => forge_acknowledgements(stream, key).await,
+                Service::Write => forge_acknowledgements(stream, key, request_index).await,
                 _ => forge_read_response(stream, key).await,
             }
         });
@@ -49,21 +52,32 @@ async fn start_mock_holder(
     (mock.network, request_count)
 }
 
-/// Acknowledges with invented keys, with invented machine IDs, and with another nonce.
-async fn forge_acknowledgements(mut stream: Stream, own_key: SecretKey) -> Result<(), NetError> {
+/// Acknowledges with invented keys, with invented machine IDs, and with another nonce. A single-frame
+/// request takes only one response, so `request_index` selects the first forgery.
+async fn forge_acknowledgements(
+    mut stream: Stream,
+    own_key: SecretKey,
+    request_index: usize,
+) -> Result<(), NetError> {
     let header = stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
-    let records = decode_batch(&stream.receiver.receive_frame(MAX_FRAME_BYTES).await?)?;
+    let records = match postcard::from_bytes::<(u8, [u8; 16], usize, u8, bool, &[u8])>(&header) {
+        Ok((.., RECEIVER_ONLY_TAG, _, body)) => decode_batch(body)?,
+        _ => {
+            stream.sender.send_message(&0u8).await?;
+            decode_batch(&stream.receiver.receive_frame(MAX_FRAME_BYTES).await?)?
+        }
+    };
     let (nonce, id) = (
         &header[1..17],
         RecordId::from_record_bytes(&records[0]).prefix(),
     );
-    stream.sender.send_message(&0u8).await?;
     let invented_key = SecretKey::from_bytes([1; 32]);
-    for (key, machine_id, nonce) in [
+    let forgeries = [
         (&invented_key, "mock", nonce),
         (&own_key, "fake", nonce),
         (&own_key, "mock", &[0; 16][..]),
-    ] {
+    ];
+    for (key, machine_id, nonce) in forgeries.into_iter().cycle().skip(request_index).take(3) {
         let digest =
             blake3::hash(&[nonce, &4u64.to_be_bytes(), machine_id.as_bytes(), &id.0].concat());
         let signature = key.sign_message(b"lumen-acknowledgement-v1", digest.as_bytes());

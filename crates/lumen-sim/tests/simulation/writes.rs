@@ -220,10 +220,19 @@ fn replica_with_a_full_disk_does_not_acknowledge() {
 
 #[test]
 fn writes_are_hedged_around_killed_holders() {
+    check_hedging_around_killed_holders(100);
+}
+
+#[test]
+fn coordinated_writes_are_hedged_around_killed_holders() {
+    check_hedging_around_killed_holders(4000);
+}
+
+fn check_hedging_around_killed_holders(payload_bytes: usize) {
     run_simulation(6, async |simulation| {
         let peers = simulation.add_peers(8).await;
         peers[5..].iter().for_each(SimulatedPeer::kill);
-        for record in simulation.create_records(10, 100) {
+        for record in simulation.create_records(10, payload_bytes) {
             let started_at = Instant::now();
             peers[0].save_records(&[record]).await;
             assert!(

@@ -1,0 +1,162 @@
+//! Sends a small batch from the author straight to its holders, in datagrams.
+//!
+//! Holders on 7 machines are asked to acknowledge, so the fastest 3 decide the latency. The others
+//! get one datagram each and do not respond.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use lumen_net::NetError;
+use tokio::time::{Instant, timeout_at};
+
+use super::attempt::BatchSender;
+use super::forwarding::{can_acknowledge, select_covered_indices};
+use super::message::{Body, push_body, request_acknowledgement};
+use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
+use crate::holder_selection::{get_saturation_margin, report_failure};
+use crate::membership::PeerRecord;
+
+/// With more holders that need a connection, a coordinator's open ones are cheaper.
+const MAX_STREAM_HOLDER_COUNT: usize = 2;
+/// An author with a larger backlog cannot spare the uplink for a copy per holder.
+const MAX_BACKLOG_BYTES: usize = 8 << 10;
+/// A holder is replaced after this time, which allows for one retransmission.
+const HEDGE_DELAY: Duration = Duration::from_millis(800);
+
+/// A holder and the records in its slice.
+struct Recipient {
+    holder: Arc<PeerRecord>,
+    indices: Vec<usize>,
+    body: Body,
+}
+
+impl BatchSender {
+    pub(super) fn can_send_directly(&self) -> bool {
+        let needs_stream = |holder: &&Arc<PeerRecord>| {
+            !self.node.network.has_datagram_path(&holder.address)
+                && !select_covered_indices(holder, &self.batch.ids).is_empty()
+        };
+        self.batch.is_short()
+            && self.node.writes.queue.lock().get_backlog_bytes() <= MAX_BACKLOG_BYTES
+            && self.ranked_holders.iter().filter(needs_stream).count() <= MAX_STREAM_HOLDER_COUNT
+    }
+
+    /// Ends once enough machines have acknowledged, or every holder has responded.
+    pub(super) async fn send_directly(&self) {
+        let node = &*self.node;
+        let mut unasked = self.list_recipients().await;
+        let mut selected = self.select_recipients(&mut unasked, &[]);
+        if node.config.is_push_enabled && self.batch.has_records() {
+            self.start_pushes(&unasked);
+        }
+        let mut requests = FuturesUnordered::new();
+        // The asked holders that have not responded and are not late.
+        let mut awaited = Vec::new();
+        let mut hedge_at = self.deadline;
+        let mut unanswered_since = Some(Instant::now());
+        loop {
+            for recipient in selected {
+                hedge_at = Instant::now() + HEDGE_DELAY + get_saturation_margin(node);
+                awaited.push(recipient.holder.clone());
+                requests.push(self.ask_recipient(recipient));
+            }
+            match timeout_at(hedge_at, requests.next()).await {
+                Ok(None) => return,
+                Ok(Some((holder, is_acknowledged))) => {
+                    awaited.retain(|other| other.peer_id() != holder.peer_id());
+                    // The fastest of several fsyncs adds little to a round trip.
+                    if let Some(sent_at) = unanswered_since.take_if(|_| is_acknowledged) {
+                        node.network.record_response_time(sent_at.elapsed());
+                    }
+                }
+                Err(_) if hedge_at >= self.deadline => return,
+                Err(_) => {
+                    hedge_at = self.deadline;
+                    for holder in awaited.drain(..) {
+                        // If no holder responds, the cause is more likely local.
+                        if unanswered_since.is_none() && !node.network.is_saturated() {
+                            report_failure(node, holder.peer_id(), &NetError::Timeout);
+                        }
+                    }
+                }
+            }
+            selected = self.select_recipients(&mut unasked, &awaited);
+        }
+    }
+
+    async fn list_recipients(&self) -> Vec<Recipient> {
+        let selections: Vec<_> = (self.ranked_holders.iter())
+            .map(|holder| (holder, select_covered_indices(holder, &self.batch.ids)))
+            .filter(|(_, indices)| !indices.is_empty())
+            .collect();
+        let distinct = selections.iter().map(|(_, indices)| &**indices).collect();
+        let bodies = self.batch.encode_bodies(&self.node, distinct).await;
+        let create_recipient = |(holder, indices): &(&Arc<PeerRecord>, Vec<usize>)| Recipient {
+            holder: Arc::clone(holder),
+            indices: indices.clone(),
+            body: bodies[&**indices].clone(),
+        };
+        selections.iter().map(create_recipient).collect()
+    }
+
+    /// Removes from `unasked` the holders that some record needs to reach its number of machines,
+    /// if all of `awaited` acknowledge.
+    fn select_recipients(
+        &self,
+        unasked: &mut Vec<Recipient>,
+        awaited: &[Arc<PeerRecord>],
+    ) -> Vec<Recipient> {
+        let config = &self.node.config;
+        let machine_count = if config.is_push_enabled {
+            TARGET_MACHINE_COUNT
+        } else {
+            QUORUM_MACHINE_COUNT
+        };
+        let mut machines_by_record: Vec<BTreeSet<Arc<str>>> = self.tally.lock().list_machines();
+        let mut add_holder = |holder: &PeerRecord| {
+            let mut is_needed = false;
+            for (id, machines) in self.batch.ids.iter().zip(&mut machines_by_record) {
+                is_needed |= machines.len() < machine_count
+                    && holder.machine_id != config.machine_id
+                    && can_acknowledge(holder, id)
+                    && machines.insert(holder.machine_id.clone());
+            }
+            is_needed
+        };
+        for holder in awaited {
+            add_holder(holder);
+        }
+        unasked
+            .extract_if(.., |recipient| add_holder(&recipient.holder))
+            .collect()
+    }
+
+    /// The pushes outlive the attempt if they need a dial or wait for the upload limit.
+    fn start_pushes(&self, recipients: &[Recipient]) {
+        let pushes = join_all(recipients.iter().map(|Recipient { holder, body, .. }| {
+            let (node, holder, body) = (self.node.clone(), holder.clone(), body.clone());
+            async move {
+                if let Err(error) = push_body(&node, &holder, body).await {
+                    report_failure(&node, holder.peer_id(), &error);
+                }
+            }
+        }));
+        (self.node.executor()).spawn_detached(async { drop(pushes.await) });
+    }
+
+    /// Returns the holder, and whether it responded with an acknowledgement.
+    async fn ask_recipient(&self, recipient: Recipient) -> (Arc<PeerRecord>, bool) {
+        let holder = recipient.holder;
+        let result = request_acknowledgement(&self.node, &holder, self.nonce, recipient.body).await;
+        let is_acknowledged = result.is_ok();
+        match result {
+            Ok(acknowledgement) => self.count_acknowledgement(acknowledgement, &recipient.indices),
+            Err(error) => report_failure(&self.node, holder.peer_id(), &error),
+        }
+        (holder, is_acknowledged)
+    }
+}
