@@ -13,6 +13,8 @@ mod verification;
 pub use address::{Address, AddressRange, RING_LENGTH};
 pub use identifier::{IdPrefix, ParseIdentifierError, PeerId, PublicKey, RecordId};
 pub use key::{SecretKey, Signature};
+#[doc(hidden)]
+pub use multiscalar::is_small_order_sum;
 pub use record::{
     MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RECORD_VERSION, Record, RecordError,
 };

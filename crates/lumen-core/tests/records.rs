@@ -68,6 +68,31 @@ fn every_flipped_bit_is_refused_in_a_batch() {
 }
 
 #[test]
+fn one_forged_signature_is_refused_at_each_index_of_a_large_batch() {
+    let sign = |index: u8| {
+        VerifiedRecord::sign(
+            &SecretKey::from_bytes([index / 2; 32]),
+            Timestamp(0),
+            &[index],
+        )
+    };
+    let valid: Vec<Bytes> = (0..67)
+        .map(|index| sign(index).unwrap().bytes().clone())
+        .collect();
+    for forged_index in 0..valid.len() {
+        // The author, the payload, `R` and `s`.
+        for byte_offset in [1, 41, 42, 74] {
+            let (mut batch, mut forged) = (valid.clone(), valid[forged_index].to_vec());
+            forged[byte_offset] ^= 1;
+            batch[forged_index] = forged.into();
+            for (index, result) in verify_batch(batch).iter().enumerate() {
+                assert_eq!(result.is_err(), index == forged_index);
+            }
+        }
+    }
+}
+
+#[test]
 fn small_order_check_matches_point_decompression() {
     let near_modulus = (0..=255)
         .map(|low_byte| std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff }));

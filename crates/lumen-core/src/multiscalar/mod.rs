@@ -11,7 +11,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 pub(crate) type Term = (Scalar, CompressedEdwardsY);
 
 /// Whether every point decodes under ZIP-215 and the cofactor times the sum of `terms` is the identity.
-pub(crate) fn is_small_order_sum(terms: &[Term]) -> bool {
+pub fn is_small_order_sum(terms: &[Term]) -> bool {
     #[cfg(target_arch = "x86_64")]
     if terms.len() >= ifma::MIN_TERM_COUNT && ifma::is_supported() {
         // SAFETY: the CPU has the features that the function enables.
