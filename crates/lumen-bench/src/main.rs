@@ -31,6 +31,8 @@ enum Command {
     Check(check::Arguments),
     /// Time a returning peer's catch-up and check every record
     CatchUp(catch_up::Arguments),
+    /// Time catch-up, start-up and a round in agreement for two peers with large stores
+    Pair(catch_up::pair::Arguments),
     /// Time import and export on a local cluster and check every row
     ImportExport(import_export::Arguments),
     /// Measure the cost and latency of single writes and reads, also under overload
@@ -46,6 +48,7 @@ fn main() -> anyhow::Result<()> {
         Command::Summarize(arguments) => summary::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::CatchUp(arguments) => catch_up::run_command(arguments),
+        Command::Pair(arguments) => catch_up::pair::run_command(arguments),
         Command::ImportExport(arguments) => import_export::run_command(arguments),
         Command::Requests(arguments) => requests::run_command(arguments),
         Command::Roofline(arguments) => roofline::run_command(arguments),

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use lumen::workload::{HISTORY_DURATION, WEEK, Workload};
-use lumen_core::{RecordError, Timestamp, VerifiedRecord};
+use lumen_core::{RecordError, SecretKey, Timestamp, VerifiedRecord};
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
@@ -86,6 +86,18 @@ impl Corpus {
         indexes
             .into_par_iter()
             .map(|index| self.generate_record(index))
+            .collect()
+    }
+
+    /// Records with the timestamps and payloads of `indexes`, by an author that depends on `indexes.end`.
+    pub fn generate_variants(
+        &self,
+        indexes: Range<u64>,
+    ) -> Result<Vec<VerifiedRecord>, RecordError> {
+        let key = SecretKey::from_bytes(blake3::hash(&indexes.end.to_le_bytes()).into());
+        self.generate_records(indexes)?
+            .par_iter()
+            .map(|record| VerifiedRecord::sign(&key, record.timestamp(), record.payload()))
             .collect()
     }
 

@@ -10,18 +10,21 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lumen::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, start_peers};
+use lumen_core::RecordId;
+use lumen_store::Origin;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::corpus::Corpus;
 use super::live_writer::Writer;
+use super::pair::open_store;
 use super::{Arguments, Case};
 use crate::link_shaper::{LinkShaper, get_host_address};
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 /// Lets a peer store its contacts and its index snapshot before it is killed.
-const SETTLING_TIME: Duration = Duration::from_secs(6);
+pub const SETTLING_TIME: Duration = Duration::from_secs(6);
 const LOAD_BATCH_BYTES: usize = 2 << 20;
 const CONCURRENT_LOAD_BATCHES: usize = 4;
 /// The source whose store files are copied to the returning peer. Source 0 takes the writes.
@@ -109,6 +112,26 @@ impl Fixture {
         copy_files(&self.get_store_template(case), data_directory, |_| {
             case != Case::EmptyDisk
         })
+    }
+
+    /// Fills the stopped returning peer's store up to the sources' record count with new records,
+    /// which have the timestamps of the missing ones. Returns their IDs and total size.
+    pub fn add_exclusive_records(&self, case: Case) -> anyhow::Result<(Vec<RecordId>, u64)> {
+        let saved_count = self.writer.ledger.lock().saved_ids.len() as u64;
+        let records = self
+            .corpus
+            .generate_variants(self.corpus.get_first_missing_index(case)..saved_count)?;
+        let store = open_store(&self.peers[self.returning_index].spec.data_directory)?;
+        store.append_records(&records, Origin::Replica)?;
+        let ids: Vec<_> = records.iter().map(|record| record.id()).collect();
+        self.writer.ledger.lock().submitted_ids.extend(&ids);
+        Ok((
+            ids,
+            records
+                .iter()
+                .map(|record| record.bytes().len() as u64)
+                .sum(),
+        ))
     }
 
     /// Saves the corpus, and copies a source's store at the point where each case's peer stopped.
@@ -219,12 +242,12 @@ async fn start_network(
     Ok(std::mem::take(&mut cluster.peers))
 }
 
-fn is_store_file(name: &str) -> bool {
+pub fn is_store_file(name: &str) -> bool {
     name.starts_with("records-") || name.starts_with("index.")
 }
 
 /// The copies are fsynced, so that the peer's own fsync calls do not pay for them.
-fn copy_files(
+pub fn copy_files(
     source: &Path,
     destination: &Path,
     is_selected: impl Fn(&str) -> bool,

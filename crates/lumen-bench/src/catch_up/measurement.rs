@@ -1,12 +1,13 @@
 //! One timed and checked catch-up.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use lumen::cluster::PeerProcess;
-use lumen_core::ChunkState;
+use lumen_core::{ChunkState, RecordId};
 use lumen_peer::PeerStatus;
 use serde::Serialize;
 
@@ -14,17 +15,19 @@ use super::fixture::{Fixture, TIMEOUT};
 use super::{Case, Disturbance};
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// At the start of one run in this many, a source is killed and another restarts.
 const RUNS_PER_CHURN_EVENT: usize = 5;
 const SLOW_SOURCE_FACTOR: f64 = 20.0;
 
 #[derive(Serialize)]
 pub struct Measurement {
+    pub binary: PathBuf,
     pub case: Case,
     pub disturbance: Disturbance,
     pub has_churn_event: bool,
     pub missing_record_count: u64,
+    /// The size of the records that either side lacked.
     pub missing_bytes: u64,
     #[serde(flatten)]
     pub cost: Cost,
@@ -71,6 +74,10 @@ pub async fn measure_catch_up(
     for index in returning_indexes.clone() {
         fixture.restore_disk(index, case)?;
     }
+    let (exclusive_ids, exclusive_bytes) = match disturbance {
+        Disturbance::EqualCounts => fixture.add_exclusive_records(case)?,
+        _ => Default::default(),
+    };
     let has_churn_event = run_index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
     let restarted_source = has_churn_event.then_some(fixture.offline_index);
     if has_churn_event {
@@ -109,8 +116,15 @@ pub async fn measure_catch_up(
         "the peer reported `complete` with {record_count} of {saved_count} records"
     );
     set_link_disturbance(fixture, disturbance, false)?;
+    if !exclusive_ids.is_empty() {
+        wait_for_replication(fixture, exclusive_ids, exclusive_bytes).await?;
+    }
     for index in returning_indexes {
-        check_records(fixture, index, saved_count as usize).await?;
+        let missing_count = count_missing_records(fixture, index, saved_count as usize).await?;
+        ensure!(
+            missing_count == 0,
+            "{missing_count} saved records are missing after catch-up"
+        );
         // A clean exit tells the sources, so the next run again starts as an offline peer.
         fixture.peers[index].terminate().await?;
     }
@@ -120,8 +134,9 @@ pub async fn measure_catch_up(
         }
         fixture.peers[index].wait_until_complete(TIMEOUT).await?;
     }
-    let missing_bytes = saved_bytes * missing_record_count / saved_count;
+    let missing_bytes = saved_bytes * missing_record_count / saved_count + exclusive_bytes;
     Ok(Measurement {
+        binary: fixture.peers[fixture.returning_index].spec.binary.clone(),
         case,
         disturbance,
         has_churn_event,
@@ -176,6 +191,30 @@ async fn observe_catch_up(
     }
 }
 
+/// Counts the returning peer's exclusive records as saved, and checks that they reach every source.
+async fn wait_for_replication(
+    fixture: &Fixture,
+    ids: Vec<RecordId>,
+    byte_count: u64,
+) -> anyhow::Result<()> {
+    let saved_count = {
+        let mut ledger = fixture.writer.ledger.lock();
+        ledger.saved_ids.extend(ids);
+        ledger.saved_bytes += byte_count;
+        ledger.saved_ids.len()
+    };
+    for index in (0..fixture.returning_index).filter(|&index| index != fixture.offline_index) {
+        let started_at = Instant::now();
+        while count_missing_records(fixture, index, saved_count).await? > 0 {
+            ensure!(
+                started_at.elapsed() < TIMEOUT,
+                "source {index} lacks saved records"
+            );
+        }
+    }
+    Ok(())
+}
+
 async fn read_bytes_sent(sources: &[PeerProcess]) -> anyhow::Result<Vec<u64>> {
     let read = async |source: &PeerProcess| {
         Ok(if source.is_running() {
@@ -187,12 +226,12 @@ async fn read_bytes_sent(sources: &[PeerProcess]) -> anyhow::Result<Vec<u64>> {
     try_join_all(sources.iter().map(read)).await
 }
 
-/// The peer lists the hash of each record that it reads back from its disk.
-async fn check_records(
+/// The peer lists the hash of each record that it reads back from its disk. Fails if one is unknown.
+async fn count_missing_records(
     fixture: &Fixture,
     peer_index: usize,
     saved_count: usize,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<usize> {
     let peer = &fixture.peers[peer_index];
     peer.wait_until_complete(TIMEOUT).await?;
     let local_ids: HashSet<_> = peer.client().list_local_ids().await?.into_iter().collect();
@@ -202,14 +241,10 @@ async fn check_records(
         .filter(|id| !local_ids.contains(id))
         .count();
     ensure!(
-        missing_count == 0,
-        "{missing_count} saved records are missing after catch-up"
-    );
-    ensure!(
         local_ids.is_subset(&ledger.submitted_ids),
         "the peer holds a record that was never written"
     );
-    ledger.error.take().map_or(Ok(()), Err)
+    ledger.error.take().map_or(Ok(missing_count), Err)
 }
 
 /// The online source after the offline one, never source 0, which takes the writes.

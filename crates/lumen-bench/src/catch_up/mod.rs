@@ -5,6 +5,7 @@ mod corpus;
 mod fixture;
 mod live_writer;
 mod measurement;
+pub mod pair;
 mod report;
 
 use std::path::PathBuf;
@@ -48,6 +49,8 @@ enum Disturbance {
     KilledHalfway,
     /// A third of the online neighborhood returns at the same time
     MassReturn,
+    /// For each missing record, the returning peer has one that no source has, so the counts are equal
+    EqualCounts,
 }
 
 #[derive(clap::Args)]
@@ -55,6 +58,9 @@ pub struct Arguments {
     /// The `lumen` binary to measure
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
+    /// Other binaries for the returning peer, timed alternately with `--binary` against the same sources
+    #[arg(long = "compare", value_delimiter = ',')]
+    compared_binaries: Vec<PathBuf>,
     /// The cases to run
     #[arg(
         long = "case",
@@ -97,9 +103,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if !arguments.is_unshaped {
         link_shaper::enter_network_namespace()?;
     }
+    run_until_interrupted(run_cases(&arguments))
+}
+
+/// Drops `benchmark` at SIGINT, which stops its peers and deletes their files.
+fn run_until_interrupted(
+    benchmark: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         tokio::select! {
-            result = run_cases(&arguments) => result,
+            result = benchmark => result,
             _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
         }
     })
@@ -112,10 +125,14 @@ async fn run_cases(arguments: &Arguments) -> anyhow::Result<()> {
     for &case in &arguments.cases {
         for &disturbance in &arguments.disturbances {
             for run_index in 0..arguments.run_count {
-                report.add_measurement(
-                    measurement::measure_catch_up(&mut fixture, case, disturbance, run_index)
-                        .await?,
-                )?;
+                for binary in std::iter::once(&arguments.binary).chain(&arguments.compared_binaries)
+                {
+                    fixture.peers[fixture.returning_index].spec.binary = binary.clone();
+                    report.add_measurement(
+                        measurement::measure_catch_up(&mut fixture, case, disturbance, run_index)
+                            .await?,
+                    )?;
+                }
             }
         }
     }

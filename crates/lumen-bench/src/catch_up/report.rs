@@ -50,24 +50,36 @@ impl Report {
     }
 
     /// Prints a Markdown table. Columns are medians unless their heading says otherwise.
-    pub fn print_summary(&self, idle_write_latencies_ms: Vec<f64>) {
+    pub fn print_summary(mut self, idle_write_latencies_ms: Vec<f64>) {
         println!(
             "p99 write latency without catch-up: {:.0} ms",
             compute_quantile(idle_write_latencies_ms, 0.99)
         );
         println!(
-            "| case | disturbance | runs | missing | median s | p99 s | max s | records/s | first sync ms | CPU s | wire/raw | discovery B/record | max duplicates % | max MiB | p99 write ms |"
+            "| binary | case | disturbance | runs | missing | median s | p99 s | max s | records/s | first sync ms | CPU s | wire/raw | discovery B/record | max duplicates % | max MiB | writes | median write ms | p99 write ms |"
         );
-        println!("|{}", "---|".repeat(15));
-        for runs in self.measurements.chunk_by(|left, right| {
-            (left.case, left.disturbance) == (right.case, right.disturbance)
-        }) {
+        println!("|{}", "---|".repeat(18));
+        let get_key = |run: &Measurement| (run.case, run.disturbance as u8, run.binary.clone());
+        self.measurements.sort_by_key(get_key);
+        for runs in self
+            .measurements
+            .chunk_by(|left, right| get_key(left) == get_key(right))
+        {
+            let write_latencies_ms = runs
+                .iter()
+                .flat_map(|run| run.write_latencies_ms.iter().copied());
             let quantile = |fraction: f64, get_value: fn(&Measurement) -> f64| {
                 compute_quantile(runs.iter().map(get_value), fraction)
             };
             let format_seconds =
                 |fraction: f64| format!("{:.2}", quantile(fraction, |run| run.cost.seconds));
             let cells = [
+                runs[0]
+                    .binary
+                    .file_name()
+                    .unwrap_or_default()
+                    .display()
+                    .to_string(),
                 get_name(&runs[0].case),
                 get_name(&runs[0].disturbance),
                 runs.len().to_string(),
@@ -109,14 +121,9 @@ impl Report {
                         / run.missing_record_count as f64)
                 ),
                 format!("{:.0}", quantile(1.0, |run| run.cost.peak_anonymous_mib)),
-                format!(
-                    "{:.0}",
-                    compute_quantile(
-                        runs.iter()
-                            .flat_map(|run| run.write_latencies_ms.iter().copied()),
-                        0.99
-                    )
-                ),
+                write_latencies_ms.clone().count().to_string(),
+                format!("{:.0}", compute_quantile(write_latencies_ms.clone(), 0.5)),
+                format!("{:.0}", compute_quantile(write_latencies_ms, 0.99)),
             ];
             println!("| {} |", cells.join(" | "));
         }
