@@ -16,6 +16,8 @@ use noq_proto::congestion::{
     Bbr3Config, Controller, ControllerFactory, ControllerMetrics, CubicConfig,
 };
 
+use super::delay_limit::DelayLimit;
+
 /// 64 packets save 2.5 round trips of slow start against the usual 10.
 const INITIAL_WINDOW_BYTES: u64 = 64 * 1200;
 /// A path whose minimum round-trip time is below this switches to CUBIC.
@@ -36,6 +38,7 @@ impl ControllerFactory for AdaptiveControllerFactory {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         Box::new(AdaptiveController {
             inner: create_bbr(now, mtu),
+            delay_limit: DelayLimit::new(now, INITIAL_WINDOW_BYTES),
             mtu,
             is_local: false,
             saturated_until: now,
@@ -46,6 +49,8 @@ impl ControllerFactory for AdaptiveControllerFactory {
 #[derive(Debug)]
 struct AdaptiveController {
     inner: Box<dyn Controller>,
+    /// Applies unless the path is local.
+    delay_limit: DelayLimit,
     mtu: u16,
     is_local: bool,
     saturated_until: Instant,
@@ -76,6 +81,8 @@ impl Controller for AdaptiveController {
             self.inner = Arc::new(config).build(now, self.mtu);
             self.is_local = true;
         }
+        self.delay_limit
+            .add_acknowledged_packet(bytes, now - sent_at);
         self.inner.on_ack(
             now,
             sent_at,
@@ -98,10 +105,12 @@ impl Controller for AdaptiveController {
         if self.is_local {
             return;
         }
+        self.delay_limit.finish_acknowledgement(now, in_flight);
         if !is_app_limited {
             self.saturated_until = now + SATURATION_PERIOD;
         } else if now >= self.saturated_until && self.window() < INITIAL_WINDOW_BYTES {
             self.inner = create_bbr(now, self.mtu);
+            self.delay_limit.reset_window(INITIAL_WINDOW_BYTES);
         } else {
             // One call either clears BBR's expired application-limited marker or sets a new one.
             // Without the second, the next packets would count as a measurement of the path.
@@ -147,7 +156,11 @@ impl Controller for AdaptiveController {
     }
 
     fn window(&self) -> u64 {
-        self.inner.window()
+        if self.is_local {
+            self.inner.window()
+        } else {
+            self.inner.window().min(self.delay_limit.window_bytes())
+        }
     }
 
     fn metrics(&self) -> ControllerMetrics {

@@ -3,6 +3,7 @@
 mod congestion;
 mod connection;
 mod datagram_socket;
+mod delay_limit;
 mod endpoint;
 mod relay_address;
 mod relay_server;

@@ -1,0 +1,128 @@
+//! A limit on the bytes in flight that keeps the bottleneck's queue short.
+//!
+//! Several BBR connections together fill a home router's queue, and every write or read that shares
+//! the link then waits in it or is dropped. `journal/source-latency.md` has the measurements.
+
+use std::time::{Duration, Instant};
+
+/// The queuing delay at which the window neither grows nor shrinks.
+const TARGET_DELAY: Duration = Duration::from_millis(20);
+/// The growth per round trip while the delay is below a quarter of the target.
+const EMPTY_QUEUE_GAIN: f64 = 0.5;
+/// Added once per round trip, so that the connections of one link converge to equal shares.
+const ADDITIVE_INCREASE_BYTES: f64 = 1200.0;
+const MIN_WINDOW_BYTES: f64 = 16.0 * 1200.0;
+/// A delay that outlasts this much time at the minimum window comes from other traffic or from a
+/// longer route, and becomes part of the base round-trip time.
+const MIN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct DelayLimit {
+    window_bytes: f64,
+    base_round_trip_time: Duration,
+    /// When the window was last above its minimum.
+    above_minimum_at: Instant,
+    /// The bytes of the acknowledgement that is being processed, and its shortest round-trip time.
+    sample: Option<(u64, Duration)>,
+}
+
+impl DelayLimit {
+    pub fn new(now: Instant, window_bytes: u64) -> Self {
+        Self {
+            window_bytes: window_bytes as f64,
+            base_round_trip_time: Duration::MAX,
+            above_minimum_at: now,
+            sample: None,
+        }
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes as u64
+    }
+
+    /// Keeps the base round-trip time.
+    pub fn reset_window(&mut self, window_bytes: u64) {
+        self.window_bytes = window_bytes as f64;
+    }
+
+    pub fn add_acknowledged_packet(&mut self, bytes: u64, round_trip_time: Duration) {
+        let (total_bytes, shortest_time) = self.sample.unwrap_or((0, Duration::MAX));
+        self.sample = Some((total_bytes + bytes, shortest_time.min(round_trip_time)));
+    }
+
+    /// Scales the window by about (base + target) / round-trip time in each round trip.
+    pub fn finish_acknowledgement(&mut self, now: Instant, in_flight_bytes: u64) {
+        let Some((bytes, round_trip_time)) = self.sample.take() else {
+            return;
+        };
+        self.base_round_trip_time = self.base_round_trip_time.min(round_trip_time);
+        let delay = round_trip_time - self.base_round_trip_time;
+        let delay_gain = if delay < TARGET_DELAY / 4 {
+            EMPTY_QUEUE_GAIN
+        } else {
+            ((self.base_round_trip_time + TARGET_DELAY).div_duration_f64(round_trip_time) - 1.0)
+                .min(EMPTY_QUEUE_GAIN)
+        };
+        let gain = delay_gain + ADDITIVE_INCREASE_BYTES / self.window_bytes;
+        // A window that is not in use says nothing about a larger one.
+        let is_window_used = (in_flight_bytes + bytes) as f64 >= 0.75 * self.window_bytes;
+        if gain < 0.0 || is_window_used {
+            self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes + gain * bytes as f64);
+        }
+        if self.window_bytes > 1.25 * MIN_WINDOW_BYTES {
+            self.above_minimum_at = now;
+        } else if now - self.above_minimum_at > MIN_WINDOW_TIMEOUT {
+            (self.base_round_trip_time, self.above_minimum_at) = (round_trip_time, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE_TIME: Duration = Duration::from_millis(80);
+    const LINK_BYTES_PER_SECOND: f64 = 2.5e6;
+
+    /// Sends full windows through one link for 100 round trips. Returns the time that the link
+    /// needs for the last windows, which equals the round-trip time if the link is saturated.
+    fn run_connections(
+        limits: &mut [DelayLimit],
+        now: &mut Instant,
+        path_time: Duration,
+    ) -> Duration {
+        let mut link_time = Duration::ZERO;
+        for _ in 0..100 {
+            let round_trip_time = link_time.max(path_time);
+            *now += round_trip_time;
+            for limit in &mut *limits {
+                limit.add_acknowledged_packet(limit.window_bytes(), round_trip_time);
+                limit.finish_acknowledgement(*now, 0);
+            }
+            let total_bytes: u64 = limits.iter().map(DelayLimit::window_bytes).sum();
+            link_time = Duration::from_secs_f64(total_bytes as f64 / LINK_BYTES_PER_SECOND);
+        }
+        link_time
+    }
+
+    #[test]
+    fn connections_saturate_a_link_with_a_short_queue() {
+        for connection_count in [1, 4, 8] {
+            let mut now = Instant::now();
+            let mut limits = vec![DelayLimit::new(now, 76_800); connection_count];
+            let link_time = run_connections(&mut limits, &mut now, BASE_TIME);
+            assert!(
+                (BASE_TIME..BASE_TIME + TARGET_DELAY * 3 / 2).contains(&link_time),
+                "link_time = {link_time:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn window_recovers_after_the_path_becomes_longer() {
+        let mut now = Instant::now();
+        let mut limits = [DelayLimit::new(now, 76_800)];
+        run_connections(&mut limits, &mut now, BASE_TIME);
+        assert!(run_connections(&mut limits, &mut now, 3 * BASE_TIME) >= 3 * BASE_TIME);
+    }
+}
