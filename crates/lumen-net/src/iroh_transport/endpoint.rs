@@ -31,6 +31,10 @@ const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 const MIN_STREAM_WINDOW_BYTES: u32 = 8 << 10;
 /// Under a download limit, a stream's window holds this fraction of a second.
 const STREAM_WINDOWS_PER_SECOND: u64 = 8;
+/// New streams fill their windows at full speed. A catch-up opens one per 100 kB/s and at most 32,
+/// so the greater of these two bounds keeps its burst within half a second's allowance.
+const BURST_WINDOW_BYTES: u64 = 50_000;
+const BURST_WINDOWS_PER_SECOND: u64 = 64;
 const MAX_STREAMS_PER_CONNECTION: u32 = 128;
 const IDLE_TIMEOUT_MS: u32 = 15_000;
 /// A killed process holds its port until the kernel has released its memory.
@@ -92,9 +96,11 @@ pub(super) fn create_direct_dial_config(options: &IrohOptions) -> QuicTransportC
 }
 
 fn configure_transport(options: &IrohOptions) -> QuicTransportConfigBuilder {
-    let stream_window =
-        (options.download_bytes_per_second.unwrap_or(u64::MAX) / STREAM_WINDOWS_PER_SECOND)
-            .clamp(MIN_STREAM_WINDOW_BYTES.into(), STREAM_WINDOW_BYTES.into()) as u32;
+    let limit = options.download_bytes_per_second.unwrap_or(u64::MAX);
+    let stream_window = (limit / STREAM_WINDOWS_PER_SECOND)
+        .min(BURST_WINDOW_BYTES.max(limit / BURST_WINDOWS_PER_SECOND))
+        .clamp(MIN_STREAM_WINDOW_BYTES.into(), STREAM_WINDOW_BYTES.into())
+        as u32;
     QuicTransportConfig::builder()
         // MTU discovery costs 11.6 kB per connection.
         .mtu_discovery_config(None)
