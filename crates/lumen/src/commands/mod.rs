@@ -184,7 +184,8 @@ fn execute_command(command_line: CommandLine) -> anyhow::Result<Outcome> {
     initialize_logging()?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    if matches!(command_line.command, Command::Run(_)) {
+    if let Command::Run(arguments) = &command_line.command {
+        arguments.move_secrets_to_environment()?;
         limit_allocator_arenas();
     }
     let runtime = build_runtime()?;

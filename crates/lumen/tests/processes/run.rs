@@ -125,3 +125,19 @@ async fn directory_of_a_running_peer_or_of_another_network_is_refused() -> Resul
     );
     Ok(())
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn tickets_do_not_stay_in_the_process_arguments() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let ticket = cluster.get_client(0).create_ticket().await?;
+    let directory = tempfile::tempdir()?;
+    let mut spec = PeerSpec::new(BINARY, directory.path().join("peer"), "joiner");
+    spec.extra_arguments = vec!["--join".into(), ticket.clone(), format!("--join={ticket}")];
+    let peer = PeerProcess::start(spec).await?;
+    let arguments = std::fs::read_to_string(format!("/proc/{}/cmdline", peer.pid().unwrap()))?;
+    assert!(arguments.contains("--machine-id=joiner") && !arguments.contains(&ticket));
+    peer.wait_for_status(TIMEOUT, |status| status.neighbor_count == 1)
+        .await
+        .map(drop)
+}

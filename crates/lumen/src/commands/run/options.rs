@@ -1,7 +1,9 @@
 //! The options of `lumen run`. A flag overrides its variable, which overrides `config.toml`.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -59,7 +61,13 @@ pub(in crate::commands) struct Arguments {
     #[serde(alias = "download-limit")]
     download_limit: Option<ByteSize>,
     /// A relay for connections through NAT; may be repeated
-    #[arg(long, env = "LUMEN_RELAY", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "LUMEN_RELAY",
+        hide_env_values = true,
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     pub relay: Vec<String>,
     /// Milliseconds added to the system clock [default: 0]
     #[arg(
@@ -81,6 +89,36 @@ pub(in crate::commands) struct Arguments {
 }
 
 impl Arguments {
+    /// Replaces this process by one that has its tickets and relay URLs in variables, if any is an
+    /// argument. Other users can read the arguments of a process, but not its environment.
+    pub fn move_secrets_to_environment(&self) -> anyhow::Result<()> {
+        let secrets = [
+            ("--join", "LUMEN_JOIN", &self.join),
+            ("--relay", "LUMEN_RELAY", &self.relay),
+        ];
+        let mut command = Command::new(std::env::current_exe()?);
+        let mut arguments = std::env::args_os().skip(1);
+        while let Some(argument) = arguments.next() {
+            let text = argument.to_string_lossy();
+            match secrets
+                .iter()
+                .find(|(option, ..)| text.split('=').next() == Some(option))
+            {
+                Some((option, variable, values)) => {
+                    if text == *option {
+                        arguments.next();
+                    }
+                    command.env(variable, values.join(","))
+                }
+                None => command.arg(argument),
+            };
+        }
+        if command.get_envs().len() == 0 {
+            return Ok(());
+        }
+        Err(command.exec()).context("cannot restart without --join and --relay in the arguments")
+    }
+
     /// Takes the options that are still unset from `config.toml` in `directory`, if it exists.
     pub fn merge_config_file(self, directory: &Path) -> anyhow::Result<Self> {
         let path = directory.join(CONFIG_FILE);
