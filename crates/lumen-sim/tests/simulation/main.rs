@@ -3,6 +3,7 @@
 mod campaign;
 mod catch_up;
 mod checker;
+mod crash_points;
 mod gossip;
 mod lifecycle;
 mod membership;
