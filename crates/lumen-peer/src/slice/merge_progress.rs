@@ -135,6 +135,7 @@ mod tests {
                 .zip([20, 10, 10, 30])
                 .map(|(number, length)| create_holder(number, length))
                 .collect(),
+            suspected_ids: Default::default(),
             is_partition_suspected: false,
         };
         let mut progress = MergeProgress::default();
