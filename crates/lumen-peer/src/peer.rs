@@ -199,6 +199,11 @@ impl Peer {
         self.node.slice.watch_slice()
     }
 
+    /// Reports every change of the neighborhood. Call no other method while its value is borrowed.
+    pub fn watch_neighborhood(&self) -> watch::Receiver<Arc<crate::membership::Neighborhood>> {
+        self.node.membership.watch_neighborhood()
+    }
+
     /// The online neighbors.
     pub fn get_neighbors(&self) -> Vec<Arc<PeerRecord>> {
         self.node.membership.get_neighborhood().neighbors.clone()

@@ -36,6 +36,7 @@ pub enum Purpose {
     /// Like `Full`, but without offers, and only with a responder that is complete in the range.
     CatchUp,
     /// Fetches what catch-up's sources lacked, leaving out arrivals up to `max_arrival_age`.
+    /// The initiator sends no records, because the responder may be catching up itself.
     CrossCheck {
         /// The time since the initiator's catch-up began.
         max_arrival_age: Duration,

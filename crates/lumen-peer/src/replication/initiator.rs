@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::frame::{Acceptance, Frame, PROTOCOL_VERSION, Purpose, Request, Response};
 use super::monitor::RoundMonitor;
 use super::ranges::{clip_chunks, merge_ranges};
-use super::session::{Entries, Session, create_round_input};
+use super::session::{Entries, Role, Session, create_round_input};
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::node::Node;
@@ -167,6 +167,7 @@ impl Initiator<'_> {
         let acceptance = response?;
         let session = Session::new(
             self.node,
+            Role::Initiator,
             &request,
             vec![self.range],
             Some(round),
@@ -314,6 +315,7 @@ impl Initiator<'_> {
         *round_trips += 1;
         let session = Session::new(
             self.node,
+            Role::Initiator,
             &request,
             vec![self.range],
             Some(round),
@@ -361,7 +363,14 @@ impl Initiator<'_> {
         let (request, acceptance) = self.send_request(stream, false, Bytes::new()).await?;
         let accepted_chunks = clip_chunks(&acceptance.chunks, &[self.range]);
         let ranges = merge_ranges(accepted_chunks.iter().map(|chunk| chunk.range));
-        let session = Session::new(self.node, &request, Vec::new(), None, self.monitor);
+        let session = Session::new(
+            self.node,
+            Role::Initiator,
+            &request,
+            Vec::new(),
+            None,
+            self.monitor,
+        );
         let end = session
             .exchange_frames(stream, &mut *iter_ranges(snapshot, &ranges), None)
             .await?;

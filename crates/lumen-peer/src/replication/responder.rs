@@ -13,7 +13,7 @@ use super::frame::{
     Acceptance, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Purpose, Refusal, Request, Response,
 };
 use super::monitor::RoundMonitor;
-use super::session::{Session, create_round_input};
+use super::session::{Role, Session, create_round_input};
 use crate::node::Node;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -70,9 +70,9 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
 
 fn check_request(node: &Node, request: &Request, slice: &Slice) -> Result<(), Refusal> {
     let is_ready = match request.purpose {
-        Purpose::Full | Purpose::Handoff => true,
+        Purpose::Full | Purpose::Handoff | Purpose::CrossCheck { .. } => true,
         Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),
-        Purpose::Gossip | Purpose::CrossCheck { .. } => slice
+        Purpose::Gossip => slice
             .chunks()
             .iter()
             .filter(|chunk| chunk.range.overlaps(request.range))
@@ -90,10 +90,15 @@ async fn serve_round(
     let version = node.slice.get_version();
     let slice_range = node.slice.get_slice().range();
     let is_handoff = request.purpose == Purpose::Handoff;
+    // The initiator may not know yet that this peer has restarted, or has withdrawn the range.
+    let served_range = match request.purpose {
+        Purpose::CrossCheck { .. } => request.range,
+        _ => slice_range,
+    };
     let round = (!is_handoff)
-        .then(|| Round::respond(create_round_input(node, slice_range, request.purpose)));
+        .then(|| Round::respond(create_round_input(node, served_range, request.purpose)));
     let ranges = request.range.intersect(slice_range).collect();
-    let session = Session::new(node, &request, ranges, round, monitor);
+    let session = Session::new(node, Role::Responder, &request, ranges, round, monitor);
     let mut message = None;
     if !is_handoff {
         let mut step = session.handle_message(request.message).await?;

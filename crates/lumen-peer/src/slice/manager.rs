@@ -186,15 +186,26 @@ impl SliceManager {
         state.chunks.get_chunks_since(state.range, version)
     }
 
-    /// Records a successful round that this peer initiated after `version`. A `Full` round
-    /// completes the addresses, of any alignment, at which the remote peer was complete.
+    /// Records a cross-checked round of catch-up, which completes the addresses, of any alignment,
+    /// at which the remote peer was complete.
+    pub fn record_catch_up(&self, version: SliceVersion, outcome: &RoundOutcome) {
+        let peer_id = outcome.report.peer_id;
+        if let Some(time) = self.record_round(version, peer_id, &RoundKind::Full, outcome) {
+            let chunks = outcome.remote_chunks.iter().copied();
+            let complete_chunks = chunks.filter(|chunk| chunk.state == ChunkState::Complete);
+            self.promote_chunks(complete_chunks, version, time);
+        }
+    }
+
+    /// Records a successful round that this peer initiated after `version`. Returns the time up to
+    /// which this peer has the remote peer's records, if the round proves that.
     pub fn record_round(
         &self,
         version: SliceVersion,
         peer_id: PeerId,
         kind: &RoundKind,
         outcome: &RoundOutcome,
-    ) {
+    ) -> Option<Instant> {
         let started_at = self
             .membership
             .get_network_time()
@@ -206,7 +217,7 @@ impl SliceManager {
                 ?peer_id,
                 "a slow clock excluded past timestamps, so the round does not count"
             );
-            return;
+            return None;
         }
         let level = match kind {
             RoundKind::Handoff(_) => MergeLevel::Uploaded,
@@ -216,7 +227,7 @@ impl SliceManager {
             (self.lock_state().merge_progress).record_round(peer_id, &outcome.remote_chunks, level);
         }
         if level == MergeLevel::Uploaded {
-            return;
+            return None;
         }
         let complete_chunks = outcome
             .remote_chunks
@@ -227,13 +238,10 @@ impl SliceManager {
         let lag = started_at.saturating_duration_since(outcome.time_bound);
         let reconciled_at = version.time - lag.min(MAX_TIME_BOUND_LAG);
         let mut state = self.lock_state();
-        for chunk in complete_chunks.clone() {
+        for chunk in complete_chunks {
             state.reconciled_at.insert(chunk.range, reconciled_at);
         }
-        drop(state);
-        if matches!(kind, RoundKind::Full) {
-            self.promote_chunks(complete_chunks, version, reconciled_at);
-        }
+        Some(reconciled_at)
     }
 
     /// `Some` if `address` has been complete since `version`, was reconciled in the last 5 minutes

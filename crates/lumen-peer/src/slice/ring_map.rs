@@ -65,7 +65,7 @@ impl<V: Clone + Eq> RingMap<V> {
 }
 
 /// Splits `range` so that each part lies wholly inside or outside each of `others`.
-pub(super) fn split_at_boundaries(
+pub(crate) fn split_at_boundaries(
     range: AddressRange,
     others: impl IntoIterator<Item = AddressRange>,
 ) -> Vec<AddressRange> {

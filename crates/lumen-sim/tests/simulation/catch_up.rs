@@ -50,6 +50,17 @@ impl Fixture {
         }
     }
 
+    /// Gives the sources from `first_index` on a round trip of almost 2 s.
+    fn delay_sources(&self, first_index: usize) {
+        let distant_link = LinkProfile {
+            latency: Duration::from_millis(900),
+            ..LinkProfile::HOME
+        };
+        for source in &self.sources[first_index..] {
+            (self.simulation.network()).set_link_profile(source.machine(), distant_link);
+        }
+    }
+
     /// Checks the store at the moment when the peer reports `complete`, and returns the wait.
     async fn wait_for_catch_up(&self) -> Duration {
         let peer = self.returning.peer();
@@ -195,19 +206,75 @@ fn download_limit_causes_no_repeated_transfer() {
 fn complete_waits_for_slow_dials_if_few_holders_have_answered() {
     run_simulation(8, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        let distant_link = LinkProfile {
-            latency: Duration::from_millis(900),
-            ..LinkProfile::HOME
-        };
-        for source in &fixture.sources[3..] {
-            fixture
-                .simulation
-                .network()
-                .set_link_profile(source.machine(), distant_link);
-        }
+        fixture.delay_sources(3);
         fixture.missing = fixture.simulation.create_records(10, 100);
         append_records(&fixture.sources[7..], &fixture.missing);
         fixture.returning.start().await;
         fixture.wait_for_catch_up().await;
+    });
+}
+
+#[test]
+fn complete_waits_for_slow_dials_if_the_other_holders_differ() {
+    run_simulation(9, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.delay_sources(7);
+        fixture.missing = fixture.simulation.create_records(40, 100);
+        append_records(&fixture.sources[..3], &fixture.missing[..20]);
+        append_records(&fixture.sources[7..], &fixture.missing[20..]);
+        fixture.returning.start().await;
+        fixture.wait_for_catch_up().await;
+    });
+}
+
+#[test]
+fn complete_includes_records_whose_replicas_are_catching_up_themselves() {
+    run_simulation(10, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        let (replicas, others) = fixture.sources.split_at(3);
+        fixture.missing = fixture.simulation.create_records(20, 100);
+        append_records(replicas, &fixture.missing);
+        replicas.iter().for_each(SimulatedPeer::kill);
+        append_records(others, &fixture.simulation.create_records(500, 4000));
+        for replica in replicas {
+            replica.configure(|config| config.limits.download_bytes_per_second = Some(100_000));
+            replica.start().await;
+        }
+        sleep(Duration::from_secs(2)).await;
+        let peer = fixture.returning.start().await;
+        fixture.wait_for_catch_up().await;
+        assert_eq!(peer.get_status().sync.records_sent, 0);
+    });
+}
+
+#[test]
+fn requested_round_with_one_holder_completes_nothing() {
+    run_simulation(11, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.delay_sources(3);
+        fixture.missing = fixture.simulation.create_records(10, 100);
+        append_records(&fixture.sources[7..], &fixture.missing);
+        let peer = fixture.returning.start().await;
+        sleep(Duration::from_secs(1)).await;
+        peer.sync_with_peer(Some(fixture.sources[0].peer_id()))
+            .await
+            .unwrap();
+        fixture.wait_for_catch_up().await;
+    });
+}
+
+#[test]
+fn catch_up_connects_to_few_of_many_holders_that_agree() {
+    run_simulation(12, async |simulation| {
+        simulation.set_replication(30);
+        let holders = simulation.add_peers(30).await;
+        let records = simulation.create_records(200, 100);
+        append_records(&holders, &records);
+        let initial_count = simulation.network().get_handshake_count();
+        let peer = simulation.add_peer(simulation.allocate_machine()).await;
+        simulation.wait_until_complete().await;
+        assert_eq!(peer.count_missing_records(&records), 0);
+        let connection_count = simulation.network().get_handshake_count() - initial_count;
+        assert!(connection_count <= 20, "{connection_count} connections");
     });
 }

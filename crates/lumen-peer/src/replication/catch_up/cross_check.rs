@@ -1,51 +1,63 @@
-//! The second phase of catch-up: one round with every complete holder.
+//! The second phase of catch-up: one round with every holder.
 //!
 //! A saved write is on at least 3 holders, but its push to the transfer's source can be late or
 //! lost. Rounds with all holders but 2 are certain to find it. They usually agree in one round trip;
-//! otherwise IDs are offered first, so that each record is fetched from only one holder.
+//! otherwise IDs are offered first, so that each record is fetched from only one holder. Holders
+//! below `Complete` count too: they may have acknowledged the write as `Partial`, or before a restart.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use lumen_core::AddressRange;
+use lumen_core::{AddressRange, ChunkState};
 use lumen_net::NetError;
 use lumen_store::StoreError;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::sources::{MAX_SOURCE_COUNT, Sources, connect_peer, get_median_round_trip_time};
+use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
 use crate::node::Node;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
-use crate::replication::ranges::{clip_chunks, get_complete_ranges};
+use crate::replication::ranges::{clip_chunks, merge_ranges};
 use crate::replication::{Refusal, SyncError};
 
 /// This many holders can be skipped without missing a saved write.
 const REDUNDANT_HOLDER_COUNT: usize = 2;
 /// With two round trips, how long a stalled holder is awaited if it is redundant.
 const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
-/// With eight round trips, the age at which a dial counts as failed. It began with the transfer.
+/// With eight round trips, the age at which a dial counts as failed. It may stem from the transfer.
 const DIAL_MARGIN: Duration = Duration::from_millis(300);
-/// How long a connected holder is awaited if it is not redundant.
+/// With eight of its own round trips, how long a connected holder is awaited if it is not redundant.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the extension that a holder gains by delaying its acknowledgements.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(3);
 /// How long a redundant holder that keeps sending frames is awaited.
 const REDUNDANT_HOLDER_TIMEOUT: Duration = Duration::from_secs(10);
 /// While all rounds together store this many new records per check, one round may send only offers.
 const MIN_NEW_RECORD_COUNT: u64 = 100;
 const PRODUCTIVITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a holder that refuses rounds as busy is retried if it is not redundant.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+/// With two round trips, how long a probe is awaited before the holder is also dialed.
+const PROBE_MARGIN: Duration = Duration::from_millis(50);
+const MAX_LISTING_COUNT: usize = 4;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Fetches the records in `ranges` that any reachable complete holder stored before `started_at`.
+/// Fetches the records in `ranges` that any reachable holder stored before `started_at`.
 pub(super) async fn cross_check_ranges(
     node: &Arc<Node>,
     sources: &mut Sources,
     ranges: &[AddressRange],
     started_at: Instant,
 ) -> Result<(), StoreError> {
+    // Records beyond the own admission limit are left out of every round.
+    node.membership.wait_for_network_time().await;
     let known_sources = sources.find_sources(ranges);
     let cross_check = CrossCheck {
         node,
@@ -53,30 +65,20 @@ pub(super) async fn cross_check_ranges(
         round_trip_time: get_median_round_trip_time(&known_sources),
         counts: watch::Sender::default(),
     };
-    let neighborhood = node.membership.get_neighborhood();
-    let mut checks = Vec::new();
-    for holder in &neighborhood.neighbors {
-        for range in get_complete_ranges(&clip_chunks(holder.slice.chunks(), ranges)) {
-            checks.push(cross_check.check_holder(
-                holder,
-                range,
-                sources.get_dial_start(&holder.peer_id()),
-            ));
-        }
-    }
-    cross_check
-        .counts
-        .send_modify(|counts| counts.running = checks.len());
-    let mut verdicts = stream::iter(checks).buffer_unordered(MAX_SOURCE_COUNT);
-    while let Some(verdict) = verdicts.next().await.transpose()? {
-        cross_check.counts.send_modify(|counts| {
-            counts.running -= 1;
-            match verdict {
-                Verdict::Reconciled => counts.reconciled += 1,
-                Verdict::Offline => counts.offline += 1,
-                Verdict::Skipped => counts.skipped += 1,
-            }
+    let mut checked_ids = BTreeSet::new();
+    // Holders can appear meanwhile, as in a ring merge.
+    for _ in 0..MAX_LISTING_COUNT {
+        let mut holders = node.membership.get_neighborhood().neighbors.clone();
+        holders.retain(|holder| {
+            ranges
+                .iter()
+                .any(|range| range.overlaps(holder.slice.range()))
+                && checked_ids.insert(holder.peer_id())
         });
+        if holders.is_empty() {
+            break;
+        }
+        cross_check.check_holders(&holders, ranges, sources).await?;
     }
     tracing::debug!(counts = ?*cross_check.counts.borrow(), "cross-check finished");
     Ok(())
@@ -95,9 +97,13 @@ enum Verdict {
 #[derive(Debug, Default)]
 struct CheckCounts {
     running: usize,
+    /// Those of the running checks that are in a round.
+    in_round: usize,
     reconciled: usize,
     offline: usize,
     skipped: usize,
+    /// Whether a round fetched a record that the transfer's source lacked.
+    has_found_record: bool,
 }
 
 impl CheckCounts {
@@ -105,9 +111,12 @@ impl CheckCounts {
         self.running + self.skipped <= REDUNDANT_HOLDER_COUNT
     }
 
-    /// If few holders answer, this peer is more likely slow than all the others offline.
-    fn has_enough_responses(&self) -> bool {
-        2 * self.reconciled >= self.running + self.offline + self.skipped
+    /// If few holders answer, this peer is more likely slow than all the others offline. If those
+    /// that answer differ, writes are not reaching every holder, so the silent ones can matter.
+    fn can_abandon_dials(&self) -> bool {
+        self.in_round == 0
+            && !self.has_found_record
+            && 2 * self.reconciled >= self.running + self.offline + self.skipped
     }
 }
 
@@ -119,13 +128,85 @@ struct CrossCheck<'a> {
 }
 
 impl CrossCheck<'_> {
-    /// `dial_started_at` is when an unanswered dial to `holder` began.
+    async fn check_holders(
+        &self,
+        holders: &[Arc<PeerRecord>],
+        ranges: &[AddressRange],
+        sources: &Sources,
+    ) -> Result<(), StoreError> {
+        let mut checks = Vec::new();
+        for holder in holders {
+            let chunks = clip_chunks(holder.slice.chunks(), ranges);
+            let dial_started_at = sources.get_dial_start(&holder.peer_id());
+            for range in merge_ranges(chunks.iter().map(|chunk| chunk.range)) {
+                checks.push(self.check_holder(holder, range, dial_started_at));
+            }
+        }
+        self.counts
+            .send_modify(|counts| counts.running = checks.len());
+        let mut verdicts = stream::iter(checks).buffer_unordered(MAX_SOURCE_COUNT);
+        while let Some(verdict) = verdicts.next().await.transpose()? {
+            self.counts.send_modify(|counts| {
+                counts.running -= 1;
+                match verdict {
+                    Verdict::Reconciled => counts.reconciled += 1,
+                    Verdict::Offline => counts.offline += 1,
+                    Verdict::Skipped => counts.skipped += 1,
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// `dial_started_at` is when an unanswered dial to `holder` began. A holder without a connection
+    /// is dialed only if a probe shows a difference or is late.
     async fn check_holder(
+        &self,
+        holder: &PeerRecord,
+        range: AddressRange,
+        dial_started_at: Option<Instant>,
+    ) -> Result<Verdict, StoreError> {
+        let network = &self.node.network;
+        if network.get_round_trip_time(&holder.peer_id()).is_some()
+            || !network.has_datagram_path(&holder.address)
+        {
+            return self
+                .reconcile_with_holder(holder, range, dial_started_at)
+                .await;
+        }
+        let probe_failure = Notify::new();
+        let probe = async {
+            let monitor = RoundMonitor::new();
+            let result = self
+                .create_initiator(holder, range, &monitor)
+                .probe_agreement()
+                .await;
+            if !matches!(result, Ok(Some(_))) {
+                probe_failure.notify_one();
+                std::future::pending().await
+            }
+        };
+        let round = async {
+            let hedge_delay =
+                2 * self.round_trip_time + PROBE_MARGIN + get_saturation_margin(self.node);
+            let _ = timeout(hedge_delay, probe_failure.notified()).await;
+            self.reconcile_with_holder(holder, range, dial_started_at)
+                .await
+        };
+        tokio::select! {
+            biased;
+            () = probe => Ok(Verdict::Reconciled),
+            verdict = round => verdict,
+        }
+    }
+
+    async fn reconcile_with_holder(
         &self,
         holder: &PeerRecord,
         range: AddressRange,
         mut dial_started_at: Option<Instant>,
     ) -> Result<Verdict, StoreError> {
+        let busy_deadline = Instant::now() + BUSY_TIMEOUT;
         let mut failure_count = 0;
         while failure_count < MAX_ATTEMPT_COUNT {
             let dial = tokio::select! {
@@ -141,10 +222,10 @@ impl CrossCheck<'_> {
                 Ok(()) => match self.run_round(holder, range).await {
                     Ok(()) => return Ok(Verdict::Reconciled),
                     Err(SyncError::Store(error)) => return Err(error),
-                    Err(
-                        SyncError::Refused(Refusal::NotReady)
-                        | SyncError::Net(NetError::Timeout | NetError::Protocol(_)),
-                    ) => break,
+                    Err(SyncError::Net(NetError::Timeout | NetError::Protocol(_))) => break,
+                    Err(SyncError::Refused(Refusal::Busy)) if Instant::now() < busy_deadline => {
+                        failure_count = (failure_count + 1).min(MAX_ATTEMPT_COUNT - 1);
+                    }
                     Err(_) => failure_count += 1,
                 },
             }
@@ -156,26 +237,51 @@ impl CrossCheck<'_> {
         Ok(Verdict::Skipped)
     }
 
-    async fn run_round(&self, peer: &PeerRecord, range: AddressRange) -> Result<(), SyncError> {
-        let monitor = RoundMonitor::new();
-        let purpose = Purpose::CrossCheck {
-            max_arrival_age: self.started_at.elapsed(),
-        };
-        let initiator = Initiator {
+    fn create_initiator<'a>(
+        &'a self,
+        peer: &'a PeerRecord,
+        range: AddressRange,
+        monitor: &'a Arc<RoundMonitor>,
+    ) -> Initiator<'a> {
+        let max_arrival_age = self.started_at.elapsed();
+        Initiator {
             node: self.node,
             peer,
             range,
-            purpose,
-            monitor: &monitor,
-        };
+            purpose: Purpose::CrossCheck { max_arrival_age },
+            monitor,
+        }
+    }
+
+    async fn run_round(&self, peer: &PeerRecord, range: AddressRange) -> Result<(), SyncError> {
+        let monitor = RoundMonitor::new();
+        let initiator = self.create_initiator(peer, range, &monitor);
         let redundant_stall = async {
             self.wait_for_counts(CheckCounts::are_running_checks_redundant)
                 .await;
-            monitor
-                .wait_for_stall(2 * self.round_trip_time + REDUNDANT_HOLDER_MARGIN)
-                .await;
+            // Discovering what a stale holder lacks can take long without a stall.
+            if peer.slice.get_lowest_state(range) == Some(ChunkState::Complete)
+                || monitor.get_progress().records_received > 0
+            {
+                monitor
+                    .wait_for_stall(2 * self.round_trip_time + REDUNDANT_HOLDER_MARGIN)
+                    .await;
+            }
         };
-        let stall_timeout = STALL_TIMEOUT + 8 * self.node.network.get_queuing_delay();
+        let network = &self.node.network;
+        let round_trip_time = network
+            .get_round_trip_time(&peer.peer_id())
+            .unwrap_or_default();
+        let stall_timeout = STALL_TIMEOUT
+            + 8 * (round_trip_time.min(MAX_ROUND_TRIP_TIME) + network.get_queuing_delay());
+        self.counts.send_modify(|counts| counts.in_round += 1);
+        // A late probe can cancel the round.
+        let _guard = scopeguard::guard((), |()| {
+            self.counts.send_modify(|counts| {
+                counts.in_round -= 1;
+                counts.has_found_record |= monitor.get_progress().records_received > 0;
+            })
+        });
         tokio::select! {
             biased;
             result = initiator.run_round(None) => return result.map(drop),
@@ -189,8 +295,7 @@ impl CrossCheck<'_> {
     /// Never returns while a late dial may be this peer's fault; the network's own timeout applies.
     async fn wait_for_dial_timeout(&self, dial_started_at: Instant) {
         sleep_until(dial_started_at + 8 * self.round_trip_time + DIAL_MARGIN).await;
-        self.wait_for_counts(CheckCounts::has_enough_responses)
-            .await;
+        self.wait_for_counts(CheckCounts::can_abandon_dials).await;
         if self.node.network.is_saturated() {
             std::future::pending().await
         }

@@ -17,7 +17,6 @@ use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use self::sources::Sources;
-use super::RoundKind;
 use super::ranges::{get_incomplete_ranges, merge_ranges};
 use crate::node::Node;
 
@@ -58,12 +57,7 @@ async fn run_pass(node: &Arc<Node>, sources: &mut Sources) -> Result<bool, Store
     let ranges = merge_ranges(units.iter().map(|unit| unit.range));
     cross_check::cross_check_ranges(node, sources, &ranges, started_at).await?;
     for unit in &units {
-        node.slice.record_round(
-            unit.version,
-            unit.outcome.report.peer_id,
-            &RoundKind::Full,
-            &unit.outcome,
-        );
+        node.slice.record_catch_up(unit.version, &unit.outcome);
     }
     tracing::debug!(?ranges, ?transfer_duration, duration = ?started_at.elapsed(), "catch-up pass finished");
     // The slice manager can reject an outcome; without a delay its round would repeat at once.

@@ -13,12 +13,20 @@ use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
-use crate::replication::ranges::get_complete_ranges;
+use crate::replication::ranges::{clip_chunks, get_complete_ranges};
+use crate::slice::split_at_boundaries;
 
 /// No holder is dialed while this many are connected or being dialed.
 pub(super) const MAX_SOURCE_COUNT: usize = 64;
+/// Holders are dialed until this many are usable, which fills a downlink from home uplinks.
+const TARGET_SOURCE_COUNT: usize = 10;
+/// Further holders are dialed for the addresses with fewer usable sources than this.
+const MIN_SOURCES_PER_ADDRESS: usize = 2;
+/// An older dial no longer counts as a usable source.
+const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// The delay after a source's failure doubles between these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -48,6 +56,19 @@ pub(super) fn get_median_round_trip_time(sources: &[Source]) -> Duration {
     let mut times: Vec<Duration> = sources.iter().filter_map(get_time).collect();
     times.sort_unstable();
     times.get(times.len() / 2).copied().unwrap_or_default()
+}
+
+fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]) -> bool {
+    let covered = Vec::from_iter(
+        usable
+            .iter()
+            .flat_map(|other| get_complete_ranges(other.peer.slice.chunks())),
+    );
+    let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
+    usable.len() < TARGET_SOURCE_COUNT
+        || get_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
+            .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
+            .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
 }
 
 /// Dials `peer` and sends an empty frame, because the pool soon closes a connection without a stream.
@@ -87,7 +108,7 @@ impl Sources {
         }
     }
 
-    /// Lists the sources for `ranges`, and dials all that are not connected. Work goes only to
+    /// Lists the sources for `ranges`, and dials more if too few are usable. Work goes only to
     /// connected sources, so a dead neighbor costs no more than its dial.
     pub fn find_sources(&mut self, ranges: &[AddressRange]) -> Vec<Source> {
         let neighborhood = self.node.membership.get_neighborhood();
@@ -138,12 +159,24 @@ impl Sources {
             }
         }
         self.node.environment.with_rng(|rng| undialed.shuffle(rng));
-        undialed.truncate(MAX_SOURCE_COUNT.saturating_sub(sources.len()));
+        undialed.sort_by_key(|source| source.penalty);
+        let hedge_delay = self.get_hedge_delay();
         for source in undialed {
-            self.start_dial(source.peer.clone());
-            sources.push(source);
+            let is_usable = |source: &&Source| {
+                source.penalty == 0
+                    && !matches!(source.link, Link::Dialing { started_at } if now - started_at >= hedge_delay)
+            };
+            let usable = Vec::from_iter(sources.iter().filter(is_usable));
+            if sources.len() < MAX_SOURCE_COUNT && is_source_needed(&source, &usable, ranges) {
+                self.start_dial(source.peer.clone());
+                sources.push(source);
+            }
         }
         sources
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        DIAL_HEDGE_DELAY + get_saturation_margin(&self.node)
     }
 
     fn start_dial(&mut self, peer: Arc<PeerRecord>) {
@@ -181,10 +214,17 @@ impl Sources {
 
     /// Waits until [`Sources::find_sources`] may give another result. Cancel-safe.
     pub async fn wait_for_change(&mut self) {
+        let hedge_delay = self.get_hedge_delay();
         let retry_times = self
             .histories
             .values()
-            .filter_map(|history| history.retry_at);
+            .flat_map(|history| {
+                [
+                    history.retry_at,
+                    history.dial_started_at.map(|time| time + hedge_delay),
+                ]
+            })
+            .flatten();
         let next_retry = retry_times
             .filter(|retry_at| *retry_at > self.listed_at)
             .min();

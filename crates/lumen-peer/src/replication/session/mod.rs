@@ -70,11 +70,25 @@ pub(super) fn create_round_input(node: &Node, range: AddressRange, purpose: Purp
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Initiator,
+    Responder,
+}
+
+/// The records that a side does not send although the other side lacks them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Withheld {
+    /// Those in the outbox, which the write path is sending.
+    PendingWrites,
+    All,
+}
+
 /// One side of one sync stream.
 pub(super) struct Session {
     node: Arc<Node>,
     purpose: Purpose,
-    withholds_pending_writes: bool,
+    withheld: Option<Withheld>,
     /// Records and offers outside these ranges are refused.
     ranges: Vec<AddressRange>,
     /// `None` in a handoff.
@@ -96,6 +110,7 @@ pub(super) struct SessionEnd {
 impl Session {
     pub fn new(
         node: &Arc<Node>,
+        role: Role,
         request: &Request,
         ranges: Vec<AddressRange>,
         round: Option<Round>,
@@ -104,7 +119,11 @@ impl Session {
         Arc::new(Self {
             node: node.clone(),
             purpose: request.purpose,
-            withholds_pending_writes: request.purpose == Purpose::Gossip && !request.is_fallback,
+            withheld: match request.purpose {
+                Purpose::Gossip if !request.is_fallback => Some(Withheld::PendingWrites),
+                Purpose::CrossCheck { .. } if role == Role::Initiator => Some(Withheld::All),
+                _ => None,
+            },
             ranges,
             send_queue: Mutex::new(SendQueue::new(request.uses_offers(), round.is_none())),
             round: round.map(|round| Arc::new(AsyncMutex::new(round))),
@@ -173,25 +192,30 @@ impl Session {
     }
 
     pub async fn queue_step(&self, mut step: RoundStep) -> Result<(), SyncError> {
-        if self.withholds_pending_writes && !step.records_to_send.is_empty() {
-            step.records_to_send = self.withhold_pending_writes(step.records_to_send).await?;
+        if let Some(withheld) = self.withheld
+            && !step.records_to_send.is_empty()
+        {
+            step.records_to_send = self
+                .withhold_records(step.records_to_send, withheld)
+                .await?;
         }
         let is_last = self.with_round(Round::is_discovery_finished).await?;
         self.update_send_queue(|queue| queue.add_step(step, is_last));
         Ok(())
     }
 
-    /// Returns the `entries` that are not in the outbox, whose records the write path is sending.
-    async fn withhold_pending_writes(
+    /// Returns the `entries` that are not `withheld`.
+    async fn withhold_records(
         &self,
         entries: Vec<IndexEntry>,
+        withheld: Withheld,
     ) -> Result<Vec<IndexEntry>, SyncError> {
         let mut round = self.get_round()?.clone().lock_owned().await;
         let store = self.node.store.clone();
         let job = move || {
             let (pending, others): (Vec<_>, _) = entries
                 .into_iter()
-                .partition(|entry| store.is_write_pending(&entry.id));
+                .partition(|entry| withheld == Withheld::All || store.is_write_pending(&entry.id));
             round.withhold_records(&pending);
             others
         };
