@@ -15,6 +15,7 @@
 //! });
 //! ```
 
+mod catch_up_tracker;
 pub mod checker;
 mod clock;
 pub mod disk;

@@ -201,6 +201,11 @@ fn print_statistics(runs: &[&(Scenario, Report)]) {
         sum_counts(|report| report.deletion_count),
     );
     println!(
+        "catch-ups outside partitions: {}, of which {} lacked an earlier record",
+        sum_counts(|report| report.catch_up_count),
+        sum_counts(|report| report.incomplete_catch_up_count),
+    );
+    println!(
         "reads: {} found, {} unavailable, {} not_found, of which {} under the partition exception",
         sum_counts(|report| report.found_read_count),
         sum_counts(|report| report.unavailable_read_count),

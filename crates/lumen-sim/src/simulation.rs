@@ -13,6 +13,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
+use crate::catch_up_tracker::CatchUpTracker;
 use crate::checker::{Event, Observation};
 use crate::{
     MachineIndex, Process, START_TIME, SimulatedClock, SimulatedDisk, SimulatedNetwork,
@@ -90,22 +91,33 @@ impl Simulation {
         });
     }
 
-    /// Adds every slice of `peer` to the history, however briefly it lasts.
+    /// Adds every slice of `peer` to the history, however briefly it lasts, and the records with
+    /// which each range first becomes complete.
     pub(crate) fn record_slice_changes(&self, peer_id: PeerId, peer: &Peer, process: &Process) {
         // Capturing the whole simulation would form a reference cycle through `process`.
         let (history, start) = (self.history.clone(), self.start);
+        let started_at = START_TIME.saturating_add(process.started_at - start);
+        let mut catch_ups = CatchUpTracker::new(peer_id, peer, started_at);
         let mut slices = peer.watch_slice();
         slices.mark_changed();
         process.set_poll_hook(move || {
             let slice = slices.borrow_and_update();
             if slice.has_changed() {
-                let slice = slice.clone();
-                let observation = Observation::SliceChanged { peer_id, slice };
-                tracing::debug!(?observation);
-                let time = START_TIME.saturating_add(start.elapsed());
-                history.lock().push(Event { time, observation });
+                let (slice, time) = (slice.clone(), START_TIME.saturating_add(start.elapsed()));
+                let mut observations = catch_ups.observe_slice(&slice, time);
+                observations.push(Observation::SliceChanged { peer_id, slice });
+                tracing::debug!(observation = ?observations[observations.len() - 1]);
+                let create_event = |observation| Event { time, observation };
+                history
+                    .lock()
+                    .extend(observations.into_iter().map(create_event));
             }
         });
+    }
+
+    /// Whether any observation so far satisfies `predicate`.
+    pub(crate) fn has_observation(&self, predicate: impl Fn(&Observation) -> bool) -> bool {
+        (self.history.lock().iter()).any(|event| predicate(&event.observation))
     }
 
     /// Returns and clears the history.

@@ -3,7 +3,7 @@
 //! The checker's time grows with peers times records. Its predicates about a record involve only the
 //! peers that cover, write, acknowledge, read or store it, so a shard leaves the other peers out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,10 +34,22 @@ pub(super) fn check_shards(
         .next_power_of_two();
     let shard_length = RING_LENGTH / shard_count as u64;
     let mut shard_entries = vec![Vec::new(); shard_count];
+    let mut catch_ups: BTreeMap<PeerId, Vec<Range<Timestamp>>> = BTreeMap::new();
     for (time, entry) in &run.entries {
         let address = match *entry {
             Entry::Write { record_index, .. } | Entry::Read { record_index, .. } => {
                 get_record_id(run, &generator, record_index).address()
+            }
+            Entry::CaughtUp {
+                peer_id,
+                started_at,
+                ..
+            } => {
+                catch_ups
+                    .entry(peer_id)
+                    .or_default()
+                    .push(started_at..*time);
+                continue;
             }
             _ => 0,
         };
@@ -56,18 +68,22 @@ pub(super) fn check_shards(
         entries
             .into_iter()
             .for_each(|(time, entry)| shard.add_entry(time, entry));
-        // The first shard has every peer, so it alone judges the coverage of the whole ring.
+        // The first shard has every peer and round, so it alone judges the coverage and P5.
         for peer in run.peers.values() {
             if shard_index == 0 || shard.involves_peer(peer) {
                 shard.add_peer(peer);
+                for interval in catch_ups.get(&peer.peer_id).into_iter().flatten() {
+                    shard.add_catch_up(peer, interval);
+                }
             }
         }
         shard.events.sort_by_key(|event| event.time);
         visit_events(shard_index, &shard.events)?;
         let mut report = check_history(&shard.events);
-        report
-            .violations
-            .retain(|violation| shard_index == 0 || violation.property != Property::Coverage);
+        report.violations.retain(|violation| {
+            shard_index == 0
+                || !matches!(violation.property, Property::Coverage | Property::RoundCost)
+        });
         Ok(report)
     };
     shard_entries
@@ -212,6 +228,38 @@ impl Shard<'_> {
                 durable_peer_ids,
             },
         );
+    }
+
+    /// Adds the inspection that followed the catch-up in `interval`, for the ranges that the peer
+    /// cannot have released meanwhile.
+    fn add_catch_up(&mut self, peer: &PeerHistory, interval: &Range<Timestamp>) {
+        let Some(inspection) = (peer.find_inspection_after(interval.end))
+            .filter(|_| interval.start > self.run.plan.get_load_start())
+        else {
+            return;
+        };
+        let sampled_until = inspection.time.saturating_add(MAX_SAMPLING_DELAY);
+        let mut ranges = vec![self.range];
+        for slice in peer.iter_slices(inspection.started_at..sampled_until) {
+            ranges = Vec::from_iter(
+                ranges
+                    .iter()
+                    .flat_map(|range| range.intersect(slice.range())),
+            );
+        }
+        for range in ranges {
+            let stored_ids = (inspection.iter_ranks(self.ranks.clone()))
+                .map(|rank| self.run.table.sorted_ids[rank as usize].prefix())
+                .collect();
+            let observation = Observation::CaughtUp {
+                peer_id: peer.peer_id,
+                started_at: interval.start,
+                range,
+                neighbor_ids: Vec::new(),
+                stored_ids,
+            };
+            self.add_event(inspection.time, observation);
+        }
     }
 
     fn involves_peer(&self, peer: &PeerHistory) -> bool {

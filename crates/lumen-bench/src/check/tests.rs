@@ -68,6 +68,12 @@ impl IdealNetwork {
                 network.add_entry(peer_index, Timestamp(0), Entry::Observed(observation));
             }
         }
+        let round = Observation::Round {
+            peer_id: get_peer_id(0),
+            record_count: 0,
+            byte_count: 300,
+        };
+        network.add_entry(0, plan.get_load_end(), Entry::Observed(round));
         let generator = RecordGenerator::new(&plan);
         (0..plan.count_records()).for_each(|index| network.write_record(&generator, index));
         network
@@ -167,6 +173,27 @@ fn holder_without_a_record_violates_convergence() {
     let mut network = IdealNetwork::new();
     network.remove_record(HOLDER_COUNT - 1);
     assert_eq!(network.find_violated_properties(), [Property::Convergence]);
+}
+
+#[test]
+fn holder_that_caught_up_without_a_record_violates_catch_up() {
+    let mut network = IdealNetwork::new();
+    network.remove_record(HOLDER_COUNT - 1);
+    let id = RecordGenerator::new(&network.plan).generate_id(RECORD_INDEX);
+    let (peer_index, time) = (
+        get_holder_index(id.address(), HOLDER_COUNT - 1),
+        network.plan.get_load_end(),
+    );
+    let entry = Entry::CaughtUp {
+        peer_id: get_peer_id(peer_index),
+        started_at: time,
+        fetched_record_count: 0,
+    };
+    network.add_entry(peer_index, time, entry);
+    assert_eq!(
+        network.find_violated_properties(),
+        [Property::Convergence, Property::CatchUp]
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
-use lumen_core::{PeerId, RecordId, Slice, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, PeerId, RecordId, Slice, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Inventory;
@@ -47,6 +47,9 @@ pub enum Observation {
     Partitioned { machines: BTreeSet<MachineName> },
     /// Every partition ended.
     Healed,
+    /// For the first time since the heal, the peer lists a neighbor beyond each former partition.
+    /// Optional: it ends the exception of P3 before the rings' 2 minutes to merge are over.
+    Reconnected { peer_id: PeerId },
     /// The clock of `machine` is now true time plus `offset_us`. The default is 0.
     ClockSet {
         machine: MachineName,
@@ -95,6 +98,16 @@ pub enum Observation {
         peer_id: PeerId,
         id: RecordId,
         durable_peer_ids: Vec<PeerId>,
+    },
+    /// `range` became `complete` with `stored_ids` in it. The peer's process started, or the range
+    /// joined its slice, at `started_at`. During and soon after a partition, only the peer's
+    /// `neighbor_ids` count as reachable. Optional.
+    CaughtUp {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        range: AddressRange,
+        neighbor_ids: Vec<PeerId>,
+        stored_ids: BTreeSet<IdPrefix>,
     },
     /// The content of the peer's disk. Required after `LoadEnded` for every surviving disk, online
     /// or not. Repeat it until the peer has converged or 10 minutes have passed.

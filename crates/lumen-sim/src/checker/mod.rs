@@ -2,10 +2,12 @@
 //!
 //! The checker recomputes hashes and signatures, takes machines, clocks and faults from the test,
 //! and takes stored records from disk inspections. Slices are the only input that peers report:
-//! a slice states what its peer must hold, and the slices together must cover the ring.
+//! a slice states what its peer must hold, and the slices together must cover the ring. Reported
+//! reconnections can only make a verdict stricter.
 
 mod admission;
 mod availability;
+mod catch_up;
 mod convergence;
 mod durability;
 mod history;
@@ -42,6 +44,8 @@ pub enum Property {
     Admission,
     /// P5: a round between peers that agree costs under 16,000 bytes.
     RoundCost,
+    /// A range becomes `complete` only with every earlier saved record whose replicas are reachable.
+    CatchUp,
     /// At least 99% of the savable writes are saved, reads recover, and no peer fails by itself.
     Availability,
     /// Every address ends with holders on at least 4 machines.
@@ -86,6 +90,10 @@ pub struct Report {
     pub excused_read_count: u64,
     /// Inspected deletions of saved records.
     pub deletion_count: u64,
+    /// Inspections of a range at the moment when it became `complete`, outside partitions.
+    pub catch_up_count: u64,
+    /// Those of them that lacked an earlier saved record, whether or not it was obtainable.
+    pub incomplete_catch_up_count: u64,
     /// The cost of the most expensive round that moved no record.
     pub max_agreeing_round_bytes: u64,
 }
@@ -114,6 +122,7 @@ pub fn check_history(events: &[Event]) -> Report {
         durability::check_survival,
         convergence::check_convergence,
         convergence::check_coverage,
+        catch_up::check_catch_ups,
         reads::check_reads,
         admission::check_write_outcomes,
         admission::check_stored_records,
@@ -162,5 +171,10 @@ fn check_round_costs(timeline: &Timeline, report: &mut Report) {
                 report.add_violation(Property::RoundCost, event.time, message);
             }
         }
+    }
+    if report.max_agreeing_round_bytes == 0 {
+        let message = "the history has no round between peers that agree".into();
+        let time = timeline.load_ended_at.unwrap_or_default();
+        report.add_violation(Property::RoundCost, time, message);
     }
 }

@@ -14,6 +14,8 @@ const SUSPICION_TIME: Duration = Duration::from_secs(3600);
 const HOLDER_SEARCH_TIME: Duration = Duration::from_secs(120);
 /// How much later than a slice change its sample may be.
 const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
+/// How long the news of a reconnection takes to reach the holders.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
@@ -112,7 +114,7 @@ impl Miss<'_> {
     fn is_excused(&self) -> bool {
         let is_out_of_reach = |peer_id| {
             let peer = self.timeline.get_peer(peer_id);
-            self.is_separated_from(peer)
+            self.is_unaware_of(peer)
                 || !peer.is_online_throughout(self.interval)
                 || peer.has_lost_data_during(Interval::new(self.save.time, self.interval.end))
         };
@@ -128,6 +130,22 @@ impl Miss<'_> {
         self.timeline
             .get_partitions(self.interval)
             .any(|partition| partition.separates(self.reader, peer))
+    }
+
+    /// Whether a partition separates the reader from `peer`, or has healed so recently that one of
+    /// them has no neighbor beyond it yet. Until then, the heal cannot be observed.
+    fn is_unaware_of(&self, peer: &PeerTimeline) -> bool {
+        let latest_time = self.interval.start.saturating_sub(RECONNECTION_DELAY);
+        self.timeline
+            .get_partitions(self.interval)
+            .any(|partition| {
+                let has_reconnected = |side: &PeerTimeline| {
+                    (side.reconnection_times.iter())
+                        .any(|time| (partition.interval.start..latest_time).contains(time))
+                };
+                partition.separates(self.reader, peer)
+                    && !(has_reconnected(self.reader) && has_reconnected(peer))
+            })
     }
 
     fn is_complete_holder_reachable(&self) -> bool {

@@ -76,6 +76,7 @@ pub(super) struct PeerTimeline<'a> {
     pub slices: Series<Slice>,
     /// When the disk was lost or damaged.
     data_loss_times: Vec<Timestamp>,
+    pub reconnection_times: Vec<Timestamp>,
     pub inventories: Vec<(Timestamp, &'a Inventory)>,
 }
 
@@ -320,6 +321,9 @@ impl<'a> Timeline<'a> {
                     interval.end = interval.end.min(time.saturating_add(RING_MERGE_TIME));
                 }
             }
+            Observation::Reconnected { peer_id } => {
+                self.get_peer_mut(peer_id).reconnection_times.push(time)
+            }
             Observation::ClockSet { machine, offset_us } => self
                 .clock_offsets
                 .entry(machine)
@@ -354,6 +358,7 @@ impl<'a> Timeline<'a> {
             Observation::PeerFailed { .. }
             | Observation::Read { .. }
             | Observation::Round { .. }
+            | Observation::CaughtUp { .. }
             | Observation::SaveInspected { .. }
             | Observation::DeletionInspected { .. } => {}
         }

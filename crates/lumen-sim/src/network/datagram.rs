@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::endpoint::{Endpoint, EndpointState, SimulatedTransport};
 use super::link::reserve_capacity;
 use super::processor::TRANSPORT_CLASS;
+use super::{MachineIndex, SimulatedNetwork};
 use crate::executor::RunState;
 
 /// The version, sender ID, nonce and authentication tag.
@@ -47,6 +48,9 @@ impl DatagramSocket for SimulatedTransport {
         let Some(receiver) = network.find_endpoint(&datagram.remote_address) else {
             return;
         };
+        if network.are_datagrams_blocked(sender.machine, receiver.machine) {
+            return;
+        }
         if let Some(rate) = (network.get_link_profile(receiver.machine)).download_bytes_per_second {
             let free_at = &mut receiver.state.lock().download_free_at;
             departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
@@ -140,5 +144,17 @@ impl EndpointState {
                 .map_or(TRANSPORT_CLASS, |(_, class)| *class),
             None => TRANSPORT_CLASS,
         }
+    }
+}
+
+impl SimulatedNetwork {
+    /// Silently drops the datagrams between `machine` and all others. Connections still work.
+    pub fn block_datagrams(&self, machine: MachineIndex) {
+        self.write_state().firewalled_machines.insert(machine);
+    }
+
+    fn are_datagrams_blocked(&self, source: MachineIndex, destination: MachineIndex) -> bool {
+        let machines = &self.read_state().firewalled_machines;
+        source != destination && (machines.contains(&source) || machines.contains(&destination))
     }
 }

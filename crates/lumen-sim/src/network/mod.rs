@@ -108,6 +108,7 @@ struct NetworkState {
     endpoints: BTreeMap<SocketAddr, Weak<Endpoint>>,
     default_profile: LinkProfile,
     profiles: BTreeMap<MachineIndex, LinkProfile>,
+    firewalled_machines: BTreeSet<MachineIndex>,
     partitions: Vec<(BTreeSet<MachineIndex>, Direction)>,
     faults: PacketFaults,
     allocated_address_count: u32,
@@ -252,6 +253,12 @@ impl SimulatedNetwork {
             .take()
             .and_then(|trace| trace.into_inner().remove(&peer_ids));
         streams.unwrap_or_default().into_values().collect()
+    }
+
+    /// One side's machines for each partition in force.
+    pub(crate) fn list_partitions(&self) -> Vec<BTreeSet<MachineIndex>> {
+        let partitions = &self.read_state().partitions;
+        Vec::from_iter(partitions.iter().map(|(machines, _)| machines.clone()))
     }
 
     /// Whether packets from `source` reach `destination`.

@@ -128,6 +128,9 @@ impl<'a> Cluster<'a> {
                 ..LinkProfile::HOME
             },
         );
+        if self.draw_bool(self.scenario.firewalled_fraction) {
+            self.simulation.network().block_datagrams(machine);
+        }
         machine
     }
 

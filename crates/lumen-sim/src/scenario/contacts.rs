@@ -3,30 +3,48 @@
 //! Faults can erase or move every peer that a group ever knew. No protocol can reconnect such a
 //! group, so its operator passes a new ticket. An address survives if it is in a contacts file, or
 //! if both peers have kept running since they were neighbors, however long a partition lasted.
+//! A file with too few addresses is no excuse: a group also gets no ticket if a peer with a
+//! faultless disk should have stored an address outside it.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use lumen_core::PeerId;
+use lumen_net::PeerAddress;
 use lumen_peer::NetworkChoice;
 use lumen_store::{StateFiles, StoreError};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::SimulatedPeer;
+use crate::checker::Observation;
 
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
+/// The documented capacity of the contacts file.
+const STORED_NEIGHBOR_COUNT: usize = 64;
 
-/// For each peer, when each address was last in its ticket or its neighborhood.
+type Contact = (SocketAddr, PeerId);
+
 #[derive(Default)]
-pub(super) struct ContactGraph(BTreeMap<PeerId, BTreeMap<(SocketAddr, PeerId), Instant>>);
+pub(super) struct ContactGraph {
+    /// For each peer, when each address was last in its ticket or its neighborhood.
+    seen_at: BTreeMap<PeerId, BTreeMap<Contact, Instant>>,
+    stable_neighborhoods: BTreeMap<PeerId, StableNeighborhood>,
+}
+
+/// The last neighborhood that one process of a peer had for a whole [`SAMPLING_INTERVAL`].
+struct StableNeighborhood {
+    contacts: Vec<Contact>,
+    /// Also counts the neighbors that arrived within the interval.
+    neighbor_count: usize,
+}
 
 impl ContactGraph {
     fn has_edge(&self, peer: &SimulatedPeer, contact: &SimulatedPeer) -> bool {
         let contact_id = contact.peer_id();
         let seen_at = self
-            .0
+            .seen_at
             .get(&peer.peer_id())
             .and_then(|contacts| contacts.get(&(contact.address(), contact_id)));
         seen_at.is_some_and(|seen_at| {
@@ -34,6 +52,22 @@ impl ContactGraph {
                 .iter()
                 .all(|side| side.process().started_at <= *seen_at)
                 || is_contact_stored(peer, contact)
+        })
+    }
+
+    /// Whether the file of `peer` must list one of `others`: they are over a quarter of its last
+    /// neighbors, besides those for which the file has no room.
+    fn should_have_stored_any(&self, peer: &SimulatedPeer, others: &[Contact]) -> bool {
+        (self.stable_neighborhoods.get(&peer.peer_id())).is_some_and(|neighborhood| {
+            let StableNeighborhood {
+                contacts,
+                neighbor_count,
+            } = neighborhood;
+            contacts
+                .iter()
+                .filter(|contact| others.contains(contact))
+                .count()
+                > neighbor_count / 4 + neighbor_count.saturating_sub(STORED_NEIGHBOR_COUNT)
         })
     }
 
@@ -72,6 +106,17 @@ fn is_contact_stored(peer: &SimulatedPeer, contact: &SimulatedPeer) -> bool {
             .any(|bytes| bytes == encoded_address)
 }
 
+fn has_had_disk_fault(cluster: &Cluster<'_>, subject_id: PeerId) -> bool {
+    cluster.simulation.has_observation(|observation| {
+        matches!(
+            observation,
+            Observation::DiskLost { peer_id }
+            | Observation::DiskDamaged { peer_id }
+            | Observation::DiskImpaired { peer_id, .. } if *peer_id == subject_id
+        )
+    })
+}
+
 pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
     loop {
         sample_contacts(cluster);
@@ -81,18 +126,39 @@ pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
 
 fn sample_contacts(cluster: &Cluster<'_>) {
     let now = Instant::now();
-    let graph = &mut cluster.contact_graph.borrow_mut().0;
+    let graph = &mut *cluster.contact_graph.borrow_mut();
+    let get_contact =
+        |address: &PeerAddress| Some((*address.socket_addresses.first()?, address.peer_id));
     for peer in cluster.simulation.get_online_peers() {
-        let (neighbors, ticket_contacts) =
-            (peer.peer().get_neighbors(), peer.get_ticket_contacts());
-        let addresses = neighbors
-            .iter()
-            .map(|neighbor| &neighbor.address)
-            .chain(&ticket_contacts);
-        let contacts = addresses.filter_map(|address| {
-            Some(((*address.socket_addresses.first()?, address.peer_id), now))
+        let neighbors: Vec<_> = (peer.peer().get_neighbors().iter())
+            .filter_map(|neighbor| get_contact(&neighbor.address))
+            .collect();
+        let seen_at = graph.seen_at.entry(peer.peer_id()).or_default();
+        let min_time = peer
+            .process()
+            .started_at
+            .max(now - SAMPLING_INTERVAL * 3 / 2);
+        let mut contacts = neighbors.clone();
+        contacts.retain(|contact| {
+            seen_at
+                .get(contact)
+                .is_some_and(|time| (min_time..=now - SAMPLING_INTERVAL).contains(time))
         });
-        graph.entry(peer.peer_id()).or_default().extend(contacts);
+        if !contacts.is_empty() && !peer.peer().get_status().slice.is_empty() {
+            let neighbor_count = neighbors.len();
+            let neighborhood = StableNeighborhood {
+                contacts,
+                neighbor_count,
+            };
+            graph
+                .stable_neighborhoods
+                .insert(peer.peer_id(), neighborhood);
+        }
+        let ticket_contacts = peer.get_ticket_contacts();
+        let contacts = neighbors
+            .into_iter()
+            .chain(ticket_contacts.iter().filter_map(get_contact));
+        seen_at.extend(contacts.map(|contact| (contact, now)));
     }
 }
 
@@ -104,6 +170,17 @@ pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
         .borrow()
         .find_components(cluster.simulation.get_online_peers());
     for component in components.iter().skip(1) {
+        let largest_group = Vec::from_iter(
+            components[0]
+                .iter()
+                .map(|peer| (peer.address(), peer.peer_id())),
+        );
+        if component.iter().any(|peer| {
+            (cluster.contact_graph.borrow()).should_have_stored_any(peer, &largest_group)
+                && !has_had_disk_fault(cluster, peer.peer_id())
+        }) {
+            continue;
+        }
         let (peer, ticket) = (&component[0], components[0][0].peer().create_ticket());
         tracing::info!(
             peer = peer.index(),

@@ -2,7 +2,7 @@
 //!
 //! What peers report here decides only when to inspect. The checker judges the inspections.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,23 +11,27 @@ use lumen_peer::PeerStatus;
 use tokio::time::{sleep, timeout};
 
 use super::cluster::Cluster;
-use super::{Fault, contacts, workload};
-use crate::SimulatedPeer;
+use super::{Fault, contacts, final_heal, round_probes, workload};
 use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
+use crate::{MachineIndex, SimulatedPeer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FINAL_READ_COUNT: usize = 20;
-const FINAL_ROUND_COUNT: usize = 8;
 
 type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
 
 pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
+    let partitions = cluster.simulation.network().list_partitions();
     cluster.remove_faults().await;
     contacts::reconnect_groups(cluster).await;
-    inspect_until_converged(cluster).await;
+    inspect_until_converged(cluster, &partitions).await;
 }
 
-pub(super) async fn inspect_until_converged(cluster: &Cluster<'_>) {
+/// `partitions` have just healed.
+pub(super) async fn inspect_until_converged(
+    cluster: &Cluster<'_>,
+    partitions: &[BTreeSet<MachineIndex>],
+) {
     // The checker counts a peer as online throughout only if it started before `LoadEnded`.
     sleep(Duration::from_millis(1)).await;
     cluster
@@ -38,11 +42,12 @@ pub(super) async fn inspect_until_converged(cluster: &Cluster<'_>) {
     } else {
         Fault::SlowChurn
     };
-    let mut converged_ids = BTreeSet::new();
+    let mut missing_counts = BTreeMap::new();
     let result = tokio::select! {
         biased;
-        result = timeout(CONVERGENCE_DEADLINE, wait_until_settled(cluster, &mut converged_ids)) => result,
+        result = timeout(CONVERGENCE_DEADLINE, wait_until_settled(cluster, &mut missing_counts)) => result,
         () = churn.inject(cluster) => unreachable!("churn does not end"),
+        () = final_heal::observe_heal(cluster, &partitions) => unreachable!("observe_heal does not return"),
     };
     if result.is_err() {
         for peer in cluster.simulation.get_online_peers() {
@@ -68,15 +73,16 @@ pub(super) async fn inspect_until_converged(cluster: &Cluster<'_>) {
     // Peers, ranges and saves that came after the end of the load have later deadlines.
     let _ = timeout(
         CONVERGENCE_DEADLINE,
-        wait_until_settled(cluster, &mut converged_ids),
+        wait_until_settled(cluster, &mut missing_counts),
     )
     .await;
     inspect_all_disks(cluster);
 }
 
 /// Waits until no write is pending, the ring is covered, and every online peer has reconciled its
-/// slice and has its records.
-async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<PeerId>) {
+/// slice and has its records. `missing_counts` has, for each inspected peer, how many saved records
+/// it lacked then. A peer is inspected again when it lacks fewer.
+async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap<PeerId, usize>) {
     loop {
         let pending_count = workload::query_unresolved_writes(cluster).await;
         let add_status = |peer: SimulatedPeer| (peer.clone(), peer.peer().get_status());
@@ -86,44 +92,40 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
             .into_iter()
             .map(add_status)
             .collect();
-        let mut saved_ids = Vec::from_iter(
-            cluster
-                .ledger
-                .borrow()
-                .saved_writes
-                .iter()
-                .map(|(id, _)| *id),
-        );
-        saved_ids.sort_unstable_by_key(|id| id.address());
+        let mut saved_writes = cluster.ledger.borrow().saved_writes.clone();
+        saved_writes.sort_unstable_by_key(|(id, _)| id.address());
         let mut is_settled = pending_count == 0;
         for (peer, status) in &peers {
-            let was_converged = converged_ids.contains(&status.peer_id);
-            if was_converged && !is_settled {
+            let inspected_count = missing_counts.get(&status.peer_id).copied();
+            if inspected_count == Some(0) && !is_settled {
                 continue;
             }
             let index = peer.peer().store().get_index();
-            if status.state == ChunkState::Syncing
-                || !has_all_records(cluster, &saved_ids, status.slice, |id| {
-                    index.get(&id.prefix()).is_some()
-                })
-            {
+            let missing_writes = list_missing_writes(&saved_writes, status.slice, |id| {
+                index.get(&id.prefix()).is_some()
+            });
+            if status.state == ChunkState::Syncing || has_online_replica(cluster, &missing_writes) {
                 is_settled = false;
-            } else if !was_converged {
-                let inventory = cluster.observer.take_inventory(peer);
-                if has_all_records(cluster, &saved_ids, status.slice, |id| {
-                    inventory.valid_ids.contains(id)
-                }) {
-                    converged_ids.insert(status.peer_id);
-                    cluster
-                        .simulation
-                        .record_observation(Observation::DiskInspected {
-                            peer_id: status.peer_id,
-                            inventory,
-                        });
-                } else {
-                    is_settled = false;
-                }
+                continue;
             }
+            // P2 covers a copy at the author only while it rechecks, which the checker decides.
+            is_settled &= !(missing_writes.iter())
+                .any(|(id, _)| iter_online_copies(cluster, *id).next().is_some());
+            if inspected_count.is_some_and(|count| count <= missing_writes.len()) {
+                continue;
+            }
+            let (peer_id, inventory) = (status.peer_id, cluster.observer.take_inventory(peer));
+            let is_on_disk = |id: &RecordId| inventory.valid_ids.contains(id);
+            if has_online_replica(
+                cluster,
+                &list_missing_writes(&saved_writes, status.slice, is_on_disk),
+            ) {
+                is_settled = false;
+                continue;
+            }
+            missing_counts.insert(peer_id, missing_writes.len());
+            (cluster.simulation)
+                .record_observation(Observation::DiskInspected { peer_id, inventory });
         }
         if is_settled && is_ring_covered(cluster, &peers) {
             return;
@@ -132,26 +134,31 @@ async fn wait_until_settled(cluster: &Cluster<'_>, converged_ids: &mut BTreeSet<
     }
 }
 
-/// Whether `has_record` holds for every saved record in `slice` of which a copy is online.
-/// `saved_ids` are in address order.
-fn has_all_records(
-    cluster: &Cluster<'_>,
-    saved_ids: &[RecordId],
+/// The `saved_writes` in `slice` for which `has_record` is false. They are in address order.
+fn list_missing_writes(
+    saved_writes: &[(RecordId, PeerId)],
     slice: AddressRange,
     has_record: impl Fn(&RecordId) -> bool,
-) -> bool {
+) -> Vec<(RecordId, PeerId)> {
     let (head, tail) =
-        saved_ids.split_at(saved_ids.partition_point(|id| id.address() < slice.start()));
-    let mut slice_ids = tail
-        .iter()
-        .chain(head)
-        .take_while(|id| slice.contains(id.address()));
-    slice_ids.all(|id| {
-        has_record(id)
-            || !cluster
-                .simulation
-                .iter_predecessors(id.address())
-                .any(|peer| peer.is_online() && peer.has_record(*id))
+        saved_writes.split_at(saved_writes.partition_point(|(id, _)| id.address() < slice.start()));
+    (tail.iter().chain(head).copied())
+        .take_while(|(id, _)| slice.contains(id.address()))
+        .filter(|(id, _)| !has_record(id))
+        .collect()
+}
+
+fn iter_online_copies(cluster: &Cluster<'_>, id: RecordId) -> impl Iterator<Item = SimulatedPeer> {
+    (cluster.simulation.iter_predecessors(id.address()))
+        .filter(move |peer| peer.is_online() && peer.has_record(id))
+}
+
+/// Whether any of `writes` has an online copy other than one outside the slice of its author.
+fn has_online_replica(cluster: &Cluster<'_>, writes: &[(RecordId, PeerId)]) -> bool {
+    writes.iter().any(|(id, author_id)| {
+        iter_online_copies(cluster, *id).any(|peer| {
+            peer.peer_id() != *author_id || peer.peer().get_status().slice.contains(id.address())
+        })
     })
 }
 
@@ -176,26 +183,7 @@ async fn send_final_requests(cluster: &Cluster<'_>) {
             .map(|peer| workload::read_random_record(cluster, peer)),
     )
     .await;
-    let network = cluster.simulation.network();
-    for peer in peers.iter().take(FINAL_ROUND_COUNT) {
-        network.start_stream_trace();
-        if let Some(Ok(report)) = peer
-            .call_peer(async |peer| peer.sync_with_peer(None).await)
-            .await
-        {
-            // The report counts the whole connection, so it measures the round only if that was alone.
-            let stream_bytes = network.finish_stream_trace([peer.peer_id(), report.peer_id]);
-            tracing::info!(?report, ?stream_bytes, "requested round");
-            if stream_bytes.len() > 1 {
-                continue;
-            }
-            cluster.simulation.record_observation(Observation::Round {
-                peer_id: peer.peer_id(),
-                record_count: report.records_sent + report.records_received,
-                byte_count: report.bytes_sent + report.bytes_received,
-            });
-        }
-    }
+    round_probes::probe_final_rounds(cluster).await;
 }
 
 fn inspect_all_disks(cluster: &Cluster<'_>) {

@@ -91,7 +91,9 @@ impl LoadTest {
             replication: NetworkChoice::DEFAULT_REPLICATION,
             is_push_enabled: true,
             log_file_bytes: StoreOptions::default().log_file_bytes,
+            firewalled_fraction: 0.0,
             faults: Vec::new(),
+            fault_duration: Duration::from_secs(self.partition_seconds),
             ..Scenario::from_seed(self.seed)
         };
         let record_history = async |simulation: Simulation| {
@@ -163,7 +165,7 @@ impl LoadRun<'_> {
             cluster.simulation.get_elapsed_time()
         );
         cluster.remove_faults().await;
-        convergence::inspect_until_converged(cluster).await;
+        convergence::inspect_until_converged(cluster, &[]).await;
         metrics.finish_phase("convergence");
     }
 

@@ -7,18 +7,20 @@ mod contacts;
 mod convergence;
 mod disk_faults;
 mod fault;
+mod final_heal;
 mod load_test;
 mod load_test_metrics;
 mod network_faults;
 mod observer;
 mod process_faults;
+mod round_probes;
 mod workload;
 
 use std::time::Duration;
 
 use cluster::Cluster;
 pub use fault::Fault;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 pub use load_test::LoadTest;
 use lumen_peer::NetworkChoice;
 use lumen_store::StoreOptions;
@@ -60,6 +62,8 @@ pub struct Scenario {
     pub is_push_enabled: bool,
     /// Small log files make rotation and compaction frequent.
     pub log_file_bytes: u64,
+    /// The fraction of the machines whose firewall drops every datagram outside a connection.
+    pub firewalled_fraction: f64,
     /// The faults, which run concurrently.
     pub faults: Vec<Fault>,
     /// The length of the fault phase.
@@ -107,6 +111,7 @@ impl Scenario {
             } else {
                 16 << 10
             },
+            firewalled_fraction: [0.0, 0.0, 0.5, 1.0][rng.random_range(0..4)],
             faults,
             fault_duration,
         }
@@ -126,8 +131,13 @@ impl Scenario {
         let phases = async {
             self.found_network(cluster).await;
             tracing::info!("growth phase");
-            let requests = workload::run_load(cluster, GROWTH_DURATION + self.fault_duration);
-            tokio::join!(requests, self.grow_and_inject_faults(cluster));
+            let duration = GROWTH_DURATION + self.fault_duration;
+            let requests = workload::run_load(cluster, duration);
+            tokio::select! {
+                biased;
+                _ = join(requests, self.grow_and_inject_faults(cluster)) => {}
+                () = round_probes::probe_rounds_under_load(cluster, duration) => {}
+            }
             tracing::info!("convergence phase");
             convergence::run_convergence_phase(cluster).await;
         };

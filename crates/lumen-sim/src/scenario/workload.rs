@@ -20,7 +20,7 @@ use super::observer::DurableStores;
 use crate::checker::{Observation, ReadOutcome, WriteOutcome};
 use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
 
-const ARCHIVE_RECORD_COUNT: usize = 100;
+pub(super) const ARCHIVE_RECORD_COUNT: usize = 100;
 const WRITE_REQUEST_COUNT: usize = 100;
 const READ_REQUEST_COUNT: usize = 200;
 const AUTHOR_COUNT: usize = 8;

@@ -40,6 +40,14 @@ impl History {
             record.bytes(),
             WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into()),
         )
+        .add_event(
+            LOAD_END_SECONDS,
+            Observation::Round {
+                peer_id: get_peer_id(0),
+                record_count: 0,
+                byte_count: 300,
+            },
+        )
         .add_event(LOAD_END_SECONDS, Observation::LoadEnded);
         for index in 0..PEER_COUNT {
             history = history
@@ -368,5 +376,50 @@ fn write_that_stays_pending_after_a_partition_fails() {
             },
         )
         .add_inventory(20, 0, &[&record, &create_record(SAVE_SECONDS)])
+        .assert_violations(&[]);
+}
+
+#[test]
+fn history_without_an_agreeing_round_fails() {
+    let mut history = History::new();
+    (history.events).retain(|event| !matches!(event.observation, Observation::Round { .. }));
+    history.assert_violations(&[Property::RoundCost]);
+}
+
+#[test]
+fn partition_excuses_no_miss_once_the_reader_and_a_replica_have_reconnected() {
+    let add_reconnection = |history: History, index| {
+        let peer_id = get_peer_id(index);
+        history.add_event(SAVE_SECONDS + 895, Observation::Reconnected { peer_id })
+    };
+    let history = History::new()
+        .add_partition(900, 4)
+        .add_event(SAVE_SECONDS + 890, Observation::Healed)
+        .add_read(900, ReadOutcome::NotFound);
+    let history = add_reconnection(history, 9);
+    history.assert_violations(&[]);
+    add_reconnection(history, 2).assert_violations(&[Property::Integrity]);
+}
+
+#[test]
+fn catch_up_without_an_earlier_record_fails_if_its_replicas_were_online() {
+    let create_history = |start_seconds: i64| {
+        let observation = Observation::CaughtUp {
+            peer_id: get_peer_id(9),
+            started_at: Timestamp(start_seconds * 1_000_000),
+            range: AddressRange::FULL,
+            neighbor_ids: Vec::new(),
+            stored_ids: [].into(),
+        };
+        History::new()
+            .add_slice(SAVE_SECONDS + 1, 2, AddressRange::FULL, ChunkState::Syncing)
+            .add_event(SAVE_SECONDS + 10, observation)
+    };
+    create_history(SAVE_SECONDS - 1).assert_violations(&[]);
+    let history = create_history(SAVE_SECONDS + 1);
+    history.assert_violations(&[Property::CatchUp]);
+    let peer_id = get_peer_id(2);
+    history
+        .add_event(SAVE_SECONDS + 5, Observation::PeerOffline { peer_id })
         .assert_violations(&[]);
 }

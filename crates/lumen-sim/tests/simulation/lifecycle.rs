@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
-use lumen_core::{AddressRange, ChunkState, Timestamp};
+use lumen_core::{AddressRange, ChunkState, RecordId, Timestamp};
 use lumen_peer::NetworkChoice;
+use lumen_peer::reads::ReadError;
 use lumen_peer::slice::LeaveProgress;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::checker::Observation;
 use lumen_sim::disk::CrashKind;
-use lumen_sim::{Direction, SimulatedPeer, run_simulation};
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::sleep;
 
+use crate::catch_up::append_records;
+
+const SKEW_US: i64 = 240_000_000;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[test]
@@ -124,22 +128,27 @@ fn short_runs_scrub_the_end_of_the_log() {
     });
 }
 
+/// Three peers on a machine that is 4 minutes slow, then one on a machine that is 4 minutes fast.
+/// With two machines, each peer's network time is its own clock.
+async fn add_peers_with_split_clocks(simulation: &Simulation) -> Vec<SimulatedPeer> {
+    simulation.get_clock(0).set_offset_us(-SKEW_US);
+    simulation.get_clock(1).set_offset_us(SKEW_US);
+    let mut peers = Vec::new();
+    for machine in [0, 0, 0, 1] {
+        peers.push(simulation.add_peer(machine).await);
+    }
+    sleep(Duration::from_secs(300)).await;
+    peers
+}
+
 #[test]
 fn peer_completes_from_sources_whose_network_time_is_eight_minutes_behind() {
-    const SKEW_US: i64 = 240_000_000;
     run_simulation(1, async |simulation| {
-        // With two machines, each peer's network time is its own clock.
-        simulation.get_clock(0).set_offset_us(-SKEW_US);
-        simulation.get_clock(1).set_offset_us(SKEW_US);
-        let mut peers = Vec::new();
-        for machine in [0, 0, 0, 1] {
-            peers.push(simulation.add_peer(machine).await);
-        }
-        sleep(Duration::from_secs(300)).await;
+        let mut peers = add_peers_with_split_clocks(&simulation).await;
         let returning_peer = peers.pop().unwrap();
         returning_peer.kill();
         let records = simulation.create_records(20, 100);
-        crate::catch_up::append_records(&peers, &records);
+        append_records(&peers, &records);
         sleep(Duration::from_secs(60)).await;
 
         returning_peer.start().await;
@@ -151,6 +160,30 @@ fn peer_completes_from_sources_whose_network_time_is_eight_minutes_behind() {
         }
         assert_eq!(status.state, ChunkState::Complete);
         assert_eq!(returning_peer.count_missing_records(&records), 0);
+    });
+}
+
+/// The rounds of the fast peer leave out the last 3 minutes, so they count for 2 instead of 5.
+#[test]
+fn lagging_time_bound_shortens_the_authority_to_confirm_absence() {
+    run_simulation(1, async |simulation| {
+        let peers = add_peers_with_split_clocks(&simulation).await;
+        let (fast_peer, slow_peers) = peers.split_last().unwrap();
+        // From now on, every round of the fast peer fails.
+        fast_peer.disk().set_capacity(Some(0));
+        append_records(slow_peers, &simulation.create_records(20, 100));
+        let (reader, absent_id) = (slow_peers[0].peer(), RecordId([7; 32]));
+        sleep(Duration::from_secs(30)).await;
+        assert!(matches!(
+            reader.read_record(absent_id).await,
+            Err(ReadError::NotFound)
+        ));
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(fast_peer.peer().get_status().state, ChunkState::Complete);
+        assert!(matches!(
+            reader.read_record(absent_id).await,
+            Err(ReadError::Unavailable)
+        ));
     });
 }
 
