@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH};
 use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -190,10 +190,10 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         // The true value lies beyond the known range, which is no reason to shrink.
         required_length = required_length.max(length.min(reach));
     }
-    // Writes that lack a quorum do not wait for suspicions to expire, unless overload causes those.
-    if !neighborhood.suspected_ids.is_empty() && !node.network.is_saturated() {
-        let responsive =
-            (others.iter()).filter(|peer| !neighborhood.suspected_ids.contains(&peer.peer_id()));
+    // Writes that lack a quorum do not wait for suspicions to expire.
+    let failed_ids = get_credible_suspicions(node, neighborhood);
+    if !failed_ids.is_empty() {
+        let responsive = (others.iter()).filter(|peer| !failed_ids.contains(&peer.peer_id()));
         required_length = required_length.max(compute_required_length(
             responsive.map(|peer| create_successor(position, peer)),
             MIN_WRITABLE_MACHINE_COUNT as u8,
@@ -203,7 +203,7 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     let is_syncing = get_lowest_state(&state) == Some(ChunkState::Syncing);
     let missing_ranges = round_outward(position, required_length).subtract(state.range);
     let machine_count = missing_ranges
-        .map(|range| count_acknowledging_machines(range, neighborhood))
+        .map(|range| count_acknowledging_machines(range, neighborhood, failed_ids))
         .min();
     let grace_period = compute_grace_period(
         position,
@@ -261,6 +261,21 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     new_length == target_length && new_length >= required_length
 }
 
+/// The suspected neighbors, unless overload or another ring's tombstones may be the cause.
+fn get_credible_suspicions<'a>(
+    node: &Node,
+    neighborhood: &'a Neighborhood,
+) -> &'a BTreeSet<PeerId> {
+    static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
+    let may_be_merging =
+        neighborhood.is_partition_suspected || !neighborhood.merged_peer_ids.is_empty();
+    if may_be_merging || node.network.is_saturated() {
+        &NO_PEERS
+    } else {
+        &neighborhood.suspected_ids
+    }
+}
+
 fn create_successor(position: Address, peer: &PeerRecord) -> Successor<&str> {
     Successor {
         distance: peer.position().wrapping_sub(position),
@@ -269,12 +284,16 @@ fn create_successor(position: Address, peer: &PeerRecord) -> Successor<&str> {
     }
 }
 
-/// The lowest number, over the addresses of `range`, of machines on which an unsuspected neighbor
-/// acknowledges writes within its reach.
-fn count_acknowledging_machines(range: AddressRange, neighborhood: &Neighborhood) -> usize {
+/// The lowest number, over the addresses of `range`, of machines on which a neighbor outside
+/// `failed_ids` acknowledges writes within its reach.
+fn count_acknowledging_machines(
+    range: AddressRange,
+    neighborhood: &Neighborhood,
+    failed_ids: &BTreeSet<PeerId>,
+) -> usize {
     let mut held_ranges = Vec::new();
     for peer in &neighborhood.neighbors {
-        if neighborhood.suspected_ids.contains(&peer.peer_id()) {
+        if failed_ids.contains(&peer.peer_id()) {
             continue;
         }
         let reachable_range = round_outward(peer.position(), peer.reach.min(RING_LENGTH));
