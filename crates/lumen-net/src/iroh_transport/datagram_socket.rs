@@ -22,8 +22,11 @@ use crate::{Datagram, DatagramSocket, Traffic};
 const WIRE_VERSION: u8 = 1;
 const KEY_CONTEXT: &str = "lumen datagram key v1";
 /// The datagram port is the listen port with this bit flipped. Consecutive listen ports then do
-/// not collide, and an ephemeral port maps to a port above 32767.
-const PORT_BIT: u16 = 0x4000;
+/// not collide, and a port below the ephemeral range maps to another such port.
+const PORT_BIT: u16 = 0x2000;
+/// Replaces [`PORT_BIT`] where that would pair a privileged port with an unprivileged one.
+const ALTERNATE_PORT_BIT: u16 = 0x200;
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 const MAX_DATAGRAM_BYTES: usize = 1472;
 /// Several neighborhoods. A miss costs one X25519 operation.
 const MAX_CACHED_KEYS: NonZero<usize> = NonZero::new(512).unwrap();
@@ -32,7 +35,11 @@ const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 
 /// Converts a listen address to its datagram address, and back.
 pub fn toggle_datagram_port(mut address: SocketAddr) -> SocketAddr {
-    address.set_port(address.port() ^ PORT_BIT);
+    let bit = match address.port() & !PORT_BIT {
+        ..FIRST_UNPRIVILEGED_PORT => ALTERNATE_PORT_BIT,
+        _ => PORT_BIT,
+    };
+    address.set_port(address.port() ^ bit);
     address
 }
 
@@ -158,5 +165,15 @@ impl DatagramSocket for UdpDatagramSocket {
             datagram = self.receive_valid_datagram(&socket) => Some(datagram),
             _ = changes.changed() => None,
         }
+    }
+}
+
+#[test]
+fn ports_form_pairs_of_equal_privilege() {
+    for port in 0..=u16::MAX {
+        let address = toggle_datagram_port(([127, 0, 0, 1], port).into());
+        assert_ne!(address.port(), port);
+        assert_eq!(address.port() < 1024, port < 1024);
+        assert_eq!(toggle_datagram_port(address).port(), port);
     }
 }
