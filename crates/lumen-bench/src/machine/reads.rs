@@ -89,12 +89,22 @@ async fn read_record(
     })
 }
 
-/// Has each peer run one round. Its byte count includes all traffic of the connection, so the probes
-/// wait until half of the convergence phase has passed.
+/// Has two peers run a round each under load, and all peers in the convergence phase.
 pub(super) async fn probe_rounds(machine: &Machine) -> anyhow::Result<()> {
-    sleep_until(machine.arguments.plan.get_convergence_time(0.5)).await;
+    let plan = &machine.arguments.plan;
+    let load_duration = plan
+        .get_load_end()
+        .saturating_duration_since(plan.get_load_start());
+    let offset = load_duration.mul_f64(machine.create_rng("rounds").random());
+    sleep_until(plan.get_load_start().saturating_add(offset)).await;
+    run_rounds(machine, 2).await?;
+    sleep_until(plan.get_convergence_time(0.5)).await;
+    run_rounds(machine, usize::MAX).await
+}
+
+async fn run_rounds(machine: &Machine, max_peer_count: usize) -> anyhow::Result<()> {
     let peers = machine.online_peers.borrow().clone();
-    for (peer_id, client) in peers.into_values() {
+    for (peer_id, client) in peers.into_values().take(max_peer_count) {
         if let Ok(Ok(report)) = timeout(RESPONSE_TIMEOUT, client.sync_with_peer(None)).await {
             machine.record_observation(Observation::Round {
                 peer_id,
