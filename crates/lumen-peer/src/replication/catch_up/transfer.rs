@@ -78,8 +78,6 @@ struct Transfer<'a> {
     running: Vec<RunningUnit>,
     rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
     finished: Vec<FinishedUnit>,
-    /// Sources that get no unit which a source of a finished unit can take.
-    demoted_ids: BTreeSet<PeerId>,
     longest_unit_duration: Duration,
     bytes_received: u64,
     /// When the bytes received so far would have arrived at half of the download limit.
@@ -98,7 +96,6 @@ pub(super) async fn transfer_ranges(
         running: Vec::new(),
         rounds: FuturesUnordered::new(),
         finished: Vec::new(),
-        demoted_ids: BTreeSet::new(),
         longest_unit_duration: Duration::ZERO,
         bytes_received: node.network.transport().get_traffic().bytes_received,
         throttled_until: Instant::now(),
@@ -288,9 +285,6 @@ impl Transfer<'_> {
                 && progress.total_wait > age / 2;
             let is_unproductive =
                 progress.unproductive_wait > UNPRODUCTIVE_STALL_FACTOR * threshold;
-            if is_unproductive {
-                self.demoted_ids.insert(unit.peer_id);
-            }
             if progress.stall_duration > stall_factor * threshold || is_straggler || is_unproductive
             {
                 self.sources.record_failure(unit.peer_id);
@@ -316,10 +310,6 @@ impl Transfer<'_> {
         tracing::debug!(range = ?unit.range, peer_id = ?unit.peer_id, part_count, "preempting a work unit");
         unit.abort_handle.abort();
         self.sources.record_preemption(unit.peer_id);
-        // Otherwise a source could win parts of its unit back, each with twice the threshold.
-        if self.boundaries.count_preemptions(unit.range) > 0 && !self.finished.is_empty() {
-            self.demoted_ids.insert(unit.peer_id);
-        }
         self.boundaries
             .split_unit(unit.range, part_count.min(SATURATING_SOURCE_COUNT) as u64);
     }
@@ -364,22 +354,10 @@ impl Transfer<'_> {
         unit: AddressRange,
         max_round_count: usize,
     ) -> impl Iterator<Item = &'a Source> {
-        let list_connected = || {
-            filter_candidates(sources, unit)
-                .filter(|source| matches!(source.link, Link::Connected { .. }))
-        };
-        let excludes_demoted = !self.demoted_ids.is_empty()
-            && list_connected().any(|source| self.has_finished_unit(source));
-        list_connected().filter(move |source| {
-            let is_excluded = excludes_demoted
-                && self.demoted_ids.contains(&source.peer.peer_id())
-                && !self.has_finished_unit(source);
-            !is_excluded && self.count_rounds(source) < max_round_count
+        filter_candidates(sources, unit).filter(move |source| {
+            matches!(source.link, Link::Connected { .. })
+                && self.count_rounds(source) < max_round_count
         })
-    }
-
-    fn has_finished_unit(&self, source: &Source) -> bool {
-        (self.finished.iter()).any(|unit| unit.outcome.report.peer_id == source.peer.peer_id())
     }
 
     fn count_rounds(&self, source: &Source) -> usize {
