@@ -26,6 +26,7 @@ const TARGET_CONNECTIONS: usize = 24;
 const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Beyond this count, the least recently used connections are drained as soon as they are idle.
 const SOFT_MAX_CONNECTIONS: usize = 512;
+/// Beyond this count, a connection that authenticates replaces the least recently used one.
 const MAX_CONNECTIONS: usize = 2048;
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 256;
@@ -178,9 +179,6 @@ impl Pool {
         connection: &Arc<PooledConnection>,
     ) -> Result<(), NetError> {
         self.check_running()?;
-        if self.iterate_entries().count() >= MAX_CONNECTIONS {
-            return Err(NetError::Overloaded("connections"));
-        }
         if let Some(displaced) = self.find_displaced_connection(&connection.remote_id) {
             self.close_connection(&displaced);
         }
@@ -228,7 +226,20 @@ impl Pool {
                 entries[index..].rotate_left(1);
                 self.dials
                     .retain(|dial| dial.address.peer_id != connection.remote_id);
+                self.close_excess_connection();
             }
+        }
+    }
+
+    /// Refusing new connections instead would let stalled ones lock out every other peer.
+    fn close_excess_connection(&mut self) {
+        let authenticated = (self.iterate_entries())
+            .filter(|entry| entry.phase != Phase::Unauthenticated)
+            .map(|entry| &entry.connection);
+        let excess = (authenticated.clone().count() > MAX_CONNECTIONS)
+            .then(|| authenticated.min_by_key(|connection| connection.get_usage().last_used_at));
+        if let Some(connection) = excess.flatten().cloned() {
+            self.close_connection(&connection);
         }
     }
 

@@ -203,3 +203,21 @@ fn flood_of_incomplete_requests_expires_and_blocks_nobody() {
 fn flood_from_1200_connections_blocks_nobody() {
     check_flood(1200, 10);
 }
+
+#[test]
+fn new_connection_is_served_at_the_connection_limit() {
+    run_simulation(4, async |simulation| {
+        let records = start_honest_peers(&simulation).await;
+        let occupy_connection = async |index: u64| {
+            sleep(Duration::from_millis(2 * index)).await;
+            let client = RawClient::connect(&simulation, get_secret(&simulation)).await;
+            (client.open_stream(Service::Sync, 16, &[0]).await, client)
+        };
+        let _connections = join_all((0..2400).map(occupy_connection)).await;
+        let member = RawClient::connect(&simulation, get_secret(&simulation)).await;
+        let response = member.request_record(records[0].id()).await;
+        assert!(response.ends_with(records[0].bytes()));
+        check_honest_peers(&simulation, records).await;
+    });
+    assert_peak_heap_below(48);
+}
