@@ -88,6 +88,11 @@ pub(super) fn run_experiment(options: &Options) {
             100.0 * offline.count() as f64 / table.iter().count() as f64
         }),
     );
+    model.measure_design("iterative, datagram exchanges", |model, origin, target| {
+        let mut cost = model.look_up_iteratively(origin, target, 0);
+        cost.latency_ms -= std::mem::take(&mut cost.handshake_count) * HANDSHAKE_MS;
+        cost
+    });
     model.measure_design(
         "iterative, a connection per arc",
         |model, origin, target| model.look_up_iteratively(origin, target, ARC_COUNT),

@@ -138,11 +138,11 @@ impl<'a> Metrics<'a> {
                 .map(|(current, previous)| current - previous),
         );
         machine_counts.sort_unstable();
-        let [p50, p90, maximum] = [50, 90, 100].map(|percent| {
+        let [p50, p90, p99, maximum] = [50, 90, 99, 100].map(|percent| {
             machine_counts[(self.machine_count - 1) * percent / 100] as f64 / seconds
         });
         println!(
-            "# {name}: {seconds:.0} s; {:.0} B/s sent per peer; datagrams/s sent plus received per machine: p50 {p50:.0}, p90 {p90:.0}, max {maximum:.0}",
+            "# {name}: {seconds:.0} s; {:.0} B/s sent per peer; datagrams/s sent plus received per machine: p50 {p50:.0}, p90 {p90:.0}, p99 {p99:.0}, max {maximum:.0}",
             sent_bytes.sum::<u64>() as f64 / peer_seconds
         );
         let print_rates = |unit: &str, get_count: fn(&MessageCounts) -> u64| {

@@ -6,6 +6,7 @@ mod checker;
 mod crash_points;
 mod gossip;
 mod lifecycle;
+mod load_test;
 mod membership;
 mod mock_holders;
 mod reads;

@@ -59,6 +59,19 @@ async fn measure_time_until_closed(side: &Side) -> Duration {
 }
 
 #[test]
+fn capacity_of_either_machine_limits_a_transfer() {
+    for machine in [0, 1] {
+        run_simulation(0, async |simulation| {
+            let [client, server] = connect_pair(&simulation).await;
+            simulation.network().set_machine_capacity(machine, 500.0);
+            // 1,000 packets and 500 acknowledgements.
+            let duration = transfer_bytes(&client, &server, 1_200_000).await;
+            assert!((3000..3200).contains(&duration.as_millis()), "{duration:?}");
+        });
+    }
+}
+
+#[test]
 fn handshake_costs_a_round_trip_and_11_kilobytes() {
     run_simulation(0, async |simulation| {
         let [client, _server] = connect_pair(&simulation).await;
