@@ -10,11 +10,11 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
-use super::Membership;
 use super::message::{Query, Scope};
 use super::record::create_connected_address;
 use super::search::Search;
 use super::state::{Source, State};
+use super::{Membership, Neighborhood};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A lost contact and a permanent one are probed once in this many rounds.
@@ -27,7 +27,7 @@ const PERMANENT_PROBE_FACTOR: f64 = 0.125;
 /// it probes every stored contact. In a larger ring, many peers share each contact.
 const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
 const ROUNDS_PER_SWEEP: usize = 24;
-const ROUNDS_PER_SWEEP_IN_PARTITION: usize = 8;
+const ROUNDS_PER_SWEEP_IN_SMALL_GROUP: usize = 8;
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;
 
@@ -47,8 +47,7 @@ pub(super) async fn run_merge_loop(
         let neighborhood = membership.wait_until_known().await;
         // A few peers that are cut off from a large ring first form several small rings. Probing
         // every contact once joins those.
-        let is_in_small_group =
-            neighborhood.is_partition_suspected && neighborhood.known_range == AddressRange::FULL;
+        let is_in_small_group = is_in_small_group(&neighborhood);
         drop(neighborhood);
         if is_in_small_group && !was_in_small_group {
             membership.update_state(|state| {
@@ -67,8 +66,17 @@ pub(super) async fn run_merge_loop(
     }
 }
 
+fn is_in_small_group(neighborhood: &Neighborhood) -> bool {
+    neighborhood.is_partition_suspected && neighborhood.known_range == AddressRange::FULL
+}
+
 fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
-    let is_partition_suspected = membership.get_neighborhood().is_partition_suspected;
+    let neighborhood = membership.get_neighborhood();
+    // The links already deliver the view that a probe would fetch.
+    if neighborhood.is_merging {
+        return Vec::new();
+    }
+    let is_partition_suspected = neighborhood.is_partition_suspected;
     let environment = &membership.environment;
     let recent_ids = membership.network.get_recent_peers();
     membership.update_state(|state| {
@@ -117,8 +125,8 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
             addresses.extend(select_in_rotation(state, permanent, cycle));
         }
         if state.view.known_range().length() >= MIN_KNOWN_LENGTH_FOR_SWEEP {
-            let period = if is_partition_suspected {
-                ROUNDS_PER_SWEEP_IN_PARTITION
+            let period = if is_in_small_group(&neighborhood) {
+                ROUNDS_PER_SWEEP_IN_SMALL_GROUP
             } else {
                 ROUNDS_PER_SWEEP
             };
@@ -166,8 +174,8 @@ async fn probe_contact(membership: &Membership, address: PeerAddress) {
             state.contacts.remove_lost(peer_id);
         }
         if let Some(answer) = answer {
-            // Each ring may hold tombstones for the other. The link carries them to their subjects
-            // as suspicions, and carries the refutations back.
+            // Each ring may hold recent tombstones for the other. The link carries them to their
+            // subjects as suspicions, and carries the refutations back.
             state.links.request_probe(answer.responder_id, state.now);
             state
                 .links

@@ -19,6 +19,9 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUTATION_HOP_COUNT: u32 = 8;
 /// How long the last record of an offline peer is kept to reject delayed copies of it.
 const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(300);
+/// By this age of a tombstone, every view in the own ring has the suspicion. An unsuspected entry then
+/// comes from a ring that reaches the peer, and replaces the tombstone without a refutation.
+const REVIVAL_DELAY: Duration = Duration::from_secs(10);
 /// How long a peer counts as joining. It enters the view of every neighbor within this time, so
 /// a peer that first appears later comes from another ring.
 pub(super) const JOINING_PERIOD: Duration = Duration::from_secs(30);
@@ -186,6 +189,13 @@ impl View {
             }
             (Some(Ordering::Greater), _) => Novelty::NewRecord,
             (_, Some(Liveness::Alive)) if entry.is_suspected => Novelty::NewSuspicion,
+            (_, Some(Liveness::Offline))
+                if !entry.is_suspected
+                    && member
+                        .is_some_and(|member| member.changed_at.elapsed() >= REVIVAL_DELAY) =>
+            {
+                Novelty::NewRecord
+            }
             (_, Some(Liveness::Suspected | Liveness::Offline)) if !entry.is_suspected => {
                 Novelty::Outdated
             }
