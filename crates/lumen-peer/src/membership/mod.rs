@@ -67,8 +67,8 @@ pub struct Neighborhood {
     pub merge_count: u64,
     /// Peers of another ring are still appearing, so `neighbors` may lack some of them.
     pub is_merging: bool,
-    /// The peers from the other ring, for 10 minutes after a merge.
-    pub merged_peer_ids: BTreeSet<PeerId>,
+    /// For each merge of the last 10 minutes, at most 4, the peers from the other ring.
+    pub merged_rings: Vec<BTreeSet<PeerId>>,
     /// False from the start of an epoch until a look-up of the own position has finished; stays
     /// false while contacts are stored but none answers. True for a peer that never had a contact.
     pub is_known: bool,

@@ -391,8 +391,8 @@ impl State {
         Neighborhood {
             epoch: self.epoch,
             merge_count: self.merge.merge_count,
-            is_merging: self.merge.is_merging(),
-            merged_peer_ids: self.merge.merged_peer_ids.clone(),
+            is_merging: self.merge.is_merging,
+            merged_rings: self.merge.list_merged_rings(),
             is_known: self.is_discovered,
             known_range: self.view.known_range(),
             neighbors: self

@@ -223,7 +223,8 @@ impl SliceManager {
             RoundKind::Handoff(_) => MergeLevel::Uploaded,
             RoundKind::Gossip | RoundKind::Full => MergeLevel::Reconciled,
         };
-        if (self.membership.get_neighborhood().merged_peer_ids).contains(&peer_id) {
+        let merged_rings = &self.membership.get_neighborhood().merged_rings;
+        if merged_rings.iter().any(|ring| ring.contains(&peer_id)) {
             (self.lock_state().merge_progress).record_round(peer_id, &outcome.remote_chunks, level);
         }
         if level == MergeLevel::Uploaded {

@@ -2,7 +2,7 @@
 //!
 //! The holders of each ring agree among themselves, so a few of them stand for the whole ring.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId};
@@ -36,7 +36,7 @@ pub(super) struct MergeProgress {
 impl MergeProgress {
     /// Discards the rounds of an earlier or expired merge.
     pub fn apply_neighborhood(&mut self, neighborhood: &Neighborhood) {
-        if self.merge_count != neighborhood.merge_count || neighborhood.merged_peer_ids.is_empty() {
+        if self.merge_count != neighborhood.merge_count || neighborhood.merged_rings.is_empty() {
             self.merge_count = neighborhood.merge_count;
             self.levels.clear();
         }
@@ -67,7 +67,20 @@ impl MergeProgress {
         range: AddressRange,
         level: MergeLevel,
     ) -> Vec<(Arc<PeerRecord>, AddressRange)> {
+        (neighborhood.merged_rings.iter())
+            .flat_map(|ring| self.list_ring_rounds(neighborhood, ring, range, level))
+            .collect()
+    }
+
+    fn list_ring_rounds(
+        &self,
+        neighborhood: &Neighborhood,
+        ring: &BTreeSet<PeerId>,
+        range: AddressRange,
+        level: MergeLevel,
+    ) -> Vec<(Arc<PeerRecord>, AddressRange)> {
         let finished: Vec<(PeerId, AddressRange)> = (self.levels.iter())
+            .filter(|(peer_id, _)| ring.contains(peer_id))
             .flat_map(|(peer_id, levels)| {
                 let parts = levels.iter_range(range);
                 parts.filter_map(|(part, reached)| (*reached >= level).then_some((*peer_id, part)))
@@ -80,7 +93,7 @@ impl MergeProgress {
         });
         let mut rounds = Vec::new();
         for peer in &neighborhood.neighbors {
-            if !neighborhood.merged_peer_ids.contains(&peer.peer_id()) {
+            if !ring.contains(&peer.peer_id()) {
                 continue;
             }
             let overlaps = iter_acknowledging_ranges(peer.slice.chunks())
@@ -128,7 +141,7 @@ mod tests {
             epoch: 0,
             merge_count: 1,
             is_merging: false,
-            merged_peer_ids: (0..3).map(|number| PeerId([number; 32])).collect(),
+            merged_rings: vec![(0..3).map(|number| PeerId([number; 32])).collect()],
             is_known: true,
             suspected_ids: Default::default(),
             known_range: AddressRange::FULL,

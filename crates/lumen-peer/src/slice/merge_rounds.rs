@@ -18,7 +18,10 @@ use crate::replication::{RoundKind, run_background_round};
 /// The pause before a pass. It doubles while rounds fail.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(32);
-/// A saturated peer pauses for this many queuing delays after each round.
+/// The mean pause after a round that downloaded records. All holders merge at once, and the rounds
+/// that they start meanwhile often reduce the next one to a probe.
+const TRANSFER_PAUSE: Duration = Duration::from_secs(4);
+/// A saturated peer also pauses for this many queuing delays after each round.
 const PACING_QUEUING_DELAY_FACTOR: u32 = 4;
 
 pub(super) async fn run_merge_round_loop(node: Arc<Node>) {
@@ -26,10 +29,9 @@ pub(super) async fn run_merge_round_loop(node: Arc<Node>) {
     let mut interval = MIN_PASS_INTERVAL;
     loop {
         let _ = neighborhood_changes
-            .wait_for(|neighborhood| !neighborhood.merged_peer_ids.is_empty())
+            .wait_for(|neighborhood| !neighborhood.merged_rings.is_empty())
             .await;
-        let jitter = node.environment.with_rng(|rng| rng.random_range(0.5..1.5));
-        sleep(interval.mul_f64(jitter)).await;
+        sleep_with_jitter(&node, interval).await;
         let mut failed_peer_ids = BTreeSet::new();
         while let Some((peer, range, level)) = choose_round(&node, &failed_peer_ids) {
             if !run_merge_round(&node, &peer, range, level).await {
@@ -43,6 +45,11 @@ pub(super) async fn run_merge_round_loop(node: Arc<Node>) {
             MAX_PASS_INTERVAL.min(2 * interval)
         };
     }
+}
+
+async fn sleep_with_jitter(node: &Node, mean_duration: Duration) {
+    let jitter = node.environment.with_rng(|rng| rng.random_range(0.5..1.5));
+    sleep(mean_duration.mul_f64(jitter)).await;
 }
 
 /// Chooses the longest due round. A range that waits for its withdrawal is only uploaded, and a
@@ -86,7 +93,10 @@ async fn run_merge_round(
         MergeLevel::Uploaded => RoundKind::Handoff(node.store.get_index()),
         MergeLevel::Reconciled => RoundKind::Full,
     };
-    run_background_round(node, peer, range, kind).await;
+    let outcome = run_background_round(node, peer, range, kind).await;
+    if outcome.is_some_and(|outcome| outcome.report.records_received > 0) {
+        sleep_with_jitter(node, TRANSFER_PAUSE).await;
+    }
     let neighborhood = node.membership.get_neighborhood();
     let due = (node.slice.lock_state().merge_progress).list_due_rounds(&neighborhood, range, level);
     due.iter()

@@ -268,7 +268,7 @@ fn get_credible_suspicions<'a>(
 ) -> &'a BTreeSet<PeerId> {
     static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
     let may_be_merging =
-        neighborhood.is_partition_suspected || !neighborhood.merged_peer_ids.is_empty();
+        neighborhood.is_partition_suspected || !neighborhood.merged_rings.is_empty();
     if may_be_merging || node.network.is_saturated() {
         &NO_PEERS
     } else {

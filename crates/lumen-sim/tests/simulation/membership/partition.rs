@@ -113,7 +113,7 @@ fn one_ticket_merges_two_rings_that_never_met() {
 }
 
 #[test]
-fn repeated_short_partitions_count_as_one_merge() {
+fn repeated_short_partitions_are_merges_and_start_no_epoch() {
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 16).await;
         for _ in 0..3 {
@@ -128,7 +128,7 @@ fn repeated_short_partitions_count_as_one_merge() {
         assert!(
             ring.peers
                 .iter()
-                .all(|peer| (get_epoch(peer), get_merge_count(peer)) == (0, 1))
+                .all(|peer| (get_epoch(peer), get_merge_count(peer)) == (0, 3))
         );
     });
 }
