@@ -4,6 +4,8 @@ mod index_costs;
 mod protocols;
 mod workload;
 
+use std::cmp::min_by_key;
+
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
@@ -61,9 +63,9 @@ fn measure_rounds(arguments: &RoundArguments) -> Result<()> {
         }
     }
     println!(
-        "| Case | Differences | Bytes | Per difference (max) | Round trips (max) | CPU ms (max) | Fallbacks | Negentropy bytes | Round trips | CPU ms | Byte ratio |"
+        "| Case | Differences | Bytes | Per difference (max) | Round trips (max) | CPU ms (max) | Fallbacks | Negentropy bytes | Round trips | CPU ms | Byte ratio | Without requests | Same initiator |"
     );
-    println!("|---{}|", "|--:".repeat(10));
+    println!("|---{}|", "|--:".repeat(12));
     for ((name, _), lumen_costs, negentropy_costs) in &rows {
         print_row(name, lumen_costs, negentropy_costs);
     }
@@ -78,7 +80,7 @@ fn compute_mean_and_max(costs: &[Cost], get_value: fn(&Cost) -> f64) -> (f64, f6
     )
 }
 
-fn print_row(name: &str, costs: &[Cost], negentropy_costs: &[Cost]) {
+fn print_row(name: &str, costs: &[Cost], negentropy_costs: &[[Cost; 2]]) {
     let format_column = |get_value| {
         let (mean, max) = compute_mean_and_max(costs, get_value);
         if mean.is_finite() {
@@ -97,13 +99,20 @@ fn print_row(name: &str, costs: &[Cost], negentropy_costs: &[Cost]) {
         costs.iter().map(|cost| cost.fallback_count).sum::<usize>(),
     );
     if !negentropy_costs.is_empty() {
-        let compute_mean = |get_value| compute_mean_and_max(negentropy_costs, get_value).0;
+        let (same_initiator_costs, cheaper_costs): (Vec<_>, Vec<_>) = negentropy_costs
+            .iter()
+            .map(|&[first, second]| (first, min_by_key(first, second, |cost| cost.byte_count)))
+            .unzip();
+        let compute_mean = |get_value| compute_mean_and_max(&cheaper_costs, get_value).0;
         let negentropy_bytes = compute_mean(|cost| cost.byte_count as f64);
         print!(
-            " {negentropy_bytes:.0} | {:.1} | {:.0} | {:.1} |",
+            " {negentropy_bytes:.0} | {:.1} | {:.0} | {:.1} | {:.1} | {:.0} |",
             compute_mean(Cost::round_trips),
             compute_mean(Cost::milliseconds),
-            negentropy_bytes / byte_count
+            negentropy_bytes / byte_count,
+            (negentropy_bytes - compute_mean(|cost| cost.request_byte_count as f64)) / byte_count,
+            compute_mean_and_max(&same_initiator_costs, |cost| cost.byte_count as f64).0
+                / byte_count,
         );
     }
     println!();

@@ -14,10 +14,12 @@ use crate::workload::{NOW, SLICE, Side};
 const FINAL_DIGEST_BYTES: usize = 2 * 16;
 
 /// The totals of both sides.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Cost {
     pub difference_count: usize,
     pub byte_count: usize,
+    /// The part of `byte_count` with which Negentropy's initiator requests records.
+    pub request_byte_count: usize,
     pub fallback_count: usize,
     /// One-way trips until the last message or record has arrived.
     trip_count: usize,
@@ -108,9 +110,9 @@ pub fn run_lumen(sides: &[Side; 2], salt: u64) -> Result<Cost> {
     bail!("the final digests differ after the fallback round")
 }
 
-/// Returns the cost with the initiator that needs fewer bytes. There is no frame size limit. The
+/// Returns the cost with each side as the initiator. There is no frame size limit. The
 /// initiator requests each record that it lacks by its 32-byte ID, and pushes the others for free.
-pub fn run_negentropy(sides: &[Side; 2]) -> Result<Cost> {
+pub fn run_negentropy(sides: &[Side; 2]) -> Result<[Cost; 2]> {
     let storages = [build_storage(&sides[0])?, build_storage(&sides[1])?];
     let run_from = |side: usize| -> Result<Cost> {
         let mut cost = Cost::default();
@@ -127,7 +129,8 @@ pub fn run_negentropy(sides: &[Side; 2]) -> Result<Cost> {
                 initiator.reconcile_with_ids(&response, &mut pushed_ids, &mut requested_ids)?;
         }
         cost.duration = start.elapsed();
-        cost.byte_count += size_of_val(&requested_ids[..]);
+        cost.request_byte_count = size_of_val(&requested_ids[..]);
+        cost.byte_count += cost.request_byte_count;
         cost.trip_count += if requested_ids.is_empty() {
             usize::from(!pushed_ids.is_empty())
         } else {
@@ -139,9 +142,7 @@ pub fn run_negentropy(sides: &[Side; 2]) -> Result<Cost> {
         }
         Ok(cost)
     };
-    Ok(std::cmp::min_by_key(run_from(0)?, run_from(1)?, |cost| {
-        cost.byte_count
-    }))
+    Ok([run_from(0)?, run_from(1)?])
 }
 
 fn build_storage(side: &Side) -> Result<NegentropyStorageVector> {

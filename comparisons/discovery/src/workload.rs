@@ -30,8 +30,10 @@ pub enum Shape {
     Extra(usize),
     /// The initiator lacks this fraction of the records: the latest to arrive.
     Offline(f64),
-    /// This many latest arrivals reached only one side, 30% of them the initiator.
-    Partition(usize),
+    /// This many latest arrivals reached only one side. The initiator lacks this fraction of them.
+    Partition(usize, f64),
+    /// The initiator lacks the first number of random records, and the responder the second.
+    Unequal(usize, usize),
     /// The initiator lacks this many records with consecutive timestamps in the oldest quarter.
     OldHistory(usize),
 }
@@ -51,7 +53,10 @@ pub const CASES: &[(&str, Shape)] = &[
     ("ordinary week, reversed", Shape::Extra(10_000)),
     ("peak week", Shape::Offline(0.5)),
     ("empty disk", Shape::Offline(1.0)),
-    ("healed partition", Shape::Partition(15_000)),
+    ("healed partition", Shape::Partition(15_000, 0.7)),
+    ("healed partition, reversed", Shape::Partition(15_000, 0.3)),
+    ("healed partition, even", Shape::Partition(15_000, 0.5)),
+    ("ordinary week, 300 extra", Shape::Unequal(10_000, 300)),
     ("equal counts", Shape::EqualCounts(100)),
     ("equal counts", Shape::EqualCounts(10_000)),
     ("one timestamp", Shape::OneTimestamp(1_000)),
@@ -164,8 +169,12 @@ impl Workload {
                 (0..(fraction * record_count as f64) as usize).collect(),
                 Vec::new(),
             ],
-            Shape::Partition(count) => (0..count.min(record_count))
-                .partition(|_| rng.random_bool(0.7))
+            Shape::Unequal(count, extra_count) => {
+                let mut indexes = sample_indexes(count + extra_count);
+                [indexes.split_off(extra_count.min(indexes.len())), indexes]
+            }
+            Shape::Partition(count, fraction) => (0..count.min(record_count))
+                .partition(|_| rng.random_bool(fraction))
                 .into(),
             Shape::OldHistory(count) => {
                 let mut indexes: Vec<_> = (0..record_count).collect();

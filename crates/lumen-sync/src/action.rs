@@ -1,7 +1,10 @@
 //! What a side says about one region, and its encoding.
 
+use lumen_core::Timestamp;
+
 use crate::RoundError;
 use crate::bits::{BitReader, BitWriter};
+use crate::histogram::Histogram;
 use crate::region::{ALL_QUANTA, MAX_FANOUT, MAX_TIME_BOUNDARIES, MAX_TIME_EXPONENT, Split};
 use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::FINGERPRINT_BITS;
@@ -9,6 +12,9 @@ use crate::snapshot::FINGERPRINT_BITS;
 pub(crate) const MAX_LIST_LENGTH: usize = 1 << 16;
 /// The largest record count that a side may claim.
 pub(crate) const MAX_COUNT: u64 = 1 << 30;
+/// The width of the field that holds a filter's `tag_bits` minus 1.
+const TAG_WIDTH_BITS: u32 = 4;
+pub(crate) const MAX_FILTER_TAG_BITS: u32 = 1 << TAG_WIDTH_BITS;
 
 /// A listed record. A list of n items divides its region's addresses into n buckets, so a tag is
 /// compared with one other tag on average, however long the list is.
@@ -23,10 +29,18 @@ pub(crate) enum Action {
     Done,
     /// The sender's count and fingerprint. Needs a reply.
     Summary { count: usize, fingerprint: u32 },
+    /// A summary with the distribution of the sender's records. Needs a reply.
+    Histogram {
+        histogram: Histogram,
+        fingerprint: u32,
+    },
     /// The sender has no record in the region, so the receiver sends all of its own.
     Empty,
     /// All the sender's records, in bucket order. Needs `IndexRequest` or `Done` as the reply.
     List(Vec<ListItem>),
+    /// A list whose tags are so short that some match by chance. Needs `IndexRequest` as the reply,
+    /// followed by an action on the records that matched.
+    Filter { tag_bits: u32, items: Vec<ListItem> },
     /// The ascending indexes of the listed records that the sender lacks.
     IndexRequest(Vec<usize>),
     /// The sender's count and sketch. Needs a reply.
@@ -64,7 +78,7 @@ impl ActionCodec {
             Action::Empty => writer.write_unary(4),
             Action::List(items) => {
                 writer.write_unary(5);
-                write_list(writer, items);
+                write_list(writer, items, u32::BITS);
             }
             Action::IndexRequest(indexes) => {
                 writer.write_unary(6);
@@ -73,6 +87,19 @@ impl ActionCodec {
             Action::Split(split) => {
                 writer.write_unary(7);
                 write_split(writer, *split);
+            }
+            Action::Filter { tag_bits, items } => {
+                writer.write_unary(9);
+                writer.write_bits((*tag_bits - 1).into(), TAG_WIDTH_BITS);
+                write_list(writer, items, *tag_bits);
+            }
+            Action::Histogram {
+                histogram,
+                fingerprint,
+            } => {
+                writer.write_unary(10);
+                self.write_histogram(writer, histogram);
+                writer.write_bits((*fingerprint).into(), FINGERPRINT_BITS);
             }
         }
     }
@@ -83,7 +110,7 @@ impl ActionCodec {
 
     /// Returns `None` at the end of the message.
     pub fn read_action(&mut self, reader: &mut BitReader) -> Result<Option<Action>, RoundError> {
-        Ok(Some(match reader.read_unary(8)? {
+        Ok(Some(match reader.read_unary(10)? {
             0 => Action::Sketch {
                 count: self.read_count(reader)?,
                 sums: read_words(reader)?,
@@ -95,11 +122,49 @@ impl ActionCodec {
                 fingerprint: reader.read_bits(FINGERPRINT_BITS)? as u32,
             },
             4 => Action::Empty,
-            5 => Action::List(read_list(reader)?),
+            5 => Action::List(read_list(reader, u32::BITS)?),
             6 => Action::IndexRequest(read_indexes(reader)?),
             7 => Action::Split(read_split(reader)?),
-            _ => return Ok(None),
+            8 => return Ok(None),
+            9 => {
+                let tag_bits = reader.read_bits(TAG_WIDTH_BITS)? as u32 + 1;
+                let items = read_list(reader, tag_bits)?;
+                Action::Filter { tag_bits, items }
+            }
+            _ => Action::Histogram {
+                histogram: self.read_histogram(reader)?,
+                fingerprint: reader.read_bits(FINGERPRINT_BITS)? as u32,
+            },
         }))
+    }
+
+    fn write_histogram(&mut self, writer: &mut BitWriter, histogram: &Histogram) {
+        writer.write_number(histogram.counts.len() as u64 - 1, 4);
+        for count in &histogram.counts {
+            self.write_count(writer, *count);
+        }
+        let [sample_count, sum, square_sum] = histogram.time_moments;
+        writer.write_number(sample_count as u64, 8);
+        writer.write_bits(sum as u64, i64::BITS);
+        writer.write_bits(square_sum as u64, i64::BITS);
+    }
+
+    fn read_histogram(&mut self, reader: &mut BitReader) -> Result<Histogram, RoundError> {
+        let counts: Vec<_> = (0..=reader.read_number(4, MAX_FANOUT as u64 - 1)?)
+            .map(|_| self.read_count(reader))
+            .collect::<Result<_, _>>()?;
+        if counts.iter().map(|count| *count as u64).sum::<u64>() > MAX_COUNT {
+            return Err(RoundError::Malformed);
+        }
+        let time_moments = [
+            reader.read_number(8, MAX_COUNT)? as i64,
+            reader.read_bits(i64::BITS)? as i64,
+            reader.read_bits(i64::BITS)? as i64,
+        ];
+        Ok(Histogram {
+            counts,
+            time_moments,
+        })
     }
 
     /// The counts of equal address parts differ by about their square root.
@@ -140,24 +205,24 @@ fn read_words(reader: &mut BitReader) -> Result<Vec<u32>, RoundError> {
         .collect()
 }
 
-fn write_list(writer: &mut BitWriter, items: &[ListItem]) {
+fn write_list(writer: &mut BitWriter, items: &[ListItem], tag_bits: u32) {
     writer.write_number(items.len() as u64, 4);
     let mut bucket = 0;
     for item in items {
         writer.write_unary((item.bucket - bucket).into());
-        writer.write_bits(item.tag.into(), u32::BITS);
+        writer.write_bits(item.tag.into(), tag_bits);
         bucket = item.bucket;
     }
 }
 
-fn read_list(reader: &mut BitReader) -> Result<Vec<ListItem>, RoundError> {
+fn read_list(reader: &mut BitReader, tag_bits: u32) -> Result<Vec<ListItem>, RoundError> {
     let length = reader.read_number(4, MAX_LIST_LENGTH as u64)?;
     let mut bucket = 0;
     let read_item = |_| {
         bucket += reader.read_unary(length - 1 - bucket)?;
         Ok(ListItem {
             bucket: bucket as u32,
-            tag: reader.read_bits(u32::BITS)? as u32,
+            tag: reader.read_bits(tag_bits)? as u32,
         })
     };
     (0..length).map(read_item).collect()
@@ -183,31 +248,44 @@ fn read_indexes(reader: &mut BitReader) -> Result<Vec<usize>, RoundError> {
 }
 
 fn write_split(writer: &mut BitWriter, split: Split) {
-    writer.write_flag(matches!(split, Split::Time { .. }));
     match split {
-        Split::Address { fanout } => writer.write_number(fanout as u64 - 2, 2),
+        Split::Address { fanout } => {
+            writer.write_unary(0);
+            writer.write_number(fanout as u64 - 2, 2);
+        }
         Split::Time {
             end,
             exponent,
             boundary_count,
         } => {
+            writer.write_unary(1);
             writer.write_number((end - ALL_QUANTA.start) as u64, MAX_TIME_EXPONENT);
             writer.write_number(exponent.map_or(0, |exponent| exponent + 1).into(), 3);
             writer.write_number(boundary_count as u64 - 1, 3);
+        }
+        Split::Gap([start, end]) => {
+            writer.write_unary(2);
+            writer.write_bits(start.0 as u64, i64::BITS);
+            writer.write_bits(end.0 as u64, i64::BITS);
         }
     }
 }
 
 fn read_split(reader: &mut BitReader) -> Result<Split, RoundError> {
-    if !reader.read_flag()? {
-        return Ok(Split::Address {
+    Ok(match reader.read_unary(2)? {
+        0 => Split::Address {
             fanout: reader.read_number(2, MAX_FANOUT as u64 - 2)? as usize + 2,
-        });
-    }
-    Ok(Split::Time {
-        end: ALL_QUANTA.start
-            + reader.read_number(MAX_TIME_EXPONENT, 1 << MAX_TIME_EXPONENT)? as i64,
-        exponent: (reader.read_number(3, u64::from(MAX_TIME_EXPONENT) + 1)? as u32).checked_sub(1),
-        boundary_count: reader.read_number(3, MAX_TIME_BOUNDARIES as u64 - 1)? as usize + 1,
+        },
+        1 => Split::Time {
+            end: ALL_QUANTA.start
+                + reader.read_number(MAX_TIME_EXPONENT, 1 << MAX_TIME_EXPONENT)? as i64,
+            exponent: (reader.read_number(3, u64::from(MAX_TIME_EXPONENT) + 1)? as u32)
+                .checked_sub(1),
+            boundary_count: reader.read_number(3, MAX_TIME_BOUNDARIES as u64 - 1)? as usize + 1,
+        },
+        _ => Split::Gap(
+            [reader.read_bits(i64::BITS)?, reader.read_bits(i64::BITS)?]
+                .map(|bits| Timestamp(bits as i64)),
+        ),
     })
 }

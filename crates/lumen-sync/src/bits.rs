@@ -27,7 +27,8 @@ impl BitWriter {
 
     /// Writes `value` zeros and a one.
     pub fn write_unary(&mut self, value: u64) {
-        (0..=value).for_each(|index| self.write_flag(index == value));
+        (0..value / 64).for_each(|_| self.write_bits(0, 64));
+        self.write_bits(1 << (value % 64), (value % 64) as u32 + 1);
     }
 
     /// Writes `value`, which is below 2^62, in the exponential Golomb code of `order`.
@@ -66,13 +67,16 @@ impl<'a> BitReader<'a> {
 
     pub fn read_bits(&mut self, width: u32) -> Result<u64, RoundError> {
         let end = self.bit_index + width as usize;
-        let bytes = self
-            .bytes
-            .get(self.bit_index / 8..end.div_ceil(8))
-            .ok_or(RoundError::Malformed)?;
-        let window = bytes
-            .iter()
-            .rfold(0, |window, byte| window << 8 | u128::from(*byte));
+        if end.div_ceil(8) > self.bytes.len() {
+            return Err(RoundError::Malformed);
+        }
+        let bytes = &self.bytes[self.bit_index / 8..];
+        let window = match bytes.first_chunk() {
+            Some(chunk) => u128::from_le_bytes(*chunk),
+            None => bytes
+                .iter()
+                .rfold(0, |window, byte| window << 8 | u128::from(*byte)),
+        };
         let value = (window >> (self.bit_index % 8)) & ((1 << width) - 1);
         self.bit_index = end;
         Ok(value as u64)

@@ -15,21 +15,16 @@ pub(crate) struct Difference {
     pub reply: Action,
 }
 
-/// Each entry with its item in a list of `list_length` items.
+/// The item of each entry in a list of `list_length` items with tags of `tag_bits` bits.
 pub(crate) fn iter_list_items<'a>(
     snapshot: &'a Snapshot,
     region: &'a Region,
     list_length: usize,
-) -> impl Iterator<Item = (ListItem, &'a IndexEntry)> {
-    snapshot.iter_entries(region).map(move |entry| {
-        let bucket = region.find_part(snapshot.get_offset(entry), list_length);
-        (
-            ListItem {
-                bucket,
-                tag: snapshot.compute_list_tag(entry),
-            },
-            entry,
-        )
+    tag_bits: u32,
+) -> impl Iterator<Item = ListItem> {
+    snapshot.iter_entries(region).map(move |entry| ListItem {
+        bucket: region.find_part(snapshot.get_offset(entry), list_length),
+        tag: snapshot.compute_list_tag(entry) >> (u32::BITS - tag_bits),
     })
 }
 
@@ -48,24 +43,49 @@ pub(crate) fn compare_summary(
     })
 }
 
+/// Removes from `region` the entries that match none of `items`. Returns them, and the indexes of
+/// the items that match no entry.
+pub(crate) fn extract_unmatched(
+    snapshot: &mut Snapshot,
+    region: &mut Region,
+    items: Vec<ListItem>,
+    tag_bits: u32,
+) -> (Vec<IndexEntry>, Vec<usize>) {
+    let length = items.len();
+    let mut sorted: Vec<_> = items.into_iter().zip(0usize..).collect();
+    let mut buckets = vec![&[][..]; length.max(1)];
+    for bucket in sorted.chunk_by_mut(|left, right| left.0.bucket == right.0.bucket) {
+        bucket.sort_unstable();
+        let bucket_index = bucket[0].0.bucket as usize;
+        buckets[bucket_index] = bucket;
+    }
+    let mut is_matched = vec![false; length];
+    let mut surplus_indexes = Vec::new();
+    let own_items = iter_list_items(snapshot, region, length, tag_bits);
+    own_items.enumerate().for_each(|(own_index, own_item)| {
+        let bucket = buckets[own_item.bucket as usize];
+        let candidates = &bucket[bucket.partition_point(|(item, _)| item.tag < own_item.tag)..];
+        match candidates.first() {
+            Some((item, index)) if *item == own_item && is_matched[*index] => {}
+            Some((item, _)) if *item == own_item => candidates
+                .iter()
+                .take_while(|(item, _)| *item == own_item)
+                .for_each(|(_, index)| is_matched[*index] = true),
+            _ => surplus_indexes.push(own_index),
+        }
+    });
+    (
+        snapshot.extract_entries(region, &surplus_indexes),
+        (0..length).filter(|index| !is_matched[*index]).collect(),
+    )
+}
+
 pub(crate) fn compare_list(
-    snapshot: &Snapshot,
-    region: &Region,
+    snapshot: &mut Snapshot,
+    region: &mut Region,
     items: Vec<ListItem>,
 ) -> Difference {
-    let mut sorted: Vec<_> = items.into_iter().zip(0usize..).collect();
-    sorted.sort_unstable();
-    let mut is_missing = vec![true; sorted.len()];
-    let mut surplus = Vec::new();
-    for (item, entry) in iter_list_items(snapshot, region, sorted.len()) {
-        match sorted.binary_search_by_key(&item, |(item, _)| *item) {
-            Ok(index) => is_missing[sorted[index].1] = false,
-            Err(_) => surplus.push(*entry),
-        }
-    }
-    let indexes: Vec<_> = (0..sorted.len())
-        .filter(|index| is_missing[*index])
-        .collect();
+    let (surplus, indexes) = extract_unmatched(snapshot, region, items, u32::BITS);
     let reply = if indexes.is_empty() {
         Action::Done
     } else {

@@ -4,13 +4,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::action::{Action, ActionCodec, MAX_LIST_LENGTH};
+use crate::action::{Action, ActionCodec, ListItem, MAX_LIST_LENGTH};
 use crate::bits::{BitReader, BitWriter};
 use crate::comparison::{
-    Difference, compare_list, compare_sketch, compare_summary, iter_list_items,
+    Difference, compare_list, compare_sketch, compare_summary, extract_unmatched, iter_list_items,
 };
 use crate::error::check_limit;
-use crate::policy::{Cause, Mismatch, Plan, TwoSidedEstimator, choose_plan, plan_address_split};
+use crate::estimation::{TwoSidedEstimator, estimate_false_matches};
+use crate::histogram::{Histogram, HistogramPair};
+use crate::policy::{Cause, Mismatch, Plan, choose_plan, plan_address_split, plan_description};
 use crate::region::{Region, Split};
 use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::Snapshot;
@@ -18,7 +20,7 @@ use crate::{IndexEntry, RoundError};
 
 /// A message takes no further action once it has this size. The rest waits for the next message.
 const MESSAGE_FILL_BYTES: usize = 2 << 20;
-/// The regions that both sides together may create in a round.
+/// The regions and histogram parts that both sides together may create in a round.
 const MAX_REGION_COUNT: usize = 1 << 19;
 /// Each action reads its region a bounded number of times, so this limits the work of a round.
 const MAX_DEPTH: usize = 48;
@@ -29,7 +31,6 @@ const DECODED_SUMS_PER_RECORD: usize = 2;
 /// A region about which the other side must send the next action.
 struct OpenRegion {
     region: Region,
-
     last_sent: LastSent,
 }
 
@@ -37,6 +38,7 @@ struct OpenRegion {
 #[derive(Clone, Copy)]
 enum LastSent {
     List,
+    Filter,
     Sketch,
     Other,
 }
@@ -47,7 +49,6 @@ enum Reply {
     /// The plan depends on the region's siblings, so it is chosen after the whole message is read.
     Unresolved {
         region: Region,
-
         mismatch: Mismatch,
     },
 }
@@ -57,6 +58,8 @@ pub(crate) struct Discovery {
     open_regions: VecDeque<OpenRegion>,
     /// Unsent actions, each with the region that it opens.
     unsent_actions: VecDeque<(Action, Option<OpenRegion>)>,
+    /// For the message that is being read, in the order of its actions.
+    replies: Vec<Reply>,
     /// For the message that is being read, by `Region::group_id`.
     estimators: BTreeMap<usize, TwoSidedEstimator>,
     region_count: usize,
@@ -86,6 +89,7 @@ impl Discovery {
             count: region.count(),
             remote_count,
             cause: Cause::Fingerprint,
+            histograms: None,
         };
         self.resolve_region(snapshot, region, mismatch)
     }
@@ -95,12 +99,13 @@ impl Discovery {
         snapshot: &mut Snapshot,
         reader: &mut BitReader,
     ) -> Result<(), RoundError> {
-        let (mut codec, mut replies) = (ActionCodec::default(), Vec::new());
+        let mut codec = ActionCodec::default();
         while let Some(action) = codec.read_action(reader)? {
             let open_region = self.open_regions.pop_front().ok_or(RoundError::Malformed)?;
-            replies.extend(self.handle_action(snapshot, open_region, action)?);
+            let reply = self.handle_action(snapshot, open_region, action)?;
+            self.replies.extend(reply);
         }
-        for reply in replies {
+        for reply in std::mem::take(&mut self.replies) {
             match reply {
                 Reply::Closing(action) => self.unsent_actions.push_back((action, None)),
                 Reply::Unresolved { region, mismatch } => {
@@ -132,7 +137,6 @@ impl Discovery {
     fn expect_action(&mut self, region: Region) {
         self.open_regions.push_front(OpenRegion {
             region,
-
             last_sent: LastSent::Other,
         });
     }
@@ -145,18 +149,21 @@ impl Discovery {
     ) -> Result<Option<Reply>, RoundError> {
         let OpenRegion {
             mut region,
-
             last_sent,
         } = open_region;
         record_action(&mut region, &action);
         check_limit("depth", region.depth, MAX_DEPTH)?;
+        let (count, mut histograms) = (region.count(), None);
         let (remote_count, result) = match (action, last_sent) {
             (Action::Done, _) => return Ok(None),
-            (Action::IndexRequest(indexes), LastSent::List) => {
-                let entries: Vec<_> = snapshot.iter_entries(&region).collect();
-                for index in indexes {
-                    self.records_to_send
-                        .push(**entries.get(index).ok_or(RoundError::Malformed)?);
+            (Action::IndexRequest(indexes), LastSent::List | LastSent::Filter) => {
+                let entries = snapshot.extract_entries(&mut region, &indexes);
+                if entries.len() < indexes.len() {
+                    return Err(RoundError::Malformed);
+                }
+                self.records_to_send.extend(entries);
+                if let LastSent::Filter = last_sent {
+                    self.expect_action(region);
                 }
                 return Ok(None);
             }
@@ -165,7 +172,8 @@ impl Discovery {
                     .extend(snapshot.find_tags(&region, &tags));
                 return Ok(None);
             }
-            (Action::IndexRequest(_) | Action::TagRequest(_), _) | (_, LastSent::List) => {
+            (Action::IndexRequest(_) | Action::TagRequest(_), _)
+            | (_, LastSent::List | LastSent::Filter) => {
                 return Err(RoundError::Malformed);
             }
             (Action::Empty, _) => {
@@ -182,7 +190,27 @@ impl Discovery {
                 }
                 return Ok(None);
             }
-            (Action::List(items), _) => (items.len(), Ok(compare_list(snapshot, &region, items))),
+            (Action::List(items), _) => {
+                (items.len(), Ok(compare_list(snapshot, &mut region, items)))
+            }
+            (Action::Filter { tag_bits, items }, _) => {
+                return Ok(Some(self.handle_filter(snapshot, region, items, tag_bits)));
+            }
+            (
+                Action::Histogram {
+                    histogram: remote,
+                    fingerprint,
+                },
+                _,
+            ) => {
+                let count = remote.counts.iter().sum();
+                let own = self.compute_histogram(snapshot, &region, remote.counts.len())?;
+                histograms = Some(Box::new(HistogramPair { own, remote }));
+                (
+                    count,
+                    compare_summary(snapshot, &region, count, fingerprint),
+                )
+            }
             (Action::Summary { count, fingerprint }, _) => (
                 count,
                 compare_summary(snapshot, &region, count, fingerprint),
@@ -195,11 +223,10 @@ impl Discovery {
                 (count, compare_sketch(snapshot, &region, count, &sums))
             }
         };
-        let count = region.count();
-        self.estimators
-            .entry(region.group_id)
-            .or_default()
-            .add_region(count, remote_count, result.is_ok());
+        let estimator = self.estimators.entry(region.group_id).or_default();
+        if histograms.is_none() {
+            estimator.add_region(count, remote_count, result.is_ok());
+        }
         Ok(Some(match result {
             Ok(Difference { surplus, reply }) => {
                 self.records_to_send.extend(surplus);
@@ -207,14 +234,48 @@ impl Discovery {
             }
             Err(cause) => Reply::Unresolved {
                 region,
-
                 mismatch: Mismatch {
                     count,
                     remote_count,
                     cause,
+                    histograms,
                 },
             },
         }))
+    }
+
+    /// Settles the records that match nothing on the other side, and leaves the rest unresolved.
+    fn handle_filter(
+        &mut self,
+        snapshot: &mut Snapshot,
+        mut region: Region,
+        items: Vec<ListItem>,
+        tag_bits: u32,
+    ) -> Reply {
+        let counts = [region.count(), items.len()];
+        let (surplus, indexes) = extract_unmatched(snapshot, &mut region, items, tag_bits);
+        let hidden_pairs = estimate_false_matches(counts, [surplus.len(), indexes.len()], tag_bits);
+        let mismatch = Mismatch {
+            count: region.count(),
+            remote_count: counts[1] - indexes.len(),
+            cause: Cause::FalseMatches { hidden_pairs },
+            histograms: None,
+        };
+        self.records_to_send.extend(surplus);
+        self.replies
+            .push(Reply::Closing(Action::IndexRequest(indexes)));
+        Reply::Unresolved { region, mismatch }
+    }
+
+    fn compute_histogram(
+        &mut self,
+        snapshot: &Snapshot,
+        region: &Region,
+        part_count: usize,
+    ) -> Result<Histogram, RoundError> {
+        self.region_count += part_count;
+        check_limit("region count", self.region_count, MAX_REGION_COUNT)?;
+        Ok(Histogram::compute(snapshot, region, part_count))
     }
 
     /// Queues this side's actions on a region that differs.
@@ -222,7 +283,6 @@ impl Discovery {
         &mut self,
         snapshot: &mut Snapshot,
         region: Region,
-
         mismatch: Mismatch,
     ) -> Result<(), RoundError> {
         if mismatch.remote_count == 0 {
@@ -234,10 +294,10 @@ impl Discovery {
             .estimators
             .entry(region.group_id)
             .or_default()
-            .estimate_differences(mismatch);
+            .estimate_differences(&mismatch);
         let has_budget =
             self.region_count < MAX_REGION_COUNT / 4 && self.decoding_budget >= MAX_CAPACITY;
-        let plan = choose_plan(snapshot, &region, mismatch, two_sided, has_budget);
+        let plan = choose_plan(snapshot, &region, &mismatch, two_sided, has_budget);
         self.apply_plan(snapshot, region, &plan)
     }
 
@@ -245,7 +305,6 @@ impl Discovery {
         &mut self,
         snapshot: &mut Snapshot,
         mut region: Region,
-
         plan: &Plan,
     ) -> Result<(), RoundError> {
         let count = region.count();
@@ -258,6 +317,35 @@ impl Discovery {
                 },
                 Some(LastSent::Other),
             ),
+            Plan::Histogram { part_count } => (
+                Action::Histogram {
+                    histogram: self.compute_histogram(snapshot, &region, *part_count)?,
+                    fingerprint: snapshot.compute_fingerprint(&region),
+                },
+                Some(LastSent::Other),
+            ),
+            Plan::Describe => {
+                let plan = plan_description(&region);
+                return self.apply_plan(snapshot, region, &plan);
+            }
+            Plan::List | Plan::Filter { .. } if count > MAX_LIST_LENGTH => {
+                if region.address_count() == 1 {
+                    return Err(RoundError::LimitExceeded("list length"));
+                }
+                let plan = plan_address_split(count.div_ceil(MAX_LIST_LENGTH / 8), plan.clone());
+                return self.apply_plan(snapshot, region, &plan);
+            }
+            Plan::Split(Split::Address { fanout }, child_plans)
+                if *fanout as u64 > region.address_count() =>
+            {
+                let plan =
+                    plan_address_split(region.address_count() as usize, child_plans[0].clone());
+                return self.apply_plan(snapshot, region, &plan);
+            }
+            &Plan::Filter { tag_bits } => {
+                let items = iter_list_items(snapshot, &region, count, tag_bits).collect();
+                (Action::Filter { tag_bits, items }, Some(LastSent::Filter))
+            }
             Plan::Sketch { capacity } => (
                 Action::Sketch {
                     count,
@@ -265,14 +353,8 @@ impl Discovery {
                 },
                 Some(LastSent::Sketch),
             ),
-            Plan::List if count > MAX_LIST_LENGTH && region.address_count() > 1 => {
-                let plan =
-                    plan_address_split(&region, count.div_ceil(MAX_LIST_LENGTH / 8), Plan::List);
-                return self.apply_plan(snapshot, region, &plan);
-            }
             Plan::List => {
-                check_limit("list length", count, MAX_LIST_LENGTH)?;
-                let items = iter_list_items(snapshot, &region, count).map(|(item, _)| item);
+                let items = iter_list_items(snapshot, &region, count, u32::BITS);
                 (Action::List(items.collect()), Some(LastSent::List))
             }
             Plan::Split(split, child_plans) => {
@@ -310,7 +392,7 @@ impl Discovery {
         for (child, child_id) in children.iter_mut().zip(split_id + 1..) {
             (child.segment_id, child.group_id) = match split {
                 Split::Address { .. } => (child.segment_id, child.segment_id),
-                Split::Time { .. } => (child_id, split_id),
+                Split::Time { .. } | Split::Gap(_) => (child_id, split_id),
             };
         }
         self.region_count = split_id + children.len();
@@ -323,7 +405,8 @@ impl Discovery {
 fn record_action(region: &mut Region, action: &Action) {
     region.depth += 1;
     match action {
-        Action::Summary { .. } => region.sketch_count = Some(0),
+        Action::Summary { .. } | Action::Histogram { .. } => region.sketch_count = Some(0),
+        Action::Filter { .. } => (region.sketch_count, region.is_filtered) = (Some(0), true),
         Action::Sketch { .. } => region.sketch_count = region.sketch_count.map(|count| count + 1),
         _ => {}
     }
@@ -362,6 +445,22 @@ mod tests {
         assert_eq!(
             repeat_split(Split::Address { fanout: 2 }),
             Err(RoundError::Malformed)
+        );
+    }
+
+    #[test]
+    fn histogram_parts_count_as_regions() {
+        let histograms = (0..1024).map(|_| Action::Histogram {
+            histogram: Histogram {
+                counts: vec![0; 4096],
+                time_moments: [0; 3],
+            },
+            fingerprint: 0,
+        });
+        let split = Action::Split(Split::Address { fanout: 1024 });
+        assert_eq!(
+            read_actions(std::iter::once(split).chain(histograms)),
+            Err(RoundError::LimitExceeded("region count"))
         );
     }
 

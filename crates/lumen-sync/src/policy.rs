@@ -1,6 +1,8 @@
 //! Chooses how to resolve a region that differs. The other side accepts any choice, so these rules
 //! affect only cost.
 
+use crate::action::MAX_FILTER_TAG_BITS;
+use crate::histogram::HistogramPair;
 use crate::region::{
     MAX_FANOUT, MAX_TIME_BOUNDARIES, Members, Region, Split, list_time_boundaries, to_quantum,
 };
@@ -15,9 +17,25 @@ const DIFFERENCES_PER_SKETCH: f64 = 40.0;
 const CAPACITY_DEVIATIONS: f64 = 3.0;
 /// The counts of this many address parts estimate a two-sided difference to about 40%.
 const SAMPLE_FANOUT: usize = 12;
-/// A root count difference too large for one sketch justifies a closer estimate.
-const MIN_ROOT_FANOUT: usize = 48;
-const MIN_RECORDS_PER_PART: usize = 128;
+/// A histogram with this many parts estimates a two-sided difference to about 10%.
+const ROOT_PART_COUNT: usize = 192;
+const MIN_RECORDS_PER_PART: usize = 32;
+/// A time segment's histogram has one part for this many records, and at least `SAMPLE_FANOUT`.
+const SEGMENT_RECORDS_PER_PART: usize = 256;
+/// The search for a gap reads every record, which takes as long as decoding one difference per
+/// this many records.
+const GAP_SCAN_RECORDS_PER_DIFFERENCE: usize = 1024;
+/// Filters of this length leave so few false matches each that their sketches are cheap to compute.
+const FILTER_LENGTH: usize = 2048;
+/// A filter's tags are long enough to leave one false match in at least this many items.
+const FILTER_ITEMS_PER_FALSE_MATCH: f64 = 96.0;
+/// The bits of a list item's bucket increment, plus one for its share of the filter's replies.
+const FILTER_OVERHEAD_BITS: u32 = 3;
+/// A filter can take two more messages than a list or sketch, so it must save this many words.
+const MIN_FILTER_SAVING: usize = 32;
+/// A one-sided round can end after two round trips. A filter delays it unless there are so many
+/// records that their transfer outlasts the further messages.
+const MIN_EARLY_FILTER_SAVING: usize = 1024;
 /// A list of this length costs about as much as a split.
 const SHORT_LIST_LENGTH: usize = 24;
 /// After a sketch fails, a list this much longer is preferred to a second sketch that can also fail.
@@ -31,17 +49,19 @@ const FULL_SCAN_RECORDS_PER_DIFFERENCE: usize = 64;
 const RECENT_RECORDS_PER_DIFFERENCE: usize = 4;
 /// Each split by time delays a region by one message, which must be able to save this many sums.
 const MIN_TIME_SPLIT_DIFFERENCE: usize = 256;
+/// Counts do not show whether a two-sided difference is recent, so that split often saves nothing.
+const MIN_TWO_SIDED_TIME_SPLIT_DIFFERENCE: f64 = 2048.0;
 const MAX_TIME_SPLIT_DEPTH: usize = 3;
 
 /// What is known about a region in which both sides have records.
-#[derive(Clone, Copy)]
 pub(crate) struct Mismatch {
     pub count: usize,
     pub remote_count: usize,
     pub cause: Cause,
+    pub histograms: Option<Box<HistogramPair>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Cause {
     /// The counts, fingerprints or root digests differ.
     Fingerprint,
@@ -49,56 +69,38 @@ pub(crate) enum Cause {
     SketchOverflow(usize),
     /// A sketch was decoded, but a tag stands for more than one record.
     TagCollision,
+    /// The region holds the records that matched a filter, of which about `hidden_pairs` on each
+    /// side are differences that cancel in the counts.
+    FalseMatches { hidden_pairs: f64 },
 }
 
+#[derive(Clone)]
 pub(crate) enum Plan {
     /// Lets the other side choose.
     Summary,
+    Histogram {
+        part_count: usize,
+    },
+    /// A summary or a histogram, as [`plan_description`] chooses from the region's count.
+    Describe,
     List,
+    Filter {
+        tag_bits: u32,
+    },
     Sketch {
         capacity: usize,
     },
-    /// Splits the region and applies one plan to each child. The last plan repeats.
+    /// Splits the region and applies one plan to each child. The last plan repeats. A fanout
+    /// is reduced to the region's number of addresses.
     Split(Split, Vec<Plan>),
 }
 
-/// Estimates, for one group of sibling regions, the differences that their counts hide because
-/// both sides lack records.
-///
-/// If d differences fall on random sides, the squared count difference has the mean d. If they all
-/// fall on one side, no sibling has a count difference of the other sign.
-#[derive(Default)]
-pub(crate) struct TwoSidedEstimator {
-    surplus_squares: f64,
-    deficit_squares: f64,
-    balanced_mismatch_count: f64,
-    shared_count: f64,
-}
-
-impl TwoSidedEstimator {
-    pub fn add_region(&mut self, count: usize, remote_count: usize, is_resolved: bool) {
-        if count.min(remote_count) > 0 {
-            self.surplus_squares += (count.saturating_sub(remote_count) as f64).powi(2);
-            self.deficit_squares += (remote_count.saturating_sub(count) as f64).powi(2);
-            self.balanced_mismatch_count += f64::from(count == remote_count && !is_resolved);
-            self.shared_count += count.min(remote_count) as f64;
-        }
-    }
-
-    pub fn estimate_differences(&self, mismatch: Mismatch) -> f64 {
-        let squares = (self.surplus_squares + self.deficit_squares)
-            .min(6.0 * self.surplus_squares.min(self.deficit_squares));
-        let density = squares.max(2.0 * self.balanced_mismatch_count) / self.shared_count.max(1.0);
-        density.min(1.0) * mismatch.count.min(mismatch.remote_count) as f64
-    }
-}
-
-/// `two_sided` is the estimate of [`TwoSidedEstimator`]. Unless the round `has_budget` for more
+/// `two_sided` is the estimate of `TwoSidedEstimator`. Unless the round `has_budget` for more
 /// regions and more decoding, the region is listed.
 pub(crate) fn choose_plan(
     snapshot: &Snapshot,
     region: &Region,
-    mismatch: Mismatch,
+    mismatch: &Mismatch,
     two_sided: f64,
     has_budget: bool,
 ) -> Plan {
@@ -106,7 +108,8 @@ pub(crate) fn choose_plan(
         count,
         remote_count,
         cause,
-    } = mismatch;
+        ref histograms,
+    } = *mismatch;
     let count_difference = count.abs_diff(remote_count);
     if count <= SHORT_LIST_LENGTH || !has_budget {
         return Plan::List;
@@ -114,43 +117,60 @@ pub(crate) fn choose_plan(
     match cause {
         Cause::Fingerprint if region.depth == 0 => plan_root(snapshot, region, count_difference),
         Cause::Fingerprint => {
-            if count_difference > MIN_TIME_SPLIT_DIFFERENCE.max(count.max(remote_count) / 4)
-                && region.depth <= MAX_TIME_SPLIT_DEPTH
-                && let Some(split) = choose_segment_split(snapshot, region)
-            {
+            if let Some(split) = choose_time_split(snapshot, region, mismatch, two_sided) {
                 Plan::Split(split, vec![Plan::Summary])
+            } else if two_sided > MIN_TWO_SIDED_TIME_SPLIT_DIFFERENCE
+                && region.depth <= 2
+                && matches!(region.members, Members::Indexed { .. })
+            {
+                // After a partition, most differences lie in a recent segment, where filters find them.
+                plan_recent_segments(snapshot, region, two_sided / count as f64, 0)
             } else if count > remote_count + 4 && two_sided < 1.0 {
                 // If the side with the records decodes, it needs no request.
-                Plan::Summary
+                histograms
+                    .as_ref()
+                    .map_or(Plan::Summary, |_| Plan::Histogram {
+                        part_count: choose_fanout(count_difference as f64).min(MAX_FANOUT),
+                    })
+            } else if let Some(plan) = plan_filters(region, count_difference, two_sided) {
+                plan
+            } else if let Some(histograms) = histograms
+                && two_sided == 0.0
+            {
+                plan_counted_sketches(region, histograms, count_difference)
             } else {
-                plan_sketches(region, count_difference, two_sided)
+                plan_sketches(region, 1, count_difference, two_sided)
             }
+        }
+        Cause::FalseMatches { hidden_pairs } => {
+            let max_pairs = hidden_pairs + CAPACITY_DEVIATIONS * hidden_pairs.sqrt();
+            plan_sketches(region, 1, count_difference + 2 * max_pairs as usize, 0.0)
         }
         Cause::SketchOverflow(capacity) if count <= LIST_ITEMS_PER_FAILED_SUM * capacity => {
             Plan::List
         }
         Cause::SketchOverflow(capacity) if region.has_estimated_capacity() => {
-            // A sketch that was sized for a one-sided difference can be far too small.
-            let growth = if two_sided < capacity as f64 / 4.0 {
+            // In a time segment, a difference that seemed one-sided can be dense on both sides.
+            let growth = if two_sided < capacity as f64 / 4.0
+                && matches!(region.members, Members::Segment(_))
+            {
                 3.0
             } else {
                 1.3
             };
-            plan_sketches(
-                region,
-                count_difference,
-                two_sided.max(growth * capacity as f64),
-            )
+            let two_sided = two_sided.max(growth * capacity as f64);
+            plan_sketches(region, 1, count_difference, two_sided)
         }
         _ if region.address_count() == 1 => Plan::List,
-        Cause::SketchOverflow(_) => plan_address_split(region, SAMPLE_FANOUT, Plan::Summary),
+        Cause::SketchOverflow(_) if region.depth == 1 => plan_root_histogram(count, 0),
+        Cause::SketchOverflow(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
         Cause::TagCollision if count <= MAX_COLLISION_LIST_LENGTH => Plan::List,
-        Cause::TagCollision => plan_address_split(region, SAMPLE_FANOUT, Plan::Summary),
+        Cause::TagCollision => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
     }
 }
 
-pub(crate) fn plan_address_split(region: &Region, fanout: usize, child_plan: Plan) -> Plan {
-    match region.address_count().min(fanout.min(MAX_FANOUT) as u64) as usize {
+pub(crate) fn plan_address_split(fanout: usize, child_plan: Plan) -> Plan {
+    match fanout.min(MAX_FANOUT) {
         fanout @ 2.. => Plan::Split(Split::Address { fanout }, vec![child_plan]),
         _ => child_plan,
     }
@@ -161,30 +181,38 @@ fn plan_root(snapshot: &Snapshot, root: &Region, count_difference: usize) -> Pla
     if capacity <= MAX_CAPACITY {
         return Plan::Sketch { capacity };
     }
-    let (end, samples) = snapshot.sample_quanta(root);
     let is_sparse = count_difference <= root.count() / FULL_SCAN_RECORDS_PER_DIFFERENCE;
     let recent_fraction = if is_sparse {
         (count_difference * RECENT_RECORDS_PER_DIFFERENCE) as f64 / root.count() as f64
     } else {
         1.0
     };
+    plan_recent_segments(snapshot, root, recent_fraction, count_difference)
+}
+
+/// Splits off telescoping segments that hold at most the latest `recent_fraction` of the records.
+fn plan_recent_segments(
+    snapshot: &Snapshot,
+    region: &Region,
+    recent_fraction: f64,
+    count_difference: usize,
+) -> Plan {
+    let (end, samples) = snapshot.sample_quanta(region);
     let first_quantum = samples[((samples.len() - 1) as f64 * (1.0 - recent_fraction)) as usize];
     let boundaries = list_time_boundaries(end, None, MAX_TIME_BOUNDARIES);
     let boundary_count = boundaries
         .iter()
         .filter(|boundary| **boundary > first_quantum)
         .count();
-    // The earliest child is split at once, into parts whose differences each fit one sketch.
     let earliest_sample_count = samples
         .partition_point(|quantum| *quantum < boundaries[MAX_TIME_BOUNDARIES - boundary_count]);
-    let fanout = (count_difference / DIFFERENCES_PER_SKETCH as usize)
-        .max(MIN_ROOT_FANOUT)
-        .min(root.count() / MIN_RECORDS_PER_PART)
-        * earliest_sample_count
-        / samples.len();
+    let scale_to_earliest = |count| count * earliest_sample_count / samples.len();
     let child_plans = vec![
-        plan_address_split(root, fanout, Plan::Summary),
-        Plan::Summary,
+        plan_root_histogram(
+            scale_to_earliest(region.count()),
+            scale_to_earliest(count_difference),
+        ),
+        Plan::Describe,
     ];
     Plan::Split(
         Split::Time {
@@ -196,22 +224,117 @@ fn plan_root(snapshot: &Snapshot, root: &Region, count_difference: usize) -> Pla
     )
 }
 
-/// Plans one sketch, several over equal address parts, or a list if that is shorter.
-fn plan_sketches(region: &Region, count_difference: usize, two_sided: f64) -> Plan {
+/// Plans a histogram that estimates a two-sided difference closely, and in whose parts a one-sided
+/// difference fits one sketch each.
+fn plan_root_histogram(count: usize, count_difference: usize) -> Plan {
+    let part_count = choose_fanout(count_difference as f64).clamp(ROOT_PART_COUNT, MAX_FANOUT);
+    match part_count.min(count / MIN_RECORDS_PER_PART) {
+        0 | 1 => Plan::Summary,
+        part_count => Plan::Histogram { part_count },
+    }
+}
+
+/// Plans the first action on a time segment, about whose difference nothing is known.
+pub(crate) fn plan_description(region: &Region) -> Plan {
+    // A multiple of `SAMPLE_FANOUT` has many divisors for `plan_counted_sketches`.
+    let part_count = (region.count() / SEGMENT_RECORDS_PER_PART).clamp(ROOT_PART_COUNT, MAX_FANOUT);
+    match part_count.min(region.count() / MIN_RECORDS_PER_PART) / SAMPLE_FANOUT {
+        0 => Plan::Summary,
+        factor => Plan::Histogram {
+            part_count: factor * SAMPLE_FANOUT,
+        },
+    }
+}
+
+fn choose_fanout(difference_count: f64) -> usize {
+    (difference_count / DIFFERENCES_PER_SKETCH).ceil().max(1.0) as usize
+}
+
+/// Plans filters, if the difference is so dense that they are shorter than sketches and lists.
+fn plan_filters(region: &Region, count_difference: usize, two_sided: f64) -> Option<Plan> {
+    let count = region.count();
+    let density = two_sided.max(count_difference as f64) / count as f64;
+    let tag_bits = ((density * FILTER_ITEMS_PER_FALSE_MATCH) as u64).checked_ilog2()? + 1;
+    let tag_bits = tag_bits.min(MAX_FILTER_TAG_BITS);
+    let filter_words = count * (tag_bits + FILTER_OVERHEAD_BITS) as usize / u32::BITS as usize;
+    // A two-sided difference needs 1.5 sums, and a tag request half of the time.
+    let sketch_words = count_difference.max(2 * two_sided as usize);
+    let min_saving = if region.depth <= 2 && two_sided == 0.0 {
+        MIN_EARLY_FILTER_SAVING
+    } else {
+        MIN_FILTER_SAVING
+    };
+    (!region.is_filtered && filter_words + min_saving <= sketch_words.min(count))
+        .then(|| plan_address_split(count.div_ceil(FILTER_LENGTH), Plan::Filter { tag_bits }))
+}
+
+/// Plans sketches over address parts whose count differences are known from `histograms`.
+fn plan_counted_sketches(
+    region: &Region,
+    histograms: &HistogramPair,
+    count_difference: usize,
+) -> Plan {
+    let part_count = histograms.part_count();
+    let fanout = (choose_fanout(count_difference as f64)..part_count)
+        .find(|fanout| part_count.is_multiple_of(*fanout))
+        .unwrap_or(part_count);
+    if fanout == 1 {
+        return plan_sketches(region, 1, count_difference, 0.0);
+    }
+    let child_plans = histograms.iter_counts(fanout).map(|(count, remote_count)| {
+        plan_sketches(region, fanout, count.abs_diff(remote_count), 0.0)
+    });
+    Plan::Split(Split::Address { fanout }, child_plans.collect())
+}
+
+/// For one of `part_count` equal address parts of `region`, plans one sketch, several over smaller
+/// parts, or a list if that is shorter.
+fn plan_sketches(
+    region: &Region,
+    part_count: usize,
+    count_difference: usize,
+    two_sided: f64,
+) -> Plan {
     let add_spare_capacity = |mean: f64| (mean + CAPACITY_DEVIATIONS * mean.sqrt()) as usize + 2;
     let mut capacity = (count_difference + 3).max(add_spare_capacity(two_sided));
     let mut fanout = 1;
     if capacity > MAX_CAPACITY {
         let expected = two_sided.max(count_difference as f64);
-        fanout = (expected / DIFFERENCES_PER_SKETCH).ceil() as usize;
+        fanout = choose_fanout(expected);
         capacity = add_spare_capacity(expected / fanout as f64);
     }
-    if fanout * capacity >= region.count() {
+    if fanout * capacity >= region.count() / part_count {
         Plan::List
     } else if fanout > MAX_FANOUT {
-        plan_address_split(region, MAX_FANOUT, Plan::Summary)
+        plan_address_split(MAX_FANOUT, Plan::Summary)
     } else {
-        plan_address_split(region, fanout, Plan::Sketch { capacity })
+        plan_address_split(fanout, Plan::Sketch { capacity })
+    }
+}
+
+/// Chooses a split by time, if it is likely to leave one side without records in some child.
+fn choose_time_split(
+    snapshot: &Snapshot,
+    region: &Region,
+    mismatch: &Mismatch,
+    two_sided: f64,
+) -> Option<Split> {
+    let count_difference = mismatch.count.abs_diff(mismatch.remote_count);
+    if count_difference <= MIN_TIME_SPLIT_DIFFERENCE
+        || region.depth > MAX_TIME_SPLIT_DEPTH
+        || two_sided > 1.5 * count_difference as f64
+    {
+        return None;
+    }
+    if count_difference >= mismatch.count / GAP_SCAN_RECORDS_PER_DIFFERENCE
+        && let Some(histograms) = &mismatch.histograms
+        && let Some(split) = histograms.find_gap(snapshot, region)
+    {
+        Some(split)
+    } else if count_difference > mismatch.count.max(mismatch.remote_count) / 4 {
+        choose_segment_split(snapshot, region)
+    } else {
+        None
     }
 }
 

@@ -31,6 +31,9 @@ pub(crate) struct Region {
     /// The number of sketches, sent or received, of the region and its ancestors since their last
     /// summary. `None` before the first summary.
     pub sketch_count: Option<usize>,
+    /// Whether a filter has removed records from the region or an ancestor. Another filter would
+    /// repeat its false matches.
+    pub is_filtered: bool,
     /// Identifies the time segment, over whose addresses differences are spread evenly.
     pub segment_id: usize,
     /// Equal for the children of one split by time, and for the address parts of one segment.
@@ -38,11 +41,36 @@ pub(crate) struct Region {
     pub members: Members,
 }
 
+#[derive(Clone)]
 pub(crate) enum Members {
-    /// The region spans all time up to `time_bound`, so it uses the index's stored sketches.
-    Indexed { time_bound: Timestamp, count: usize },
-    /// The region spans one time segment. These handles, in address order, refer to its entries.
+    /// The region spans most of time, so it uses the index's stored counts and sketches, minus the
+    /// `excluded` handles. These are in offset order, and have no timestamp in `time_span`.
+    Indexed {
+        time_span: TimeSpan,
+        count: usize,
+        excluded: Vec<u32>,
+    },
+    /// A time segment, or what remains after a filter. These handles, in offset order, refer to its
+    /// entries.
     Segment(Vec<u32>),
+}
+
+/// The timestamps up to `bound`, except those in the half-open interval `gap`.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeSpan {
+    pub bound: Timestamp,
+    pub gap: Option<[Timestamp; 2]>,
+}
+
+impl TimeSpan {
+    pub fn contains(self, timestamp: Timestamp) -> bool {
+        timestamp <= self.bound && self.gap.is_none_or(|gap| !is_in_gap(gap, timestamp))
+    }
+}
+
+/// One comparison, because a scan cannot predict on which side of the gap a timestamp lies.
+pub(crate) fn is_in_gap([start, end]: [Timestamp; 2], timestamp: Timestamp) -> bool {
+    (timestamp.0.wrapping_sub(start.0) as u64) < end.0.wrapping_sub(start.0) as u64
 }
 
 impl Members {
@@ -102,6 +130,8 @@ pub(crate) enum Split {
         exponent: Option<u32>,
         boundary_count: usize,
     },
+    /// The time outside a half-open interval, and the interval.
+    Gap([Timestamp; 2]),
 }
 
 /// The first quanta of all children of a [`Split::Time`] but the earliest, in ascending order.

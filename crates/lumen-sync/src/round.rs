@@ -10,7 +10,7 @@ use crate::lthash::LtHash;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 /// No round sends or accepts a larger message.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_COUNT: usize = 256;

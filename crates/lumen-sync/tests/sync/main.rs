@@ -1,5 +1,6 @@
 //! Seeded property tests of the index and of rounds, through the public interface.
 
+mod dense_differences;
 mod harness;
 mod index;
 mod invalid_input;

@@ -147,10 +147,10 @@ fn rounds_terminate_when_all_records_share_a_few_tags() {
 
 #[test]
 fn actions_beyond_the_message_size_limit_follow_in_later_messages() {
-    let entries = generate_entries(&mut create_rng(0), 1_600_000, AddressRange::FULL, 0);
+    let entries = generate_entries(&mut create_rng(0), 4_600_000, AddressRange::FULL, 0);
     let inputs = [
-        create_input(&[&entries[..800_000]]),
-        create_input(&[&entries[800_000..]]),
+        create_input(&[&entries[..2_300_000]]),
+        create_input(&[&entries[2_300_000..]]),
     ];
     let outcome = run_round(&inputs, create_options(0), false);
     assert!(outcome.count_bytes() > MAX_MESSAGE_BYTES);
@@ -160,7 +160,9 @@ fn actions_beyond_the_message_size_limit_follow_in_later_messages() {
             .iter()
             .all(|message| message.len() <= MAX_MESSAGE_BYTES)
     );
-    assert!(outcome.sent_ids.iter().all(|ids| ids.len() == 800_000) && outcome.has_equal_digests());
+    assert!(
+        outcome.sent_ids.iter().all(|ids| ids.len() == 2_300_000) && outcome.has_equal_digests()
+    );
 }
 
 #[test]

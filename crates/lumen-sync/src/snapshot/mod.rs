@@ -1,19 +1,22 @@
 //! The records that one side compares in a round, and the queries on their regions.
 
-use std::ops::{Range, RangeInclusive};
+mod splitting;
+
+use std::ops::Range;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use crate::index::{Leaf, MAX_LEAF_ENTRIES, to_intervals};
 use crate::lthash::LtHash;
-use crate::region::{Members, Region, Split, list_time_boundaries, to_quantum, to_timestamp};
-use crate::sketch::toggle_tags;
+use crate::region::{Members, Region, TimeSpan, to_quantum};
+use crate::sketch::{merge_sketch, toggle_tags};
 use crate::tag::{TagSet, compute_salted_tag, to_unsalted_tag};
 use crate::{IndexEntry, RegionIndex};
 
 pub(crate) const FINGERPRINT_BITS: u32 = 24;
 const RECORDS_PER_TIME_SAMPLE: usize = 256;
 const MIN_TIME_SAMPLE_COUNT: usize = 1024;
+const PREFETCHED_LEAF_COUNT: usize = 16;
 const TAG_BUFFER_LENGTH: usize = 1024;
 
 /// The first 8 bytes of `id`, by which a recent arrival is excluded.
@@ -98,23 +101,28 @@ impl Snapshot {
     pub fn create_root_region(&self) -> Region {
         let offsets = 0..self.ranges.iter().map(|range| range.length()).sum();
         Region {
-            members: self.count_members(&offsets, self.time_bound),
+            members: Members::Indexed {
+                time_span: TimeSpan {
+                    bound: self.time_bound,
+                    gap: None,
+                },
+                count: self.count_entries(&offsets),
+                excluded: Vec::new(),
+            },
             offsets,
             depth: 0,
             sketch_count: None,
+            is_filtered: false,
             segment_id: 0,
             group_id: 0,
         }
     }
 
-    fn count_members(&self, offsets: &Range<u64>, time_bound: Timestamp) -> Members {
-        let counts = self
-            .map_offsets(offsets.clone())
-            .map(|interval| self.index.count_interval(&interval, time_bound));
-        Members::Indexed {
-            time_bound,
-            count: counts.sum(),
-        }
+    /// The number of the round's records at `offsets`.
+    fn count_entries(&self, offsets: &Range<u64>) -> usize {
+        self.map_offsets(offsets.clone())
+            .map(|interval| self.index.count_interval(&interval, self.time_bound))
+            .sum()
     }
 
     /// The address intervals at `offsets`.
@@ -158,17 +166,21 @@ impl Snapshot {
         region: &'a Region,
         is_relevant: impl Fn(Range<u64>) -> bool + Copy,
     ) -> impl Iterator<Item = &'a IndexEntry> {
-        let (offsets, time_bound, handles) = match &region.members {
-            Members::Indexed { time_bound, .. } => (region.offsets.clone(), *time_bound, &[][..]),
-            Members::Segment(handles) => (0..0, self.time_bound, &handles[..]),
+        let (offsets, time_span, handles) = match &region.members {
+            Members::Indexed { time_span, .. } => {
+                (region.offsets.clone(), Some(*time_span), &[][..])
+            }
+            Members::Segment(handles) => (0..0, None, &handles[..]),
         };
         self.map_offsets(offsets)
             .flat_map(move |interval| {
-                self.index
-                    .iter_leaves(interval, move |addresses, _| is_relevant(addresses))
+                prefetch_leaves(
+                    self.index
+                        .iter_leaves(interval, move |addresses, _| is_relevant(addresses)),
+                )
             })
             .flat_map(|(leaf, indexes)| &leaf[indexes])
-            .filter(move |entry| entry.timestamp <= time_bound)
+            .filter(move |entry| time_span.is_some_and(|span| span.contains(entry.timestamp)))
             .chain(handles.iter().map(|handle| self.get_entry(*handle)))
     }
 
@@ -191,24 +203,30 @@ impl Snapshot {
 
     pub fn compute_sketch(&self, region: &Region, capacity: usize) -> Vec<u32> {
         let mut sums = vec![0; capacity];
-        if let Members::Indexed { time_bound, .. } = region.members
+        let (mut stored_sums, mut tags) = (sums.clone(), Vec::with_capacity(TAG_BUFFER_LENGTH));
+        let toggle_entry = |entry| {
+            tags.push(self.compute_tag(entry));
+            if tags.len() == TAG_BUFFER_LENGTH {
+                toggle_tags(&mut sums, &tags);
+                tags.clear();
+            }
+        };
+        if let Members::Indexed { excluded, .. } = &region.members
             && !self.is_fallback
         {
             for interval in self.map_offsets(region.offsets.clone()) {
                 self.index
-                    .accumulate_entries(&interval, time_bound, &mut sums[..]);
+                    .accumulate_entries(&interval, self.time_bound, &mut stored_sums[..]);
             }
+            excluded
+                .iter()
+                .map(|handle| self.get_entry(*handle))
+                .for_each(toggle_entry);
         } else {
-            let mut tags = Vec::with_capacity(TAG_BUFFER_LENGTH);
-            self.iter_entries(region).for_each(|entry| {
-                tags.push(self.compute_tag(entry));
-                if tags.len() == TAG_BUFFER_LENGTH {
-                    toggle_tags(&mut sums, &tags);
-                    tags.clear();
-                }
-            });
-            toggle_tags(&mut sums, &tags);
+            self.iter_entries(region).for_each(toggle_entry);
         }
+        toggle_tags(&mut sums, &tags);
+        merge_sketch(&mut sums, &stored_sums);
         sums
     }
 
@@ -236,98 +254,17 @@ impl Snapshot {
             quanta,
         )
     }
+}
 
-    pub fn split_region(&mut self, region: Region, split: Split) -> Vec<Region> {
-        match split {
-            Split::Address { fanout } => self.split_by_address(&region, fanout),
-            Split::Time {
-                end,
-                exponent,
-                boundary_count,
-            } => self.split_by_time(
-                &region,
-                &list_time_boundaries(end, exponent, boundary_count),
-            ),
-        }
-    }
-
-    fn split_by_address(&self, region: &Region, fanout: usize) -> Vec<Region> {
-        let mut start = 0;
-        let create_child = |index| {
-            let offsets = region.get_part_offsets(index, fanout);
-            let members = match &region.members {
-                Members::Indexed { time_bound, .. } => self.count_members(&offsets, *time_bound),
-                Members::Segment(handles) => {
-                    let count = handles[start..].partition_point(|handle| {
-                        self.get_offset(self.get_entry(*handle)) < offsets.end
-                    });
-                    start += count;
-                    Members::Segment(handles[start - count..start].to_vec())
-                }
-            };
-            region.create_child(offsets, members)
-        };
-        (0..fanout).map(create_child).collect()
-    }
-
-    fn split_by_time(&mut self, region: &Region, boundaries: &[i64]) -> Vec<Region> {
-        let mut segments = vec![Vec::new(); boundaries.len() + 1];
-        let mut add_entry = |handle: u32, entry: &IndexEntry| {
-            let quantum = to_quantum(entry.timestamp);
-            segments[boundaries.partition_point(|boundary| *boundary <= quantum)].push(handle);
-        };
-        let mut indexed_members = None;
-        match &region.members {
-            Members::Segment(handles) => handles
-                .iter()
-                .for_each(|handle| add_entry(*handle, self.get_entry(*handle))),
-            &Members::Indexed { time_bound, count } if to_quantum(time_bound) < boundaries[0] => {
-                indexed_members = Some(Members::Indexed { time_bound, count });
-            }
-            &Members::Indexed { time_bound, count } => {
-                // If the root's earliest child has most records, it needs no handles. Below the
-                // root, repeated splits of this kind would grow `leaves` without bound.
-                let first_boundary = to_timestamp(boundaries[0]);
-                indexed_members = first_boundary
-                    .0
-                    .checked_sub(1)
-                    .map(|bound| self.count_members(&region.offsets, Timestamp(bound)))
-                    .filter(|members| region.depth == 1 && members.count() > count / 2);
-                let earliest = if indexed_members.is_some() {
-                    first_boundary
-                } else {
-                    Timestamp::MIN
-                };
-                self.create_handles(&region.offsets, earliest..=time_bound, add_entry);
-            }
-        }
-        let create_child = |mut handles: Vec<u32>| {
-            handles.shrink_to_fit();
-            region.create_child(
-                region.offsets.clone(),
-                indexed_members.take().unwrap_or(Members::Segment(handles)),
-            )
-        };
-        segments.into_iter().map(create_child).collect()
-    }
-
-    fn create_handles(
-        &mut self,
-        offsets: &Range<u64>,
-        timestamps: RangeInclusive<Timestamp>,
-        mut add_entry: impl FnMut(u32, &IndexEntry),
-    ) {
-        for interval in self.map_offsets(offsets.clone()).collect::<Vec<_>>() {
-            for (leaf, indexes) in self
-                .index
-                .iter_leaves(interval, |_, latest| latest >= *timestamps.start())
-            {
-                let first_handle = self.leaves.len() * MAX_LEAF_ENTRIES;
-                for index in indexes.filter(|index| timestamps.contains(&leaf[*index].timestamp)) {
-                    add_entry((first_handle + index) as u32, &leaf[index]);
-                }
-                self.leaves.push(leaf.clone());
-            }
-        }
-    }
+/// Reads each group of leaves once before yielding it, so that its cache misses overlap.
+fn prefetch_leaves<'a>(
+    mut leaves: impl Iterator<Item = (&'a Leaf, Range<usize>)>,
+) -> impl Iterator<Item = (&'a Leaf, Range<usize>)> {
+    let read_group = move || {
+        let group: Vec<_> = leaves.by_ref().take(PREFETCHED_LEAF_COUNT).collect();
+        let entries = group.iter().flat_map(|(leaf, _)| leaf.iter().step_by(2));
+        std::hint::black_box(entries.fold(0, |sum, entry| sum ^ entry.location));
+        (!group.is_empty()).then_some(group)
+    };
+    std::iter::from_fn(read_group).flatten()
 }
