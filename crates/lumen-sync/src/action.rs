@@ -86,7 +86,7 @@ impl ActionCodec {
             }
             Action::Split(split) => {
                 writer.write_unary(7);
-                write_split(writer, *split);
+                write_split(writer, split);
             }
             Action::Filter { tag_bits, items } => {
                 writer.write_unary(9);
@@ -247,8 +247,8 @@ fn read_indexes(reader: &mut BitReader) -> Result<Vec<usize>, RoundError> {
     (0..length).map(read_index).collect()
 }
 
-fn write_split(writer: &mut BitWriter, split: Split) {
-    match split {
+fn write_split(writer: &mut BitWriter, split: &Split) {
+    match *split {
         Split::Address { fanout } => {
             writer.write_unary(0);
             writer.write_number(fanout as u64 - 2, 2);
@@ -263,6 +263,10 @@ fn write_split(writer: &mut BitWriter, split: Split) {
             writer.write_number(exponent.map_or(0, |exponent| exponent + 1).into(), 3);
             writer.write_number(boundary_count as u64 - 1, 3);
         }
+        Split::Tags(ref tags) => {
+            writer.write_unary(3);
+            write_words(writer, tags);
+        }
         Split::Gap([start, end]) => {
             writer.write_unary(2);
             writer.write_bits(start.0 as u64, i64::BITS);
@@ -272,7 +276,7 @@ fn write_split(writer: &mut BitWriter, split: Split) {
 }
 
 fn read_split(reader: &mut BitReader) -> Result<Split, RoundError> {
-    Ok(match reader.read_unary(2)? {
+    Ok(match reader.read_unary(3)? {
         0 => Split::Address {
             fanout: reader.read_number(2, MAX_FANOUT as u64 - 2)? as usize + 2,
         },
@@ -283,6 +287,7 @@ fn read_split(reader: &mut BitReader) -> Result<Split, RoundError> {
                 .checked_sub(1),
             boundary_count: reader.read_number(3, MAX_TIME_BOUNDARIES as u64 - 1)? as usize + 1,
         },
+        3 => Split::Tags(read_words(reader)?),
         _ => Split::Gap(
             [reader.read_bits(i64::BITS)?, reader.read_bits(i64::BITS)?]
                 .map(|bits| Timestamp(bits as i64)),

@@ -1,5 +1,7 @@
 //! Compares a region's records with the other side's summary, list or sketch of them.
 
+use lumen_core::Address;
+
 use crate::IndexEntry;
 use crate::action::{Action, ListItem};
 use crate::policy::Cause;
@@ -23,7 +25,11 @@ pub(crate) fn iter_list_items<'a>(
     tag_bits: u32,
 ) -> impl Iterator<Item = ListItem> {
     snapshot.iter_entries(region).map(move |entry| ListItem {
-        bucket: region.find_part(snapshot.get_offset(entry), list_length),
+        bucket: region.find_bucket(
+            snapshot.get_offset(entry),
+            entry.id.0[size_of::<Address>()],
+            list_length,
+        ),
         tag: snapshot.compute_list_tag(entry) >> (u32::BITS - tag_bits),
     })
 }
@@ -106,15 +112,18 @@ pub(crate) fn compare_sketch(
     }
     let mut sums = snapshot.compute_sketch(region, remote_sums.len());
     merge_sketch(&mut sums, remote_sums);
-    let mut tags = decode_sketch(&sums).ok_or(overflow)?;
-    let surplus = snapshot.find_tags(region, &tags);
-    for entry in &surplus {
-        let own_tag = snapshot.compute_tag(entry);
-        let index = tags.iter().position(|tag| *tag == own_tag);
-        tags.swap_remove(index.ok_or(Cause::TagCollision)?);
-    }
-    if region.count() + tags.len() != remote_count + surplus.len() {
-        return Err(Cause::TagCollision);
+    let decoded_tags = decode_sketch(&sums).ok_or(overflow)?;
+    let surplus = snapshot.find_tags(region, &decoded_tags);
+    let own_tags: Vec<_> = surplus
+        .iter()
+        .map(|entry| snapshot.compute_tag(entry))
+        .collect();
+    let mut tags = decoded_tags.clone();
+    tags.retain(|tag| !own_tags.contains(tag));
+    if tags.len() + surplus.len() != decoded_tags.len()
+        || region.count() + tags.len() != remote_count + surplus.len()
+    {
+        return Err(Cause::TagCollision(decoded_tags));
     }
     let reply = if tags.is_empty() {
         Action::Done

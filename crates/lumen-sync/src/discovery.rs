@@ -16,10 +16,12 @@ use crate::policy::{Cause, Mismatch, Plan, choose_plan, plan_address_split, plan
 use crate::region::{Region, Split};
 use crate::sketch::MAX_CAPACITY;
 use crate::snapshot::Snapshot;
-use crate::{IndexEntry, RoundError};
+use crate::{IndexEntry, MAX_MESSAGE_BYTES, RoundError};
 
 /// A message takes no further action once it has this size. The rest waits for the next message.
-const MESSAGE_FILL_BYTES: usize = 2 << 20;
+const MESSAGE_FILL_BYTES: usize = MAX_MESSAGE_BYTES - MAX_ACTION_BYTES;
+/// The longest action is a list, with at most 34 bits per item and a short header.
+const MAX_ACTION_BYTES: usize = MAX_LIST_LENGTH * 35 / 8;
 /// The regions and histogram parts that both sides together may create in a round.
 const MAX_REGION_COUNT: usize = 1 << 19;
 /// Each action reads its region a bounded number of times, so this limits the work of a round.
@@ -182,7 +184,7 @@ impl Discovery {
             }
             (Action::Split(split), _) => {
                 for child in self
-                    .split_region(snapshot, region, split)?
+                    .split_region(snapshot, region, &split)?
                     .into_iter()
                     .rev()
                 {
@@ -358,9 +360,10 @@ impl Discovery {
                 (Action::List(items.collect()), Some(LastSent::List))
             }
             Plan::Split(split, child_plans) => {
-                record_action(&mut region, &Action::Split(*split));
-                self.unsent_actions.push_back((Action::Split(*split), None));
-                let children = self.split_region(snapshot, region, *split)?;
+                let action = Action::Split(split.clone());
+                record_action(&mut region, &action);
+                self.unsent_actions.push_back((action, None));
+                let children = self.split_region(snapshot, region, split)?;
 
                 for (index, child) in children.into_iter().enumerate() {
                     self.apply_plan(
@@ -382,9 +385,9 @@ impl Discovery {
         &mut self,
         snapshot: &mut Snapshot,
         region: Region,
-        split: Split,
+        split: &Split,
     ) -> Result<Vec<Region>, RoundError> {
-        if matches!(split, Split::Address { fanout } if fanout as u64 > region.address_count()) {
+        if matches!(*split, Split::Address { fanout } if fanout as u64 > region.address_count()) {
             return Err(RoundError::Malformed);
         }
         let mut children = snapshot.split_region(region, split);
@@ -392,7 +395,7 @@ impl Discovery {
         for (child, child_id) in children.iter_mut().zip(split_id + 1..) {
             (child.segment_id, child.group_id) = match split {
                 Split::Address { .. } => (child.segment_id, child.segment_id),
-                Split::Time { .. } | Split::Gap(_) => (child_id, split_id),
+                _ => (child_id, split_id),
             };
         }
         self.region_count = split_id + children.len();
@@ -432,7 +435,8 @@ mod tests {
 
     #[test]
     fn endless_nested_splits_are_refused() {
-        let repeat_split = |split| read_actions((0..1000).map(|_| Action::Split(split)));
+        let repeat_split =
+            |split: Split| read_actions((0..1000).map(|_| Action::Split(split.clone())));
         let time_split = Split::Time {
             end: 0,
             exponent: None,

@@ -36,11 +36,13 @@ const MIN_FILTER_SAVING: usize = 32;
 /// A one-sided round can end after two round trips. A filter delays it unless there are so many
 /// records that their transfer outlasts the further messages.
 const MIN_EARLY_FILTER_SAVING: usize = 1024;
+/// The search for decoded tags reads much of their region, so a larger one gets several sketches.
+const MAX_TWO_SIDED_SKETCH_RECORDS: usize = 1 << 19;
 /// A list of this length costs about as much as a split.
 const SHORT_LIST_LENGTH: usize = 24;
 /// After a sketch fails, a list this much longer is preferred to a second sketch that can also fail.
 const LIST_ITEMS_PER_FAILED_SUM: usize = 3;
-/// A larger region with a tag collision is split, which usually separates the two records.
+/// A larger region in which two differences cancel is split, which usually separates the two records.
 const MAX_COLLISION_LIST_LENGTH: usize = 1024;
 /// With more than one difference in this many records, sketches read every record anyway, so
 /// splitting all of history by time adds little.
@@ -61,14 +63,13 @@ pub(crate) struct Mismatch {
     pub histograms: Option<Box<HistogramPair>>,
 }
 
-#[derive(Clone, Copy)]
 pub(crate) enum Cause {
     /// The counts, fingerprints or root digests differ.
     Fingerprint,
     /// A sketch of this capacity was too small.
     SketchOverflow(usize),
-    /// A sketch was decoded, but a tag stands for more than one record.
-    TagCollision,
+    /// A sketch was decoded to these tags, but some tag stands for more than one record.
+    TagCollision(Vec<u32>),
     /// The region holds the records that matched a filter, of which about `hidden_pairs` on each
     /// side are differences that cancel in the counts.
     FalseMatches { hidden_pairs: f64 },
@@ -107,14 +108,14 @@ pub(crate) fn choose_plan(
     let Mismatch {
         count,
         remote_count,
-        cause,
+        ref cause,
         ref histograms,
     } = *mismatch;
     let count_difference = count.abs_diff(remote_count);
     if count <= SHORT_LIST_LENGTH || !has_budget {
         return Plan::List;
     }
-    match cause {
+    match *cause {
         Cause::Fingerprint if region.depth == 0 => plan_root(snapshot, region, count_difference),
         Cause::Fingerprint => {
             if let Some(split) = choose_time_split(snapshot, region, mismatch, two_sided) {
@@ -161,11 +162,14 @@ pub(crate) fn choose_plan(
             let two_sided = two_sided.max(growth * capacity as f64);
             plan_sketches(region, 1, count_difference, two_sided)
         }
+        Cause::TagCollision(ref tags) if !tags.is_empty() => {
+            Plan::Split(Split::Tags(tags.clone()), vec![Plan::Summary, Plan::List])
+        }
         _ if region.address_count() == 1 => Plan::List,
         Cause::SketchOverflow(_) if region.depth == 1 => plan_root_histogram(count, 0),
         Cause::SketchOverflow(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
-        Cause::TagCollision if count <= MAX_COLLISION_LIST_LENGTH => Plan::List,
-        Cause::TagCollision => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
+        Cause::TagCollision(_) if count <= MAX_COLLISION_LIST_LENGTH => Plan::List,
+        Cause::TagCollision(_) => plan_address_split(SAMPLE_FANOUT, Plan::Summary),
     }
 }
 
@@ -298,9 +302,11 @@ fn plan_sketches(
     let add_spare_capacity = |mean: f64| (mean + CAPACITY_DEVIATIONS * mean.sqrt()) as usize + 2;
     let mut capacity = (count_difference + 3).max(add_spare_capacity(two_sided));
     let mut fanout = 1;
-    if capacity > MAX_CAPACITY {
+    let is_search_slow = two_sided >= ROOT_SPARE_CAPACITY as f64
+        && region.count() / part_count > MAX_TWO_SIDED_SKETCH_RECORDS;
+    if capacity > MAX_CAPACITY || is_search_slow {
         let expected = two_sided.max(count_difference as f64);
-        fanout = choose_fanout(expected);
+        fanout = choose_fanout(expected).max(if is_search_slow { 3 } else { 1 });
         capacity = add_spare_capacity(expected / fanout as f64);
     }
     if fanout * capacity >= region.count() / part_count {

@@ -112,14 +112,16 @@ impl Region {
         get_start(index)..get_start(index + 1)
     }
 
-    /// The index of the part, out of `part_count` equal parts, that contains `offset`.
-    pub fn find_part(&self, offset: u64, part_count: usize) -> u32 {
-        ((offset - self.offsets.start) * part_count as u64 / self.address_count()) as u32
+    /// The index of the bucket, out of `bucket_count` equal ones, of the position `offset` plus
+    /// `fraction` / 256. The fraction fills the buckets evenly if they outnumber the addresses.
+    pub fn find_bucket(&self, offset: u64, fraction: u8, bucket_count: usize) -> u32 {
+        let position = (offset - self.offsets.start) << u8::BITS | u64::from(fraction);
+        (position * bucket_count as u64 / (self.address_count() << u8::BITS)) as u32
     }
 }
 
 /// A partition of a region into children.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Split {
     /// Equal parts of the addresses.
     Address { fanout: usize },
@@ -132,6 +134,8 @@ pub(crate) enum Split {
     },
     /// The time outside a half-open interval, and the interval.
     Gap([Timestamp; 2]),
+    /// The records with none of these tags, and the others.
+    Tags(Vec<u32>),
 }
 
 /// The first quanta of all children of a [`Split::Time`] but the earliest, in ascending order.

@@ -10,14 +10,15 @@ use crate::index::MAX_LEAF_ENTRIES;
 use crate::region::{
     Members, Region, Split, TimeSpan, is_in_gap, list_time_boundaries, to_timestamp,
 };
+use crate::tag::TagSet;
 
 /// Each split of an indexed region by time adds its leaves to the table of handles, so deeper splits
 /// leave no child indexed.
 const MAX_INDEXED_SPLIT_DEPTH: usize = 3;
 
 impl Snapshot {
-    pub fn split_region(&mut self, region: Region, split: Split) -> Vec<Region> {
-        let members = match split {
+    pub fn split_region(&mut self, region: Region, split: &Split) -> Vec<Region> {
+        let members = match *split {
             Split::Address { fanout } => return self.split_by_address(&region, fanout),
             Split::Time {
                 end,
@@ -29,6 +30,7 @@ impl Snapshot {
                 self.split_by_time(&region, &boundaries)
             }
             Split::Gap(gap) => self.split_at_gap(&region, gap).into(),
+            Split::Tags(ref tags) => self.split_by_tags(&region, tags).into(),
         };
         let create_child = |members| region.create_child(region.offsets.clone(), members);
         members.into_iter().map(create_child).collect()
@@ -147,6 +149,15 @@ impl Snapshot {
             create_segment(outside)
         };
         [outside, create_segment(inside)]
+    }
+
+    fn split_by_tags(&mut self, region: &Region, tags: &[u32]) -> [Members; 2] {
+        let (tags, mut handles) = (TagSet::new(tags), Vec::with_capacity(region.count()));
+        self.visit_handles(region, Timestamp::MIN, |handle, _| handles.push(handle));
+        let is_selected =
+            |handle: &mut u32| tags.contains(self.compute_tag(self.get_entry(*handle)));
+        let selected = handles.extract_if(.., is_selected).collect();
+        [handles, selected].map(create_segment)
     }
 
     /// The members of the indexed `region` without `handles`, which `narrow_span` leaves out.
