@@ -107,9 +107,9 @@ pub fn generate_entries(seed: u64, count: usize) -> Vec<IndexEntry> {
 
 fn build_index(entries: &[IndexEntry]) -> RegionIndex {
     let mut index = RegionIndex::default();
-    entries
-        .chunks(entries.len() / 16 + 1)
-        .for_each(|batch| index.insert_batch(batch));
+    for batch in entries.chunks(entries.len() / 16 + 1) {
+        index.insert_batch(batch);
+    }
     index
 }
 
