@@ -2,6 +2,7 @@
 
 mod encoding;
 mod partial_file;
+mod table;
 mod walk;
 
 use std::io::{BufWriter, Write};
@@ -11,9 +12,11 @@ use indicatif::ProgressBar;
 use lumen_core::{AddressRange, IdPrefix, PublicKey, RING_LENGTH, Record};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::encoding::{CSV_METADATA_COLUMNS, JSON_METADATA_NAMES};
-use self::encoding::{convert_to_csv, write_json_line};
+pub(crate) use self::encoding::JSON_METADATA_NAMES;
+use self::encoding::write_json_line;
 use self::partial_file::PartialFile;
+pub(crate) use self::table::CSV_METADATA_COLUMNS;
+use self::table::CsvColumns;
 pub(crate) use self::walk::RingWalk;
 use crate::api::{ListParameters, RecordPage};
 use crate::client::Client;
@@ -85,17 +88,20 @@ pub async fn export_to_stream(
     let mut csv_records = (query.format == ExportFormat::Csv)
         .then(tempfile::tempfile)
         .transpose()?;
-    let mut report = ExportReport::default();
+    let (mut report, mut columns) = (ExportReport::default(), CsvColumns::default());
     let mut walk = query.start_walk(client, None);
     while let Some(page) = walk.read_page().await? {
         let content = encode_page(&page, query.format, &mut report, progress)?;
         match &mut csv_records {
-            Some(file) => file.write_all(&content)?,
+            Some(file) => {
+                columns.add_records(&page.records);
+                file.write_all(&content)?;
+            }
             None => output.write_all(&content)?,
         }
     }
     if let Some(file) = &csv_records {
-        convert_to_csv(file, &mut output)?;
+        columns.write_table(file, &mut output)?;
     }
     output.flush()?;
     Ok(report)
@@ -110,8 +116,14 @@ pub async fn export_to_file(
     progress: &ProgressBar,
 ) -> anyhow::Result<ExportReport> {
     let (mut file, cursor, mut report) = PartialFile::open(path, query)?;
+    let mut columns = (query.format == ExportFormat::Csv)
+        .then(|| CsvColumns::from_file(&file.file))
+        .transpose()?;
     let mut walk = query.start_walk(client, cursor);
     while let Some(page) = walk.read_page().await? {
+        if let Some(columns) = &mut columns {
+            columns.add_records(&page.records);
+        }
         file.append_content(&encode_page(&page, query.format, &mut report, progress)?)?;
         // A resumed export starts before the first uncovered range, and so tries it again.
         if let Some(cursor) = page
@@ -121,7 +133,7 @@ pub async fn export_to_file(
             file.save_checkpoint_if_due(cursor, report.record_count)?;
         }
     }
-    file.finish_output()?;
+    file.finish_output(columns)?;
     Ok(report)
 }
 

@@ -9,8 +9,8 @@ use anyhow::{Context, ensure};
 use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 
-use super::encoding::convert_to_csv;
-use super::{ExportFormat, ExportQuery, ExportReport};
+use super::table::CsvColumns;
+use super::{ExportQuery, ExportReport};
 
 const CHECKPOINT_VERSION: u32 = 1;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,7 +26,7 @@ struct Checkpoint {
 }
 
 pub(super) struct PartialFile {
-    file: File,
+    pub file: File,
     query: ExportQuery,
     output_path: PathBuf,
     partial_path: PathBuf,
@@ -121,11 +121,11 @@ impl PartialFile {
         Ok(())
     }
 
-    /// Creates the durable output file and removes the other two.
-    pub fn finish_output(self) -> anyhow::Result<()> {
-        if self.query.format == ExportFormat::Csv {
+    /// Creates the durable output file, as CSV if `columns` are given, and removes the other two.
+    pub fn finish_output(self, columns: Option<CsvColumns>) -> anyhow::Result<()> {
+        if let Some(columns) = columns {
             write_atomically(&self.output_path, |output| {
-                convert_to_csv(&self.file, output)
+                columns.write_table(&self.file, output)
             })?;
             std::fs::remove_file(&self.partial_path)?;
         } else {
