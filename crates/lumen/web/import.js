@@ -16,8 +16,9 @@ export function initializeImport() {
   });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const options = readOptions(form);
-    runStep(() => previewFile(getElement("import-file").files[0], options));
+    const [file] = getElement("import-file").files;
+    const options = { ...readOptions(form), file_name: file.name };
+    runStep(() => previewFile(file, options));
   });
 }
 

@@ -159,8 +159,12 @@ pub(super) async fn start_import(
     IdSegment(id): IdSegment<u32>,
     body: Body,
 ) -> Result<(StatusCode, Json<UploadStatus>), ApiError> {
-    let options = serde_json::from_slice(&read_body(&state, body, MAX_OPTIONS_BYTES).await?.0)
-        .map_err(|error| ApiError::InvalidRequest(format!("invalid import options: {error}")))?;
+    let mut options: ImportOptions = serde_json::from_slice(
+        &read_body(&state, body, MAX_OPTIONS_BYTES).await?.0,
+    )
+    .map_err(|error| ApiError::InvalidRequest(format!("invalid import options: {error}")))?;
+    // The path of the temporary file differs between uploads of the same file.
+    options.file_name.get_or_insert_default();
     let guard = state.uploads.start_work()?;
     let mut upload = state.uploads.lock_upload(id)?;
     upload.import = ImportState::Running;

@@ -1,5 +1,6 @@
-//! Reads the core table of a Darwin Core Archive, as its `meta.xml` describes it.
+//! Reads the tables of a Darwin Core Archive, as its `meta.xml` describes it.
 
+use std::collections::HashMap;
 use std::io::Read;
 
 use anyhow::{Context, ensure};
@@ -10,11 +11,18 @@ use zip::ZipArchive;
 use super::columns::check_column_names;
 use super::delimited::{Dialect, Row, read_row};
 use super::lines::LineReader;
-use super::rows::RowCollector;
+use super::rows::{RowCollector, find_timestamp_cell};
+use super::spelling::hash_value;
 use super::validation::{InputFile, check_file_size};
 
 const DESCRIPTOR_NAME: &str = "meta.xml";
 const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
+/// The element, and the column, with the key of a core row.
+const ID_NAME: &str = "id";
+/// The element, and the column, with which an extension row refers to that key.
+const CORE_ID_NAME: &str = "coreid";
+/// The attribute, and the column, with the kind of an extension's rows.
+const ROW_TYPE_NAME: &str = "rowType";
 
 struct Column {
     name: String,
@@ -23,9 +31,9 @@ struct Column {
     default: String,
 }
 
-struct Descriptor {
+/// The core or an extension.
+struct Table {
     locations: Vec<String>,
-    extension_locations: Vec<String>,
     encoding: &'static Encoding,
     dialect: Dialect,
     header_line_count: u64,
@@ -51,39 +59,64 @@ pub(super) fn read_archive(input: &InputFile, collector: &mut RowCollector) -> a
         directories.len()
     );
     let directory = &directories[0];
-    let descriptor = read_descriptor(archive.by_name(&format!("{directory}{DESCRIPTOR_NAME}"))?)
-        .context(DESCRIPTOR_NAME)?;
-    ensure!(
-        descriptor.extension_locations.is_empty() || collector.options.core_only,
-        "the archive has the extension files {:?}, which cannot be imported with it. Pass \
-         --core-only to import {:?} alone",
-        descriptor.extension_locations,
-        descriptor.locations
-    );
-    for location in &descriptor.locations {
-        let describe_entry = || format!("{location:?} in the archive");
-        let entry = archive
-            .by_name(&format!("{directory}{location}"))
+    let descriptor = archive.by_name(&format!("{directory}{DESCRIPTOR_NAME}"))?;
+    let tables =
+        read_descriptor(descriptor, collector.options.core_only).context(DESCRIPTOR_NAME)?;
+    let timestamp_column = collector
+        .options
+        .timestamp_column
+        .as_deref()
+        .filter(|_| tables.len() > 1);
+    let (mut core_timestamps, mut total_bytes) = (HashMap::new(), 0u64);
+    for table in &tables {
+        for location in &table.locations {
+            let describe_entry = || format!("{location:?} in the archive");
+            let entry = archive
+                .by_name(&format!("{directory}{location}"))
+                .with_context(describe_entry)?;
+            total_bytes = total_bytes.saturating_add(entry.size());
+            check_file_size(total_bytes).with_context(describe_entry)?;
+            input.progress.set_length(entry.size());
+            input.progress.set_position(0);
+            if tables.len() > 1 {
+                collector.locations.start_table(location);
+            }
+            let source = input.progress.wrap_read(entry);
+            read_table_file(source, table, collector, |cells| {
+                match (timestamp_column, cells[0]) {
+                    (Some(name), (ID_NAME, id)) => {
+                        let text = find_timestamp_cell(cells, name).ok()?.1;
+                        core_timestamps.insert(hash_value(id), Box::<str>::from(text));
+                        None
+                    }
+                    (Some(_), (CORE_ID_NAME, id)) => Some(
+                        core_timestamps
+                            .get(&hash_value(id))
+                            .cloned()
+                            .unwrap_or_default()
+                            .into(),
+                    ),
+                    _ => None,
+                }
+            })
             .with_context(describe_entry)?;
-        check_file_size(entry.size()).with_context(describe_entry)?;
-        input.progress.set_length(entry.size());
-        input.progress.set_position(0);
-        read_core_file(input.progress.wrap_read(entry), &descriptor, collector)
-            .with_context(describe_entry)?;
+        }
     }
     Ok(())
 }
 
-fn read_core_file(
+/// `inherit_timestamp` sees each row's cells, and returns the timestamp cell of its core row.
+fn read_table_file(
     source: impl Read,
-    descriptor: &Descriptor,
+    table: &Table,
     collector: &mut RowCollector,
+    mut inherit_timestamp: impl FnMut(&[(&str, &str)]) -> Option<String>,
 ) -> anyhow::Result<()> {
-    let mut lines = LineReader::new(source, descriptor.encoding);
-    let indexes = descriptor.columns.iter().filter_map(|column| column.index);
+    let mut lines = LineReader::new(source, table.encoding);
+    let indexes = table.columns.iter().filter_map(|column| column.index);
     let mut column_count = indexes.max().unwrap_or(0).saturating_add(1);
     let mut is_first_row = true;
-    let mut dialect = descriptor.dialect;
+    let mut dialect = table.dialect;
     if collector.options.quotes == Some(super::Quotes::Literal) {
         dialect.quote = None;
     }
@@ -92,7 +125,7 @@ fn read_core_file(
         if std::mem::take(&mut is_first_row) {
             column_count = column_count.max(row.cells.len());
         }
-        if row.line_number > descriptor.header_line_count
+        if row.line_number > table.header_line_count
             && !collector.options.skip_lines.contains(&row.line_number)
         {
             collector.check_row(row.line_number, |collector| {
@@ -101,7 +134,9 @@ fn read_core_file(
                     "the row has {} cells, but the table has {column_count} columns",
                     row.get_width()
                 );
-                collector.add_table_row(row.line_number, name_cells(&descriptor.columns, &row))
+                let cells = name_cells(&table.columns, &row);
+                collector.inherited_timestamp = inherit_timestamp(&cells);
+                collector.add_table_row(row.line_number, cells)
             })?;
         }
     }
@@ -119,7 +154,8 @@ fn name_cells<'a>(columns: &'a [Column], row: &'a Row) -> Vec<(&'a str, &'a str)
     columns.iter().map(name_cell).collect()
 }
 
-fn read_descriptor(source: impl Read) -> anyhow::Result<Descriptor> {
+/// Returns the core first.
+fn read_descriptor(source: impl Read, core_only: bool) -> anyhow::Result<Vec<Table>> {
     let mut lines = LineReader::new(source, UTF_8);
     let mut text = String::new();
     while let Some((_, line)) = lines.read_line()? {
@@ -133,17 +169,25 @@ fn read_descriptor(source: impl Read) -> anyhow::Result<Descriptor> {
     let core = find_elements(document.root(), "core")
         .next()
         .context("there is no <core> element")?;
+    let extensions = find_elements(document.root(), "extension").filter(|_| !core_only);
+    std::iter::once(core)
+        .chain(extensions)
+        .map(parse_table)
+        .collect()
+}
+
+fn parse_table(table: Node) -> anyhow::Result<Table> {
     let parse_character = |name: &str, default| -> anyhow::Result<Option<char>> {
-        let value = core.attribute(name).unwrap_or(default).replace("\\t", "\t");
+        let value = table
+            .attribute(name)
+            .unwrap_or(default)
+            .replace("\\t", "\t");
         let character = (!value.is_empty()).then(|| value.parse()).transpose();
         character.with_context(|| format!("{name} is {value:?}, but must be one character"))
     };
-    let encoding = core.attribute("encoding").unwrap_or("UTF-8");
-    Ok(Descriptor {
-        locations: list_locations(core),
-        extension_locations: find_elements(document.root(), "extension")
-            .flat_map(list_locations)
-            .collect(),
+    let encoding = table.attribute("encoding").unwrap_or("UTF-8");
+    Ok(Table {
+        locations: list_locations(table),
         encoding: Encoding::for_label(encoding.as_bytes())
             .with_context(|| format!("the encoding {encoding:?} is unknown"))?,
         dialect: Dialect {
@@ -152,22 +196,24 @@ fn read_descriptor(source: impl Read) -> anyhow::Result<Descriptor> {
             quote: parse_character("fieldsEnclosedBy", "\"")?,
             has_separator_space: false,
         },
-        header_line_count: core
+        header_line_count: table
             .attribute("ignoreHeaderLines")
             .unwrap_or("0")
             .parse()
             .context("ignoreHeaderLines is not a number")?,
-        columns: parse_columns(core)?,
+        columns: parse_columns(table)?,
     })
 }
 
 /// Names each column after the last segment of its term, or the whole term if that name is taken.
-fn parse_columns(core: Node) -> anyhow::Result<Vec<Column>> {
+fn parse_columns(table: Node) -> anyhow::Result<Vec<Column>> {
     let mut columns: Vec<Column> = Vec::new();
-    for element in find_elements(core, "id").chain(find_elements(core, "field")) {
+    let is_extension = table.tag_name().name() == "extension";
+    let key_name = if is_extension { CORE_ID_NAME } else { ID_NAME };
+    for element in find_elements(table, key_name).chain(find_elements(table, "field")) {
         let term = element
             .attribute("term")
-            .or((element.tag_name().name() == "id").then_some("id"))
+            .or((element.tag_name().name() == key_name).then_some(key_name))
             .context("a <field> has no term")?;
         let short_name = term
             .rsplit(['/', '#'])
@@ -180,7 +226,18 @@ fn parse_columns(core: Node) -> anyhow::Result<Vec<Column>> {
             default: element.attribute("default").unwrap_or_default().into(),
         });
     }
-    ensure!(!columns.is_empty(), "<core> has no <field>");
+    ensure!(
+        !columns.is_empty(),
+        "<{}> has no <field>",
+        table.tag_name().name()
+    );
+    if is_extension && let Some(row_type) = table.attribute(ROW_TYPE_NAME) {
+        columns.push(Column {
+            name: ROW_TYPE_NAME.into(),
+            index: None,
+            default: row_type.into(),
+        });
+    }
     check_column_names(&Vec::from_iter(
         columns.iter().map(|column| column.name.as_str()),
     ))?;

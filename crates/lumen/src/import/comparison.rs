@@ -7,14 +7,21 @@ use indicatif::ProgressBar;
 use lumen_core::{PublicKey, RING_LENGTH};
 use tokio::task::block_in_place;
 
-use super::digest::{MixedColumns, RowDigest};
+use super::digest::{Interpretation, RowDigest, hash_column_name};
 use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
-use super::history::ImportHistory;
-use super::{DuplicateCheck, ImportOptions, SimilarRows, ValidatedFile, start_phase};
+use super::history::{EarlierVersion, ImportHistory};
+use super::{
+    DuplicateCheck, ImportOptions, SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
+};
 use crate::api::{ListParameters, WriteListParameters};
 use crate::client::{Client, ClientError};
 use crate::data_directory::is_author_key_imported;
 use crate::export::RingWalk;
+
+/// A file that contains all of a longer earlier file is that file, renamed or moved.
+const MAX_COINCIDENT_DATED_ROWS: usize = 2;
+/// Without dates, the species lists of two visits can be equal.
+const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
 
 /// Without `dry_run`, the caller must hold the import lock, because this adds `file` to the history.
 pub(super) async fn create_plan(
@@ -29,25 +36,46 @@ pub(super) async fn create_plan(
         Some(scope) => scope == DuplicateCheck::Network,
         None => is_author_key_imported(data_directory)?,
     };
-    let mut digester = RowDigester::new(author, &file.columns, MixedColumns::new());
+    let mut digester = RowDigester::new(author, &file.columns, Interpretation::default());
     let mut comparison =
         compare_rows(client, &mut digester, file, checks_network, progress).await?;
     // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
     let mixed_columns = digester.find_mixed_columns();
     if !mixed_columns.is_empty() && comparison.0.has_new_rows() {
         drop(comparison);
-        digester = RowDigester::new(author, &file.columns, mixed_columns);
+        digester = RowDigester::new(
+            author,
+            &file.columns,
+            Interpretation {
+                mixed_columns,
+                ..digester.interpretation
+            },
+        );
+        comparison = compare_rows(client, &mut digester, file, checks_network, progress).await?;
+    }
+    // Likewise, only both sides show to how many decimals their numbers can be compared.
+    let precisions = std::mem::take(&mut comparison.0.common_precisions);
+    if !precisions.is_empty() {
+        drop(comparison);
+        digester = RowDigester::new(
+            author,
+            &file.columns,
+            Interpretation {
+                precisions,
+                ..digester.interpretation
+            },
+        );
         comparison = compare_rows(client, &mut digester, file, checks_network, progress).await?;
     }
     let (mut plan, digests) = comparison;
     resolve_similar_rows(&mut plan, file, options.similar_rows)?;
     let history = ImportHistory::from_data_directory(data_directory)?;
     if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
-        check_equal_rows(&plan, file, &digests, &history)?;
+        check_equal_rows(&plan, file, &digests, &history, digester.has_dates())?;
     }
     if !options.dry_run {
         history
-            .record_file(&digests)
+            .record_file(&digests, &file.path)
             .context("nothing was published: cannot write the import history")?;
     }
     Ok(plan)
@@ -83,10 +111,10 @@ fn resolve_similar_rows(
 ) -> anyhow::Result<()> {
     match (action, plan.similar_row_indexes.iter().min()) {
         (None, Some(&row_index)) => bail!(
-            "nothing was published: line {} differs from a published row only in added or removed columns, or in the \
+            "nothing was published: {} differs from a published row only in added or removed columns, in rounding, or in the \
              spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {}). \
              Pass --similar-rows skip or --similar-rows publish",
-            file.line_numbers[row_index],
+            file.locations.describe_row(row_index),
             plan.similar_row_indexes.len()
         ),
         (Some(SimilarRows::Skip), _) => {
@@ -105,24 +133,37 @@ fn check_equal_rows(
     file: &ValidatedFile,
     digests: &[RowDigest],
     history: &ImportHistory,
+    has_dates: bool,
 ) -> anyhow::Result<()> {
-    if !plan.has_new_rows() || plan.has_all_published_rows {
-        return Ok(());
-    }
     let published_indexes =
         Vec::from_iter((0..digests.len()).filter(|&index| plan.timestamp_offsets[index].is_none()));
-    if let Some(&row_index) = published_indexes.first()
-        && !history.has_earlier_version(digests, &published_indexes)
-    {
-        bail!(
-            "nothing was published: line {} equals a published row, but this is not an earlier file with added rows \
-             (such rows: {}). Pass --skip-equal-rows if they are the same observations. If no observation in this \
-             file is published yet, pass --source with a name for the file",
-            file.line_numbers[row_index],
-            published_indexes.len()
-        );
-    }
-    Ok(())
+    let Some(&row_index) = published_indexes.first() else {
+        return Ok(());
+    };
+    let max_count = if has_dates {
+        MAX_COINCIDENT_DATED_ROWS
+    } else {
+        MAX_COINCIDENT_UNDATED_ROWS
+    };
+    let cause = match history.find_earlier_version(digests, &published_indexes, &file.path) {
+        Some(EarlierVersion::SamePath) => return Ok(()),
+        None if !plan.has_all_published_rows => {
+            "this is not an earlier file, with or without added rows"
+        }
+        _ if published_indexes.len() > max_count
+            || file.columns.contains(&hash_column_name(SOURCE_COLUMN)) =>
+        {
+            return Ok(());
+        }
+        _ => "that row came from a file with another path, and so few rows can be equal by chance",
+    };
+    bail!(
+        "nothing was published: {} equals a published row, but {cause} (such rows: {}). Pass \
+         --skip-equal-rows if they are the same observations. If no observation in this file is \
+         published yet, pass --source with a name for the file",
+        file.locations.describe_row(row_index),
+        published_indexes.len()
+    )
 }
 
 async fn list_local_rows(

@@ -1,24 +1,37 @@
 //! The identity of a row, by which an import recognizes it among published records.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 
 use super::columns::is_private_column;
+use super::rounding::{Precision, count_decimals, round_number};
 use super::spelling::{Notation, hash_approximately, hash_normalized_text, hash_value};
 use crate::payload::Members;
 
 /// The columns that have large numbers, and other cells in a notation that these may stand for.
 pub(super) type MixedColumns = HashMap<u64, Notation>;
 
+/// What earlier passes over the file and the published rows have shown.
+#[derive(Default)]
+pub(super) struct Interpretation {
+    pub mixed_columns: MixedColumns,
+    /// The decimals to which numbers are rounded, sorted by [`RowDigest::without_numbers`].
+    pub precisions: Vec<(u64, Precision)>,
+}
+
 /// Results of [`hash_column_name`].
 pub(super) type ColumnSet = HashSet<u64>;
 
-/// Identifies a row within one process. Both parts ignore the column order, the case and punctuation
+/// Identifies a row within one process. All parts ignore the column order, the case and punctuation
 /// of column names, blank cells, and whitespace around values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct RowDigest {
+    /// Like `approximate`, but ignores the values of numbers.
+    pub without_numbers: u64,
     /// Also ignores the spelling of values, private columns, and a few added or removed columns.
     pub approximate: u64,
     pub exact: u64,
+    pub precision: Precision,
 }
 
 impl RowDigest {
@@ -27,36 +40,86 @@ impl RowDigest {
     pub fn from_payload(
         payload: &[u8],
         other_columns: &ColumnSet,
-        mixed_columns: &MixedColumns,
+        Interpretation {
+            mixed_columns,
+            precisions,
+        }: &Interpretation,
     ) -> Option<(Self, Vec<(u64, Notation)>)> {
-        let mut exact = 0u64;
+        let mut digest = Self::default();
         let members = Members::from_payload(payload)?;
         let mut cells = Vec::with_capacity(members.0.len());
         for (name, text) in members.iter_cells() {
-            let text = text.trim();
-            if text.is_empty() {
+            if text.trim().is_empty() {
                 continue;
             }
             let column = hash_column_name(name);
-            exact = exact.wrapping_add(hash_value((column, text)));
+            digest.exact = digest.exact.wrapping_add(hash_value((column, text.trim())));
             if !is_private_column(name) {
-                let (hash, notation) =
-                    hash_approximately(text, mixed_columns.get(&column).copied());
-                cells.push((column, hash, notation));
+                cells.push(Cell::new(column, text, mixed_columns.get(&column).copied()));
             }
         }
-        let is_shared = |(column, ..): &&(u64, u64, Notation)| other_columns.contains(column);
+        let is_shared = |cell: &&Cell| other_columns.contains(&cell.column);
         let is_comparable = 3 * cells.iter().filter(is_shared).count() >= 2 * cells.len();
         cells.retain(|cell| !is_comparable || is_shared(&cell));
-        let approximate = cells
-            .iter()
-            .map(|(column, hash, _)| hash_value((column, hash)))
-            .fold(0, u64::wrapping_add);
+        for cell in &cells {
+            let hash = hash_value((cell.column, (!cell.is_number()).then_some(cell.hash)));
+            digest.without_numbers = digest.without_numbers.wrapping_add(hash);
+        }
+        let common_precision = precisions
+            .binary_search_by_key(&digest.without_numbers, |(key, _)| *key)
+            .map(|index| precisions[index].1);
+        let mut numbers = Vec::from_iter(cells.iter().filter(|cell| cell.is_number()));
+        numbers.sort_by_key(|cell| (cell.column, cell.text.trim()));
+        digest.approximate = digest.without_numbers;
+        for (index, cell) in numbers.into_iter().enumerate() {
+            let text = cell.text.trim();
+            digest.precision.add_number(index, count_decimals(text));
+            let hash = common_precision
+                .ok()
+                .and_then(|precision| round_number(text, precision.get_decimal_count(index)))
+                .filter(|_| {
+                    cell.column_notation.is_none() || cell.notation != Notation::AmbiguousNumber
+                })
+                .map_or(cell.hash, |text| {
+                    hash_approximately(&text, cell.column_notation).0
+                });
+            digest.approximate = hash_value((digest.approximate, hash));
+        }
         let shared_columns = cells
             .iter()
             .filter(|_| is_comparable)
-            .map(|&(column, _, notation)| (column, notation));
-        Some((Self { approximate, exact }, shared_columns.collect()))
+            .map(|cell| (cell.column, cell.notation));
+        Some((digest, shared_columns.collect()))
+    }
+}
+
+struct Cell<'a> {
+    column: u64,
+    text: Cow<'a, str>,
+    hash: u64,
+    notation: Notation,
+    /// The column's entry in [`MixedColumns`].
+    column_notation: Option<Notation>,
+}
+
+impl<'a> Cell<'a> {
+    fn new(column: u64, text: Cow<'a, str>, column_notation: Option<Notation>) -> Self {
+        let (hash, notation) = hash_approximately(text.trim(), column_notation);
+        Self {
+            column,
+            text,
+            hash,
+            notation,
+            column_notation,
+        }
+    }
+
+    fn is_number(&self) -> bool {
+        match self.notation {
+            Notation::AmbiguousNumber | Notation::OtherNumber => true,
+            Notation::LargeNumber => self.column_notation != Some(Notation::Date),
+            Notation::Date | Notation::Text => false,
+        }
     }
 }
 
@@ -78,9 +141,13 @@ mod tests {
                 .keys()
                 .map(|name| hash_column_name(name))
                 .collect();
-            RowDigest::from_payload(row.to_string().as_bytes(), &columns, &MixedColumns::new())
-                .unwrap()
-                .0
+            RowDigest::from_payload(
+                row.to_string().as_bytes(),
+                &columns,
+                &Interpretation::default(),
+            )
+            .unwrap()
+            .0
         };
         let (left, right) = (compute_digest(left, right), compute_digest(right, left));
         assert_ne!(left.exact, right.exact);

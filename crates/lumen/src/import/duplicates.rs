@@ -9,7 +9,8 @@ use std::io::{self, BufReader, Seek};
 use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
 
-use super::digest::{ColumnSet, MixedColumns, RowDigest, hash_column_name};
+use super::digest::{ColumnSet, Interpretation, MixedColumns, RowDigest, hash_column_name};
+use super::rounding::Precision;
 use super::spelling::Notation;
 use super::submission::read_batch;
 use super::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
@@ -25,7 +26,7 @@ pub(super) struct PublishedRow {
 pub(super) struct RowDigester<'a> {
     pub author: PublicKey,
     file_columns: &'a ColumnSet,
-    mixed_columns: MixedColumns,
+    pub interpretation: Interpretation,
     /// The columns of the file that comparable published rows have too.
     shared_columns: ColumnSet,
     /// Each shared column with every notation that it has on either side.
@@ -36,12 +37,12 @@ impl<'a> RowDigester<'a> {
     pub fn new(
         author: PublicKey,
         file_columns: &'a ColumnSet,
-        mixed_columns: MixedColumns,
+        interpretation: Interpretation,
     ) -> Self {
         Self {
             author,
             file_columns,
-            mixed_columns,
+            interpretation,
             // Unlike another added column, this one declares the rows distinct.
             shared_columns: [hash_column_name(SOURCE_COLUMN)].into(),
             notations: HashSet::new(),
@@ -63,6 +64,13 @@ impl<'a> RowDigester<'a> {
             .collect()
     }
 
+    /// Whether a column that both sides have contains a date or time.
+    pub fn has_dates(&self) -> bool {
+        self.notations
+            .iter()
+            .any(|(_, notation)| *notation == Notation::Date)
+    }
+
     fn add_shared_columns(&mut self, mut column_lists: Vec<Vec<(u64, Notation)>>) {
         column_lists.dedup();
         for (column, notation) in column_lists.into_iter().flatten() {
@@ -75,7 +83,7 @@ impl<'a> RowDigester<'a> {
     pub fn digest_records(&mut self, records: &[Record]) -> Vec<PublishedRow> {
         let digest_record = |record: &Record| {
             let (digest, columns) =
-                RowDigest::from_payload(record.payload(), self.file_columns, &self.mixed_columns)?;
+                RowDigest::from_payload(record.payload(), self.file_columns, &self.interpretation)?;
             Some((
                 PublishedRow {
                     digest,
@@ -107,7 +115,7 @@ impl<'a> RowDigester<'a> {
                 .par_iter()
                 .with_min_len(MIN_ROWS_PER_JOB)
                 .map(|payload| {
-                    RowDigest::from_payload(payload, &self.shared_columns, &self.mixed_columns)
+                    RowDigest::from_payload(payload, &self.shared_columns, &self.interpretation)
                         .expect("a validated payload is a JSON object")
                 })
                 .unzip();
@@ -128,6 +136,8 @@ pub(super) struct ImportPlan {
     pub pending_count: usize,
     /// Whether the file contains every row that the author has published.
     pub has_all_published_rows: bool,
+    /// The value of [`Interpretation::precisions`] with which another pass would find rounded rows.
+    pub common_precisions: Vec<(u64, Precision)>,
 }
 
 impl ImportPlan {
@@ -153,14 +163,16 @@ pub(super) fn plan_import(
         similar_row_indexes: Vec::new(),
         pending_count: 0,
         has_all_published_rows: false,
+        common_precisions: find_common_precisions(digests, &row_indexes, &published_rows),
     };
+    let get_key = |digest: RowDigest| (digest.without_numbers, digest.approximate);
     for similar_indexes in row_indexes
         .chunk_by(|&left, &right| digests[left].approximate == digests[right].approximate)
     {
         let similar_rows = find_equal_rows(
             &published_rows,
-            digests[similar_indexes[0]].approximate,
-            |row| row.digest.approximate,
+            get_key(digests[similar_indexes[0]]),
+            |row| get_key(row.digest),
         );
         let mut unmatched_count = similar_rows.len();
         for indexes in similar_indexes.chunk_by(|&left, &right| digests[left] == digests[right]) {
@@ -196,6 +208,41 @@ pub(super) fn plan_import(
     let new_count = plan.timestamp_offsets.iter().flatten().count();
     plan.has_all_published_rows = digests.len() - new_count == published_rows.len();
     plan
+}
+
+/// Groups the rows that differ only in numbers, and considers those that only one side has.
+/// `row_indexes` and `published_rows` are in the order of their digests.
+fn find_common_precisions(
+    digests: &[RowDigest],
+    row_indexes: &[usize],
+    published_rows: &[PublishedRow],
+) -> Vec<(u64, Precision)> {
+    let find_precision = |indexes: &[usize]| {
+        let key = digests[indexes[0]].without_numbers;
+        let group = find_equal_rows(published_rows, key, |row| row.digest.without_numbers);
+        let new_rows = indexes
+            .iter()
+            .map(|&index| digests[index])
+            .filter(|digest| {
+                group
+                    .binary_search_by_key(digest, |row| row.digest)
+                    .is_err()
+            });
+        let absent_rows = group.iter().map(|row| row.digest).filter(|digest| {
+            indexes
+                .binary_search_by_key(digest, |&index| digests[index])
+                .is_err()
+        });
+        let get_precision = |digest: RowDigest| digest.precision;
+        Some((
+            key,
+            Precision::find_common(new_rows.map(get_precision), absent_rows.map(get_precision))?,
+        ))
+    };
+    row_indexes
+        .chunk_by(|&left, &right| digests[left].without_numbers == digests[right].without_numbers)
+        .filter_map(find_precision)
+        .collect()
 }
 
 fn find_equal_rows<K: Ord>(

@@ -1,6 +1,7 @@
 //! Tells a repeated or extended file from another file that has some equal rows.
 //!
-//! The history holds one digest per imported file. It never decides that a row is published, so its
+//! The history holds two digests per imported file: of its rows, and of those with its path.
+//! It never decides that a row is published, so its
 //! loss can only cause a question. That is why it needs no fsync and no stable hash function.
 
 use std::io;
@@ -10,7 +11,14 @@ use super::digest::RowDigest;
 use super::spelling::hash_value;
 
 const HISTORY_FILE: &str = "import-history-v1";
-const MAX_FILE_COUNT: usize = 1024;
+const MAX_DIGEST_COUNT: usize = 1 << 16;
+
+/// Where an earlier version of a file was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum EarlierVersion {
+    OtherPath,
+    SamePath,
+}
 
 pub(super) struct ImportHistory {
     path: PathBuf,
@@ -28,17 +36,23 @@ impl ImportHistory {
         Ok(Self { path, file_digests })
     }
 
-    pub fn record_file(mut self, rows: &[RowDigest]) -> io::Result<()> {
-        let file_digest = rows.iter().fold(0, add_row).to_be_bytes();
-        self.file_digests.retain(|digest| *digest != file_digest);
-        self.file_digests.push(file_digest);
-        let start_index = self.file_digests.len().saturating_sub(MAX_FILE_COUNT);
+    pub fn record_file(mut self, rows: &[RowDigest], file_path: &Path) -> io::Result<()> {
+        let file_digest = rows.iter().fold(0, add_row);
+        let digests = [file_digest, add_path(file_digest, file_path)].map(u64::to_be_bytes);
+        self.file_digests.retain(|digest| !digests.contains(digest));
+        self.file_digests.extend(digests);
+        let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
         std::fs::write(self.path, self.file_digests[start_index..].as_flattened())
     }
 
-    /// Whether the rows at the ascending `published_indexes` are exactly those of an earlier file,
-    /// or lie in a prefix of `rows` that is an earlier file, whose import was interrupted.
-    pub fn has_earlier_version(&self, rows: &[RowDigest], published_indexes: &[usize]) -> bool {
+    /// Finds an earlier file that has exactly the rows at the ascending `published_indexes`, or that
+    /// is a prefix of `rows` with all of them, and whose import was interrupted.
+    pub fn find_earlier_version(
+        &self,
+        rows: &[RowDigest],
+        published_indexes: &[usize],
+        file_path: &Path,
+    ) -> Option<EarlierVersion> {
         let file_digests = std::collections::HashSet::<_>::from_iter(&self.file_digests);
         let is_known = |digest: u64| file_digests.contains(&digest.to_be_bytes());
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);
@@ -46,11 +60,20 @@ impl ImportHistory {
             *digest = add_row(*digest, row);
             Some(*digest)
         });
-        is_known(published_rows.fold(0, add_row))
-            || published_indexes
-                .last()
-                .is_some_and(|&index| prefix_digests.skip(index).any(is_known))
+        prefix_digests
+            .skip(*published_indexes.last()?)
+            .chain([published_rows.fold(0, add_row)])
+            .filter(|digest| is_known(*digest))
+            .map(|digest| match is_known(add_path(digest, file_path)) {
+                true => EarlierVersion::SamePath,
+                false => EarlierVersion::OtherPath,
+            })
+            .max()
     }
+}
+
+fn add_path(file_digest: u64, file_path: &Path) -> u64 {
+    hash_value((file_digest, file_path))
 }
 
 /// Independent of the order of rows.
@@ -66,11 +89,11 @@ mod tests {
     fn only_extended_and_interrupted_files_have_an_earlier_version() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
         let create_row = |exact| RowDigest {
-            approximate: 0,
             exact,
+            ..RowDigest::default()
         };
         ImportHistory::from_data_directory(directory.path())?
-            .record_file(&[1, 2, 3].map(create_row))?;
+            .record_file(&[1, 2, 3].map(create_row), Path::new("a.csv"))?;
         let history = ImportHistory::from_data_directory(directory.path())?;
         for (rows, published_indexes, expected) in [
             ([3, 4, 1, 2], &[0, 2, 3][..], true),
@@ -78,7 +101,12 @@ mod tests {
             ([1, 2, 3, 4], &[0, 3], false),
             ([1, 2, 4, 5], &[0, 1], false),
         ] {
-            let result = history.has_earlier_version(&rows.map(create_row), published_indexes);
+            let result = history.find_earlier_version(
+                &rows.map(create_row),
+                published_indexes,
+                Path::new("a.csv"),
+            );
+            let expected = expected.then_some(EarlierVersion::SamePath);
             assert_eq!(result, expected, "{rows:?} with {published_indexes:?}");
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! The options of an import.
 
+use std::path::PathBuf;
+
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
@@ -52,9 +54,12 @@ pub struct ImportOptions {
     /// Import the table rows on these lines although they look like headers, units or totals
     #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
     pub keep_lines: Vec<u64>,
-    /// Import a Darwin Core Archive without its extension files
+    /// Import a Darwin Core Archive without the rows of its extension files
     #[arg(long)]
     pub core_only: bool,
+    /// The name of an uploaded file, which tells it from another file with equal rows
+    #[arg(skip)]
+    pub file_name: Option<PathBuf>,
 }
 
 /// The format of an imported file.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufWriter, Seek};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
@@ -10,6 +11,7 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use super::columns::{ColumnError, MAX_COLUMN_COUNT, is_private_column, normalize_name};
 use super::dates::TimestampColumn;
 use super::digest::hash_column_name;
+use super::locations::RowLocations;
 use super::{
     FileSummary, ImportFormat, ImportOptions, PrivateColumns, SOURCE_COLUMN, ValidatedFile,
 };
@@ -23,9 +25,11 @@ const PREVIEW_ROW_COUNT: usize = 5;
 pub(super) struct RowCollector<'a> {
     pub options: &'a ImportOptions,
     pub summary: FileSummary,
+    /// Replaces an absent or blank timestamp cell in the next rows.
+    pub inherited_timestamp: Option<String>,
     entries: BufWriter<File>,
     column_names: HashSet<String>,
-    line_numbers: Vec<u64>,
+    pub locations: RowLocations,
     timestamp_column: TimestampColumn,
     errors: Vec<String>,
 }
@@ -41,8 +45,9 @@ impl<'a> RowCollector<'a> {
             entries: BufWriter::new(
                 tempfile::tempfile().context("cannot create a temporary file in TMPDIR")?,
             ),
+            inherited_timestamp: None,
             column_names: HashSet::new(),
-            line_numbers: Vec::new(),
+            locations: RowLocations::default(),
             timestamp_column: TimestampColumn::new(options)?,
             errors: Vec::new(),
         })
@@ -54,7 +59,7 @@ impl<'a> RowCollector<'a> {
         line_number: u64,
         add_row: impl FnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        match add_row(self).with_context(|| format!("line {line_number}")) {
+        match add_row(self).with_context(|| self.locations.describe_current_line(line_number)) {
             Err(error) if !error.is::<ColumnError>() && !error.is::<std::io::Error>() => {
                 self.errors.push(format!("{error:#}"));
                 ensure!(
@@ -127,9 +132,14 @@ impl<'a> RowCollector<'a> {
             RecordError::PayloadTooLarge(payload.len())
         );
         if let Some(name) = &self.options.timestamp_column {
-            let (name, text) = find_timestamp_cell(cells, name)?;
-            self.timestamp_column
-                .add_cell(line_number, name, text.as_ref())?;
+            let cell = find_timestamp_cell(cells, name).map(|(name, text)| (*name, text.as_ref()));
+            let (name, text) = match &self.inherited_timestamp {
+                Some(text) if !cell.as_ref().is_ok_and(|cell| !cell.1.trim().is_empty()) => {
+                    (name.as_str(), text.as_str())
+                }
+                _ => cell?,
+            };
+            self.timestamp_column.add_cell(line_number, name, text)?;
         }
         if self.summary.first_rows.len() < PREVIEW_ROW_COUNT {
             self.summary.add_preview_row(cells);
@@ -143,7 +153,7 @@ impl<'a> RowCollector<'a> {
             self.column_names.len() <= MAX_COLUMN_COUNT,
             "the file exceeds the maximum of {MAX_COLUMN_COUNT} columns"
         );
-        self.line_numbers.push(line_number);
+        self.locations.add_row(line_number);
         self.add_entry(payload)
     }
 
@@ -158,6 +168,7 @@ impl<'a> RowCollector<'a> {
         mut self,
         read_result: anyhow::Result<()>,
         admission_limit: Timestamp,
+        path: PathBuf,
     ) -> anyhow::Result<ValidatedFile> {
         self.errors
             .extend(read_result.err().map(|error| format!("{error:#}")));
@@ -169,8 +180,8 @@ impl<'a> RowCollector<'a> {
             .position(|&timestamp| timestamp > admission_limit)
         {
             bail!(
-                "line {}: column {:?}: {} is more than 5 minutes in the future. Correct it, or pass --time-zone for local times",
-                self.line_numbers[row_index],
+                "{}: column {:?}: {} is more than 5 minutes in the future. Correct it, or pass --time-zone for local times",
+                self.locations.describe_row(row_index),
                 self.options.timestamp_column.as_deref().unwrap_or_default(),
                 jiff::Timestamp::from_microsecond(timestamps[row_index].0)?
             );
@@ -180,19 +191,20 @@ impl<'a> RowCollector<'a> {
         Ok(ValidatedFile {
             summary: self.summary,
             entries,
+            path,
             columns: self
                 .column_names
                 .iter()
                 .map(|name| hash_column_name(name))
                 .collect(),
-            line_numbers: self.line_numbers,
+            locations: self.locations,
             timestamps,
         })
     }
 }
 
 /// Finds the column `name`, or else the only one that differs from it in case or punctuation.
-fn find_timestamp_cell<'a, T>(
+pub(super) fn find_timestamp_cell<'a, T>(
     cells: &'a [(&'a str, T)],
     name: &str,
 ) -> Result<&'a (&'a str, T), ColumnError> {

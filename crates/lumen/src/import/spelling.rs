@@ -26,7 +26,8 @@ pub(super) enum Notation {
     AmbiguousNumber,
     /// At least 1,000, so it can be another spelling of the two notations above.
     LargeNumber,
-    Other,
+    OtherNumber,
+    Text,
 }
 
 pub(super) fn hash_value(value: impl Hash) -> u64 {
@@ -55,7 +56,10 @@ pub(super) fn hash_approximately(text: &str, column_notation: Option<Notation>) 
         text.nfkc().collect()
     };
     if text.contains(|character: char| character.is_ascii_digit()) {
-        if let Some(number) = parse_number(&text).filter(|number| number.abs() < MAX_EXACT_NUMBER) {
+        if let Some(number) = parse_number(&text).filter(|number| number.is_finite()) {
+            if number.abs() >= MAX_EXACT_NUMBER {
+                return (hash_normalized_text(&text), Notation::OtherNumber);
+            }
             if number.abs() >= 1000.0 {
                 return (
                     hash_large_number(number, column_notation),
@@ -64,7 +68,7 @@ pub(super) fn hash_approximately(text: &str, column_notation: Option<Notation>) 
             }
             let notation = match text.as_bytes() {
                 [.., b',' | b'.', _, _, _] => Notation::AmbiguousNumber,
-                _ => Notation::Other,
+                _ => Notation::OtherNumber,
             };
             return (number.to_bits(), notation);
         }
@@ -72,7 +76,7 @@ pub(super) fn hash_approximately(text: &str, column_notation: Option<Notation>) 
             return (hash_minute(timestamp), Notation::Date);
         }
     }
-    (hash_normalized_text(&text), Notation::Other)
+    (hash_normalized_text(&text), Notation::Text)
 }
 
 fn hash_large_number(number: f64, column_notation: Option<Notation>) -> u64 {
@@ -100,7 +104,7 @@ fn hash_minute(timestamp: Timestamp) -> u64 {
 }
 
 /// A single comma or period is a decimal mark.
-fn parse_number(text: &str) -> Option<f64> {
+pub(super) fn parse_number(text: &str) -> Option<f64> {
     let parse_decimal = |text: &str| {
         text.parse()
             .or_else(|_| text.replace(',', ".").parse())

@@ -415,3 +415,38 @@ fn archive_columns_come_from_the_descriptor() {
     );
     assert_error(&archive[..archive.len() / 2], "", "damaged");
 }
+
+#[test]
+fn extension_rows_are_records_with_the_timestamps_of_their_core_rows() {
+    let descriptor = br#"<archive>
+        <core><files><location>event.csv</location></files><id index="0"/><field index="1" term="date"/></core>
+        <extension rowType="Occurrence" fieldsTerminatedBy=";"><files><location>occurrence.csv</location></files>
+          <coreid index="1"/><field index="0" term="species"/></extension>
+        </archive>"#;
+    let create_events = |occurrences: &[u8]| {
+        create_archive(&[
+            ("meta.xml", descriptor),
+            ("event.csv", b"a,1970-01-01\nb,1970-01-02\n"),
+            ("occurrence.csv", occurrences),
+        ])
+    };
+    let archive = create_events(b"Heron;b\nStork;a\n");
+    let expected = [
+        r#"{"id":"a","date":"1970-01-01"}"#,
+        r#"{"id":"b","date":"1970-01-02"}"#,
+        r#"{"coreid":"b","species":"Heron","rowType":"Occurrence"}"#,
+        r#"{"coreid":"a","species":"Stork","rowType":"Occurrence"}"#,
+    ];
+    assert_payloads(&archive, "", &expected);
+    assert_payloads(&archive, "--core-only", &expected[..2]);
+    let file = validate_content(&archive, "--timestamp-column date").unwrap();
+    assert_eq!(
+        file.timestamps,
+        [0, 1, 1, 0].map(|day| Timestamp(day * 86_400_000_000))
+    );
+    assert_error(
+        create_events(b"Heron;b\nStork;c\n"),
+        "--timestamp-column date",
+        r#"line 2 of "occurrence.csv": column "date""#,
+    );
+}

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::digest::ColumnSet;
 use super::lines::LineReader;
+use super::locations::RowLocations;
 use super::rows::RowCollector;
 use super::submission::read_batch;
 use super::{ImportFormat, ImportOptions, PrivateColumns, archive, json_lines, start_phase, table};
@@ -57,8 +58,10 @@ pub struct ValidatedFile {
     pub summary: FileSummary,
     /// A temporary file with each row's payload, or with the records of a backup.
     pub(super) entries: File,
+    /// Tells the file from another one with equal rows.
+    pub(super) path: PathBuf,
     pub(super) columns: ColumnSet,
-    pub(super) line_numbers: Vec<u64>,
+    pub(super) locations: RowLocations,
     /// Empty without a timestamp column.
     pub(super) timestamps: Vec<Timestamp>,
 }
@@ -114,7 +117,11 @@ pub fn validate_file(
         ImportFormat::Jsonl => json_lines::read_json_lines(&input, &mut collector),
         ImportFormat::Records => read_backup(&input, admission_limit, &mut collector),
     };
-    collector.finish_validation(read_result, admission_limit)
+    let path = options
+        .file_name
+        .clone()
+        .or_else(|| path.canonicalize().ok());
+    collector.finish_validation(read_result, admission_limit, path.unwrap_or_default())
 }
 
 pub(super) fn check_file_size(file_bytes: u64) -> anyhow::Result<()> {

@@ -98,7 +98,15 @@ async fn changed_files_publish_only_their_new_rows() -> Result<()> {
     );
     cluster.peers[4].restart().await?;
     cluster.wait_until_complete(TIMEOUT).await?;
-    assert_eq!(import_content(&cluster, 4, extended, &[]), 0);
+    assert_failure(
+        &mut build_import(&cluster, 4, extended, &[]),
+        1,
+        "(such rows: 4)",
+    );
+    assert_eq!(
+        import_content(&cluster, 4, extended, &["--skip-equal-rows"]),
+        0
+    );
     assert_eq!(import_content(&cluster, 3, extended, &[]), 4);
     assert_eq!(
         export_lines(
@@ -147,6 +155,72 @@ async fn equal_row_in_another_file_is_not_skipped_silently() -> Result<()> {
     let expected = json!({"species": "Heron", "count": "1", "import_source": "Tuesday"});
     assert!(lines.iter().any(|line| line["payload"] == expected));
     assert_eq!(lines.len(), 6);
+    Ok(())
+}
+
+#[tokio::test]
+async fn separate_file_with_only_published_rows_is_not_skipped_silently() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let directory = tempfile::tempdir()?;
+    let build_file_import = |name: &str, content: &str| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, content).unwrap();
+        let mut command = cluster.build_command(0, &["import"]);
+        command.arg(path);
+        command
+    };
+    let undated = "species,count\nHeron,1\nStork,2\n";
+    let dated = "species,date\nHeron,2024-01-31\nStork,2024-01-31\nSwan,2024-01-31\n";
+    for (name, content, expected) in [
+        ("monday.csv", undated, 2),
+        ("monday.csv", undated, 0),
+        ("dated.csv", dated, 3),
+        ("renamed.csv", dated, 0),
+    ] {
+        assert_eq!(
+            get_json(&mut build_file_import(name, content))["new_count"],
+            expected
+        );
+    }
+    for (content, expected) in [
+        ("species,count\nHeron,1\n", "not an earlier file"),
+        (undated, "another path"),
+        (&format!("{undated}Swan,4\n"), "another path"),
+    ] {
+        assert_failure(&mut build_file_import("tuesday.csv", content), 1, expected);
+    }
+    let mut command = build_file_import("tuesday.csv", undated);
+    assert_eq!(
+        get_json(command.args(["--source", "Tuesday"]))["new_count"],
+        2
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn rounded_numbers_do_not_make_rows_new() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let tables = [
+        "species;latitude;tag\nHeron;51.123456789;7\nHeron;51.200000004;8\nSwan;4.125;123456789012345\n",
+        "tag;species;latitude\n7;Heron;51,12345679\n8;Heron;51,2\n1,23457E+14;Swan;4,13\n",
+    ];
+    for index in 0..2 {
+        assert_eq!(import_content(&cluster, index, tables[index], &[]), 3);
+        assert_failure(
+            &mut build_import(&cluster, index, tables[1 - index], &[]),
+            1,
+            "(such rows: 3). Pass --similar-rows",
+        );
+    }
+    let extended = format!("{}7;Heron;51,12345678\n", tables[1]);
+    assert_eq!(
+        import_content(&cluster, 0, &extended, &["--similar-rows", "skip"]),
+        1
+    );
+    assert_eq!(
+        import_content(&cluster, 0, "species;latitude;tag\nHeron;51.13;7\n", &[]),
+        1
+    );
     Ok(())
 }
 
