@@ -195,7 +195,8 @@ impl Network {
         Some(connection.transport.get_round_trip_time())
     }
 
-    /// Reports the duration of a small request that its receiver answers from memory.
+    /// Reports the duration of a small request on a stream that its receiver answers from memory.
+    /// Exchanges measure their own round trips.
     pub fn record_response_time(&self, response_time: Duration) {
         self.state.queuing_delay.lock().add_sample(response_time);
     }
@@ -262,7 +263,7 @@ pub(crate) struct NetworkState {
     pub rate_limits: RateLimits,
     pub pool: Mutex<Pool>,
     pub exchanges: Arc<Exchanges>,
-    queuing_delay: Mutex<QueuingDelayEstimator>,
+    pub queuing_delay: Mutex<QueuingDelayEstimator>,
     /// `None` once the network is closed. Boxing keeps the empty queue small.
     pub incoming_sender: Mutex<Option<mpsc::Sender<Box<Stream>>>>,
 }

@@ -12,22 +12,27 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use lumen_core::PeerId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use self::packet::{Body, Packet, Reply, Token};
+use self::packet::{Body, Packet, Reply, RequesterClock, Token};
 use self::paths::PathTable;
-use self::responder::IncomingExchanges;
+use self::responder::{IncomingExchanges, Origin};
 use crate::network::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
+
+/// A longer round trip means that one side was suspended.
+const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 
 /// The exchanges of one network, in both roles.
 pub(crate) struct Exchanges {
     socket: Arc<dyn DatagramSocket>,
     secret: NetworkSecret,
     local_id: PeerId,
+    clock: RequesterClock,
     token_key: [u8; 32],
     token_count: AtomicU64,
     paths: Mutex<PathTable>,
@@ -48,6 +53,7 @@ impl Exchanges {
             socket,
             secret,
             local_id,
+            clock: RequesterClock::from_reading(0),
             token_count: AtomicU64::new(0),
             paths: Mutex::default(),
             outgoing: Mutex::default(),
@@ -106,14 +112,19 @@ impl Exchanges {
             remote_id,
             exchange_id: packet.exchange_id,
         };
+        let origin = Origin {
+            source,
+            clock: RequesterClock::from_reading(packet.clock_ms),
+        };
         match packet.body {
             Body::Request {
                 service,
                 expects_response,
                 fragment,
-            } => self.handle_request(network, key, source, service, expects_response, fragment),
-            Body::Resume { token, missing } => self.resume_response(key, source, token, missing),
+            } => self.handle_request(network, key, origin, service, expects_response, fragment),
+            Body::Resume { token, missing } => self.resume_response(key, origin, token, missing),
             Body::Reply(reply) => {
+                self.record_round_trip(network, &remote_id, packet.clock_ms);
                 if let Some(sender) = self.outgoing.lock().get(&key) {
                     sender.try_send((source, reply)).ok();
                 }
@@ -121,11 +132,25 @@ impl Exchanges {
         }
     }
 
-    fn send_packet(&self, key: ExchangeKey, destination: SocketAddr, body: Body) {
+    fn record_round_trip(&self, network: &NetworkState, remote_id: &PeerId, echoed_ms: u32) {
+        let time = Duration::from_millis(self.clock.get_time_ms().wrapping_sub(echoed_ms).into());
+        if time <= MAX_ROUND_TRIP_TIME && self.paths.lock().record_round_trip(remote_id, time) {
+            network.queuing_delay.lock().add_sample(time);
+        }
+    }
+
+    fn send_packet(
+        &self,
+        key: ExchangeKey,
+        destination: SocketAddr,
+        clock: RequesterClock,
+        body: Body,
+    ) {
         let packet = Packet {
             proof: self.compute_proof(&self.local_id, &key.remote_id),
             exchange_id: key.exchange_id,
             body,
+            clock_ms: clock.get_time_ms(),
         };
         self.socket.send_datagram(Datagram {
             remote_id: key.remote_id,

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::Service;
 
 /// With [`PACKET_OVERHEAD_BYTES`], a fragment fits a WireGuard or PPPoE path.
 pub(super) const FRAGMENT_BYTES: usize = 1280;
 /// An upper bound on what encryption and [`Packet`] add to a fragment.
-pub(super) const PACKET_OVERHEAD_BYTES: usize = 100;
+pub(super) const PACKET_OVERHEAD_BYTES: usize = 104;
 pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
 /// Half of QUIC's initial congestion window.
 pub(super) const MAX_RESPONSE_FRAGMENTS: usize = FragmentSet::BITS as usize;
@@ -28,6 +29,10 @@ pub(super) struct Packet {
     /// Chosen by the requester.
     pub exchange_id: Token,
     pub body: Body,
+    /// The requester's clock. A responder returns that of the packet that it answers plus the time
+    /// since its arrival, so that every reply measures a round trip, however late it is.
+    #[serde(with = "postcard::fixint::le")]
+    pub clock_ms: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,6 +73,27 @@ pub(super) struct Fragment {
     pub index: u8,
     pub count: u8,
     pub data: Bytes,
+}
+
+/// The requester's monotonic clock in milliseconds, modulo 2^32.
+#[derive(Clone, Copy)]
+pub(super) struct RequesterClock {
+    reading_ms: u32,
+    read_at: Instant,
+}
+
+impl RequesterClock {
+    pub fn from_reading(reading_ms: u32) -> Self {
+        let read_at = Instant::now();
+        Self {
+            reading_ms,
+            read_at,
+        }
+    }
+
+    pub fn get_time_ms(self) -> u32 {
+        (self.reading_ms).wrapping_add(self.read_at.elapsed().as_millis() as u32)
+    }
 }
 
 pub(super) fn split_message(message: &Bytes) -> impl Iterator<Item = Fragment> {

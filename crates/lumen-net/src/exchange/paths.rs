@@ -13,6 +13,7 @@ use crate::PeerAddress;
 const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
 /// How long streams replace datagrams to a peer that answered only on a stream.
 const BLOCKED_LIFETIME: Duration = Duration::from_secs(600);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PATHS: usize = 4096;
 /// After a blocked path, streams start at once until this many new peers have answered in datagrams.
 const CONFIRMATION_COUNT: u8 = 8;
@@ -22,8 +23,9 @@ enum Path {
     /// A datagram arrived from `source`.
     Open {
         source: SocketAddr,
-        /// A moving average that starts at zero.
-        response_time: Duration,
+        /// The latest sample, or zero.
+        round_trip_time: Duration,
+        next_sample_at: Instant,
     },
     Blocked,
 }
@@ -54,20 +56,41 @@ impl PathTable {
     }
 
     pub fn record_arrival(&mut self, peer_id: PeerId, source: SocketAddr, is_reply: bool) {
-        if is_reply && self.get_source(&peer_id).is_none() {
-            self.remaining_confirmation_count = self.remaining_confirmation_count.saturating_sub(1);
+        if let Some((Path::Open { source: latest, .. }, expires_at)) = self.paths.get_mut(&peer_id)
+        {
+            (*latest, *expires_at) = (source, Instant::now() + SOURCE_LIFETIME);
+            return;
         }
+        self.remaining_confirmation_count =
+            (self.remaining_confirmation_count).saturating_sub(is_reply.into());
         let path = Path::Open {
             source,
-            response_time: self.get_response_time(&peer_id),
+            round_trip_time: Duration::ZERO,
+            next_sample_at: Instant::now(),
         };
         self.insert_path(peer_id, path, SOURCE_LIFETIME);
     }
 
-    pub fn record_response_time(&mut self, peer_id: &PeerId, sample: Duration) {
-        if let Some((Path::Open { response_time, .. }, _)) = self.paths.get_mut(peer_id) {
-            *response_time = (*response_time + sample) / 2;
+    /// Returns whether `sample` counts toward the queuing delay, which a burst of replies from one
+    /// slow peer must not dominate.
+    pub fn record_round_trip(&mut self, peer_id: &PeerId, sample: Duration) -> bool {
+        let Some((
+            Path::Open {
+                round_trip_time,
+                next_sample_at,
+                ..
+            },
+            _,
+        )) = self.paths.get_mut(peer_id)
+        else {
+            return false;
+        };
+        *round_trip_time = sample;
+        let is_due = Instant::now() >= *next_sample_at;
+        if is_due {
+            *next_sample_at = Instant::now() + MIN_SAMPLE_INTERVAL;
         }
+        is_due
     }
 
     pub fn mark_blocked(&mut self, peer_id: PeerId) {
@@ -88,9 +111,11 @@ impl PathTable {
         }
     }
 
-    pub fn get_response_time(&self, peer_id: &PeerId) -> Duration {
+    pub fn get_round_trip_time(&self, peer_id: &PeerId) -> Duration {
         match self.get_path(peer_id) {
-            Some(Path::Open { response_time, .. }) => *response_time,
+            Some(Path::Open {
+                round_trip_time, ..
+            }) => *round_trip_time,
             _ => Duration::ZERO,
         }
     }

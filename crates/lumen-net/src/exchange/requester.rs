@@ -19,7 +19,7 @@ use crate::rate_limit::Throttle;
 use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service};
 
 const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
-const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_millis(1600);
+const MAX_BACKOFF_FACTOR: u32 = 8;
 /// A peer that is silent at this retransmission may have a firewall that admits only QUIC.
 const FALLBACK_RETRANSMISSION_COUNT: u32 = 3;
 /// Beyond this, padding would cost more datagrams than asking for the rest of the response.
@@ -119,7 +119,7 @@ impl<'a> Request<'a> {
                     expects_response: self.expects_response,
                     fragment,
                 };
-                exchanges.send_packet(self.key, destination, body);
+                exchanges.send_packet(self.key, destination, exchanges.clock, body);
             }
         }
     }
@@ -139,11 +139,13 @@ impl<'a> Request<'a> {
         let (exchanges, peer_id) = (&*self.network.exchanges, self.key.remote_id);
         let mut registration = Registration::new(exchanges, self.key);
         self.send_under_limit().await?;
-        let sent_at = Instant::now();
-        let response_time = exchanges.paths.lock().get_response_time(&peer_id);
-        let mut delay = (3 * response_time.max(self.network.get_queuing_delay()))
-            .clamp(MIN_RETRANSMISSION_DELAY, MAX_RETRANSMISSION_DELAY);
-        let mut timer = pin!(sleep(delay));
+        let compute_delay = |retransmission_count: u32| {
+            let round_trip_time = exchanges.paths.lock().get_round_trip_time(&peer_id);
+            let backoff =
+                MIN_RETRANSMISSION_DELAY * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
+            backoff.max(2 * round_trip_time) + 2 * self.network.get_queuing_delay()
+        };
+        let mut timer = pin!(sleep(compute_delay(0)));
         let mut retransmission_count = 0;
         let mut stream_request = pin!(stream_request);
         let mut has_reply = false;
@@ -152,7 +154,12 @@ impl<'a> Request<'a> {
         let mut reassembly = Reassembly::default();
         let mut response_origin = None;
         let request_fragments = |(source, token), missing| {
-            exchanges.send_packet(self.key, source, Body::Resume { token, missing });
+            exchanges.send_packet(
+                self.key,
+                source,
+                exchanges.clock,
+                Body::Resume { token, missing },
+            );
         };
         loop {
             let (source, reply) = tokio::select! {
@@ -177,8 +184,7 @@ impl<'a> Request<'a> {
                     uses_stream |= retransmission_count >= FALLBACK_RETRANSMISSION_COUNT
                         && self.network.get_queuing_delay().is_zero()
                         && (response_origin.is_some() || (!has_reply && self.should_try_stream()));
-                    delay = MAX_RETRANSMISSION_DELAY.min(retransmission_count * delay);
-                    timer.as_mut().reset(Instant::now() + delay);
+                    timer.as_mut().reset(Instant::now() + compute_delay(retransmission_count));
                     continue;
                 }
             };
@@ -199,7 +205,6 @@ impl<'a> Request<'a> {
                 continue;
             }
             if let Some(message) = reassembly.insert_fragment(fragment, MAX_RESPONSE_FRAGMENTS) {
-                (exchanges.paths.lock()).record_response_time(&peer_id, sent_at.elapsed());
                 let throttle = Throttle::new(&self.network.rate_limits.download, self.service);
                 throttle.charge_bytes(message.len()).await;
                 return Ok(postcard::from_bytes_exact(&message)?);
@@ -211,7 +216,9 @@ impl<'a> Request<'a> {
                     request_fragments((source, token), withheld);
                 }
                 retransmission_count = 0;
-                timer.as_mut().reset(Instant::now() + delay);
+                timer
+                    .as_mut()
+                    .reset(Instant::now() + compute_delay(retransmission_count));
             }
         }
     }

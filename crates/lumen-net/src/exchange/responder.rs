@@ -15,7 +15,8 @@ use tokio::time::Instant;
 
 use super::packet::{
     AMPLIFICATION_FACTOR, Body, FRAGMENT_BYTES, Fragment, FragmentSet, MAX_REQUEST_FRAGMENTS,
-    MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, Token, compute_wire_bytes, split_message,
+    MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, RequesterClock, Token, compute_wire_bytes,
+    split_message,
 };
 use super::{ExchangeKey, Exchanges};
 use crate::network::NetworkState;
@@ -30,6 +31,13 @@ const MAX_HANDLERS: usize = 1024;
 /// A peer's handlers are limited to this fraction of the unused ones, so that a peer with many is
 /// refused long before one with few.
 const HANDLER_SHARE_DIVISOR: usize = 8;
+
+/// Where and when a packet that is to be answered came from.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub source: SocketAddr,
+    pub clock: RequesterClock,
+}
 
 struct Response {
     token: Token,
@@ -180,14 +188,14 @@ impl AsRef<[u8]> for RequestBuffer {
 struct ResponseWriter {
     permit: Arc<HandlerPermit>,
     /// `None` for a notification, and after the response.
-    destination: Option<SocketAddr>,
+    origin: Option<Origin>,
     message: Vec<u8>,
 }
 
 impl ResponseWriter {
     fn finish_exchange(&mut self, phase: Phase) {
-        if let Some(destination) = self.destination.take() {
-            (self.permit.exchanges).finish_exchange(self.permit.key, destination, phase);
+        if let Some(origin) = self.origin.take() {
+            (self.permit.exchanges).finish_exchange(self.permit.key, origin, phase);
         }
     }
 }
@@ -202,7 +210,7 @@ impl AsyncWrite for ResponseWriter {
             self.finish_exchange(Phase::Replying(Reply::StreamRequired));
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        if self.destination.is_some() {
+        if self.origin.is_some() {
             self.message.extend_from_slice(bytes);
             if find_frame_end(&self.message).is_some() {
                 let response = Response {
@@ -244,7 +252,7 @@ impl Exchanges {
         self: &Arc<Self>,
         network: &NetworkState,
         key: ExchangeKey,
-        source: SocketAddr,
+        origin: Origin,
         service: Service,
         expects_response: bool,
         fragment: Fragment,
@@ -253,8 +261,8 @@ impl Exchanges {
         let message = self
             .incoming
             .lock()
-            .update_exchange(key, source, |exchange| {
-                if exchange.source != source {
+            .update_exchange(key, origin.source, |exchange| {
+                if exchange.source != origin.source {
                     return None;
                 }
                 exchange.allowance_bytes +=
@@ -270,17 +278,17 @@ impl Exchanges {
                 exchange.phase = Phase::Replying(Reply::Pending);
                 Some(message)
             });
-        self.send_replies(key, source, replies);
+        self.send_replies(key, origin, replies);
         let Some(message) = message else { return };
         let Some(permit) = HandlerPermit::acquire(self, key) else {
             if expects_response {
-                self.finish_exchange(key, source, Phase::Replying(Reply::Closed));
+                self.finish_exchange(key, origin, Phase::Replying(Reply::Closed));
             }
             return;
         };
         let writer = ResponseWriter {
             permit: permit.clone(),
-            destination: expects_response.then_some(source),
+            origin: expects_response.then_some(origin),
             message: Vec::new(),
         };
         let reader = Cursor::new(RequestBuffer {
@@ -304,7 +312,7 @@ impl Exchanges {
     pub(super) fn resume_response(
         &self,
         key: ExchangeKey,
-        source: SocketAddr,
+        origin: Origin,
         token: Token,
         missing: FragmentSet,
     ) {
@@ -313,7 +321,7 @@ impl Exchanges {
                 phase: Phase::Responding(response),
                 source: request_source,
                 ..
-            }) if response.token == token && *request_source == source => {
+            }) if response.token == token && *request_source == origin.source => {
                 split_message(&response.message)
                     .filter(|fragment| missing >> fragment.index & 1 == 1)
                     .map(|fragment| Reply::Response {
@@ -325,23 +333,23 @@ impl Exchanges {
             }
             _ => vec![Reply::StreamRequired],
         };
-        self.send_replies(key, source, replies);
+        self.send_replies(key, origin, replies);
     }
 
-    fn finish_exchange(&self, key: ExchangeKey, destination: SocketAddr, phase: Phase) {
+    fn finish_exchange(&self, key: ExchangeKey, origin: Origin, phase: Phase) {
         let replies = self
             .incoming
             .lock()
-            .update_exchange(key, destination, |exchange| {
-                (exchange.source, exchange.phase) = (destination, phase);
+            .update_exchange(key, origin.source, |exchange| {
+                (exchange.source, exchange.phase) = (origin.source, phase);
                 exchange.take_replies()
             });
-        self.send_replies(key, destination, replies);
+        self.send_replies(key, origin, replies);
     }
 
-    fn send_replies(&self, key: ExchangeKey, destination: SocketAddr, replies: Vec<Reply>) {
+    fn send_replies(&self, key: ExchangeKey, origin: Origin, replies: Vec<Reply>) {
         for reply in replies {
-            self.send_packet(key, destination, Body::Reply(reply));
+            self.send_packet(key, origin.source, origin.clock, Body::Reply(reply));
         }
     }
 }

@@ -59,8 +59,10 @@ impl Membership {
             }
             state.last_message_at = state.now;
         });
-        if !needs_dial {
+        if !needs_dial && !self.network.has_datagram_path(address) {
             self.network.record_response_time(sent_at.elapsed());
+        }
+        if !needs_dial {
             let mut average = self.round_trip_time.lock();
             *average = (*average * 7 + sent_at.elapsed()) / 8;
         }
