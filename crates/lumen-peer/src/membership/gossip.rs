@@ -5,41 +5,41 @@ use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, Service};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Membership;
 use super::client::is_remote_failure;
 use super::message::{Entry, Reply, Request, create_unexpected_reply_error};
+use super::pacing::Pacer;
 use super::record::{Fingerprint, create_connected_address, truncate_address};
 use super::state::{Source, State};
 use super::view::Liveness;
 
 /// The longest time between two runs of the maintenance loop.
 const TICK_INTERVAL: Duration = Duration::from_secs(2);
-/// The delay between a change and the run that sends it, together with later changes. It grows with
-/// each such run and decays between them, so only a burst of changes is slowed.
-const MIN_COALESCING_DELAY: Duration = Duration::from_millis(25);
-const MAX_COALESCING_DELAY: Duration = Duration::from_millis(500);
-const COALESCING_GROWTH_FACTOR: f64 = 1.5;
-const COALESCING_HALF_LIFE: Duration = Duration::from_secs(2);
-/// The bound on the extra coalescing delay of a saturated peer, which is twice its queuing delay.
-const MAX_SATURATION_DELAY: Duration = Duration::from_secs(3);
+/// The shortest delay between a change and the run that sends it, together with later changes.
+const COALESCING_DELAY: Duration = Duration::from_millis(50);
+/// A heartbeat and its response, and during a burst of changes also a comparison.
+const DATAGRAMS_PER_HEARTBEAT: usize = 4;
+const ENTRIES_PER_DATAGRAM: usize = 8;
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Bounds how long a stalled link delays the comparisons with the others.
+const COMPARISON_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Applies timeouts, follows the own address, and starts the heartbeats and pushes that are due.
 pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let executor = &membership.environment.executor;
-    let mut coalescing_delay = MIN_COALESCING_DELAY;
+    let mut pacer = Pacer::new();
+    let mut pacing_delay = Duration::ZERO;
     loop {
         let address = truncate_address(membership.network.transport().get_local_address());
         let queuing_delay = membership.network.get_queuing_delay();
-        let saturation_delay = MAX_SATURATION_DELAY.min(2 * queuing_delay);
         let (heartbeat_ids, pushes) = membership.update_state(|state| {
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
-            state.view.saturation_delay = saturation_delay;
+            state.view.hop_delay = pacing_delay + queuing_delay;
             state.expire_timers();
             state
                 .links
@@ -49,24 +49,22 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                 state.links.start_pushes(),
             )
         });
+        let push_sizes = pushes
+            .iter()
+            .map(|(_, subject_ids)| subject_ids.len().div_ceil(ENTRIES_PER_DATAGRAM));
+        let datagram_count =
+            heartbeat_ids.len() * DATAGRAMS_PER_HEARTBEAT + push_sizes.sum::<usize>();
         for peer_id in heartbeat_ids {
             executor.spawn_detached(probe_link(membership.clone(), peer_id));
         }
         for (link_id, subject_ids) in pushes {
             executor.spawn_detached(push_to_link(membership.clone(), link_id, subject_ids));
         }
-        let idle_since = Instant::now();
+        pacing_delay = pacer.charge_datagrams(datagram_count, queuing_delay);
+        let resume_at = Instant::now() + pacing_delay;
         let signal = timeout(TICK_INTERVAL, membership.maintenance_signal.notified()).await;
-        let decay = idle_since
-            .elapsed()
-            .div_duration_f64(COALESCING_HALF_LIFE)
-            .exp2();
-        coalescing_delay = coalescing_delay
-            .div_f64(decay)
-            .clamp(MIN_COALESCING_DELAY, MAX_COALESCING_DELAY);
         if signal.is_ok() {
-            sleep(coalescing_delay + saturation_delay).await;
-            coalescing_delay = coalescing_delay.mul_f64(COALESCING_GROWTH_FACTOR);
+            sleep_until(resume_at.max(Instant::now() + COALESCING_DELAY)).await;
         }
     }
 }
@@ -149,6 +147,7 @@ async fn compare_views(
     address: &PeerAddress,
     remote_range: AddressRange,
 ) -> Result<(), NetError> {
+    let _guard = timeout(COMPARISON_WAIT_TIMEOUT, membership.comparison_lock.lock()).await;
     let request = membership.update_state(|state| Request::Compare {
         known_range: state.view.known_range(),
         fingerprints: state

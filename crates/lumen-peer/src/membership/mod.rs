@@ -16,6 +16,7 @@ mod merge;
 mod merge_detector;
 mod message;
 mod network_time;
+mod pacing;
 mod partition;
 mod persistence;
 mod record;
@@ -113,6 +114,8 @@ pub struct Membership {
     neighborhood: watch::Sender<Arc<Neighborhood>>,
     cache: Mutex<HolderCache>,
     search_permits: Semaphore,
+    /// Concurrent comparisons of views would fetch the same entries.
+    comparison_lock: tokio::sync::Mutex<()>,
     /// A moving average over requests on open connections, the remote processing time included.
     round_trip_time: Mutex<Duration>,
     /// Wakes the maintenance loop.
@@ -181,6 +184,7 @@ impl Membership {
             state: Mutex::new(state),
             cache: Mutex::default(),
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            comparison_lock: Default::default(),
             round_trip_time: Mutex::new(INITIAL_ROUND_TRIP_TIME),
             maintenance_signal: Notify::new(),
             request_signal: Notify::new(),
