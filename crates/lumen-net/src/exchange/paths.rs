@@ -14,6 +14,10 @@ const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
 /// How long streams replace datagrams to a peer that answered only on a stream.
 const BLOCKED_LIFETIME: Duration = Duration::from_secs(600);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// While no path is known to be blocked, a silent peer is almost certainly offline. Only this many
+/// are then dialed in [`DIAL_PERIOD`], which bounds the cost of a mass failure.
+const MAX_SPECULATIVE_DIALS: usize = 4;
+const DIAL_PERIOD: Duration = Duration::from_secs(30);
 const MAX_PATHS: usize = 4096;
 /// After a blocked path, streams start at once until this many new peers have answered in datagrams.
 const CONFIRMATION_COUNT: u8 = 8;
@@ -36,6 +40,8 @@ pub(super) struct PathTable {
     paths: BTreeMap<PeerId, (Path, Instant)>,
     /// How many new peers must still answer in datagrams until blocking counts as unlikely.
     remaining_confirmation_count: u8,
+    /// When each recent dial to a silent peer started.
+    dial_times: Vec<Instant>,
 }
 
 impl PathTable {
@@ -101,6 +107,18 @@ impl PathTable {
     /// Whether a new peer is likely enough to be blocked that a stream should start at once.
     pub fn is_blocking_likely(&self) -> bool {
         self.remaining_confirmation_count > 0
+    }
+
+    /// Returns whether a peer that does not answer datagrams may be dialed, and counts that dial.
+    pub fn try_start_dial(&mut self) -> bool {
+        self.dial_times.retain(|time| time.elapsed() < DIAL_PERIOD);
+        let is_within_limit = self.dial_times.len() < MAX_SPECULATIVE_DIALS;
+        self.dial_times.extend(is_within_limit.then(Instant::now));
+        is_within_limit
+            || self
+                .paths
+                .values()
+                .any(|(path, _)| matches!(path, Path::Blocked))
     }
 
     /// The address from which a datagram of `peer_id` recently arrived.

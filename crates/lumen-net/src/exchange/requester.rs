@@ -128,7 +128,9 @@ impl<'a> Request<'a> {
     /// datagram is more likely offline, which is not worth a dial.
     fn should_try_stream(&self) -> bool {
         let (network, peer_id) = (self.network, &self.key.remote_id);
-        network.is_connected(peer_id) || !network.exchanges.is_recent_sender(peer_id)
+        network.is_connected(peer_id)
+            || (!network.exchanges.is_recent_sender(peer_id)
+                && network.exchanges.paths.lock().try_start_dial())
     }
 
     /// Returns the response frame, from datagrams or else from `stream_request`.
@@ -181,7 +183,7 @@ impl<'a> Request<'a> {
                     }
                     retransmission_count += 1;
                     // A response that stays incomplete may exceed the path's MTU.
-                    uses_stream |= retransmission_count >= FALLBACK_RETRANSMISSION_COUNT
+                    uses_stream |= !uses_stream && retransmission_count >= FALLBACK_RETRANSMISSION_COUNT
                         && self.network.get_queuing_delay().is_zero()
                         && (response_origin.is_some() || (!has_reply && self.should_try_stream()));
                     timer.as_mut().reset(Instant::now() + compute_delay(retransmission_count));
