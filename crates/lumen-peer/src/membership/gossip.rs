@@ -35,25 +35,31 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     loop {
         let address = truncate_address(membership.network.transport().get_local_address());
         let queuing_delay = membership.network.get_queuing_delay();
-        let (heartbeat_ids, pushes) = membership.update_state(|state| {
+        let (heartbeat_ids, pushes, deselected_ids) = membership.update_state(|state| {
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
             state.view.hop_delay = pacing_delay + queuing_delay;
             state.expire_timers();
-            state
-                .links
-                .select_links(state.own.position, &state.view, state.now);
+            // A link that is about to be dropped still gets what its comparison found.
+            let pushes = state.links.start_pushes();
+            let deselected_ids =
+                (state.links).select_links(state.own.position, &state.view, state.now);
             (
                 state.links.start_heartbeats(state.now),
-                state.links.start_pushes(),
+                pushes,
+                deselected_ids,
             )
         });
         let push_sizes = pushes
             .iter()
             .map(|(_, subject_ids)| subject_ids.len().div_ceil(ENTRIES_PER_DATAGRAM));
-        let datagram_count =
-            heartbeat_ids.len() * DATAGRAMS_PER_HEARTBEAT + push_sizes.sum::<usize>();
+        let datagram_count = heartbeat_ids.len() * DATAGRAMS_PER_HEARTBEAT
+            + push_sizes.sum::<usize>()
+            + deselected_ids.len();
+        for peer_id in deselected_ids {
+            executor.spawn_detached(cancel_subscription(membership.clone(), peer_id));
+        }
         for peer_id in heartbeat_ids {
             executor.spawn_detached(probe_link(membership.clone(), peer_id));
         }
@@ -136,7 +142,7 @@ async fn send_heartbeat(
     Ok(membership.update_state(|state| {
         state
             .links
-            .record_heartbeat(address.peer_id, response.known_range, state.now);
+            .record_response(address.peer_id, response.known_range, state.now);
         (digest != compute_digest(state, response.known_range)).then_some(response.known_range)
     }))
 }
@@ -177,6 +183,16 @@ async fn compare_views(
         }
         Ok(())
     })
+}
+
+/// If this message is lost, the subscription expires.
+async fn cancel_subscription(membership: Arc<Membership>, peer_id: PeerId) {
+    let address = membership.update_state(|state| get_link_address(state, peer_id));
+    if !membership.needs_dial(&address) {
+        let _ = (membership.network)
+            .send_notification(&address, Service::Membership, &Request::Unsubscribe)
+            .await;
+    }
 }
 
 /// Sends the entries of `subject_ids` to a link. A lost push is repaired after the next heartbeat.

@@ -34,6 +34,8 @@ struct Link {
     /// The remote known range; `None` before the first heartbeat.
     known_range: Option<AddressRange>,
     heard_at: Option<Instant>,
+    /// When the remote side last asked for pushes.
+    subscribed_at: Option<Instant>,
     /// `None` if a heartbeat is due at once.
     heartbeat_sent_at: Option<Instant>,
     is_probe_requested: bool,
@@ -71,8 +73,14 @@ impl Links {
         self.has_pending_work = true;
     }
 
-    /// Chooses the links for the current view, and drops expired subscribers.
-    pub fn select_links(&mut self, own_position: Address, view: &View, now: Instant) {
+    /// Chooses the links for the current view, and drops expired subscribers. Returns the peers
+    /// whose pushes this one no longer needs.
+    pub fn select_links(
+        &mut self,
+        own_position: Address,
+        view: &View,
+        now: Instant,
+    ) -> Vec<PeerId> {
         for link in self.links.values_mut() {
             link.heartbeat_interval = None;
         }
@@ -82,12 +90,23 @@ impl Links {
             members.retain(|member| member.is_online());
             self.select_shortcuts(own_position, side, view.known_range(), &members);
         }
-        self.links.retain(|_, link| {
-            link.heartbeat_interval.is_some()
+        let mut deselected_ids = Vec::new();
+        self.links.retain(|peer_id, link| {
+            let is_needed = link.heartbeat_interval.is_some()
                 || link.is_probe_requested
-                || link.is_heartbeat_running
-                || link.was_heard_within(SUBSCRIPTION_LIFETIME, now)
+                || link.is_heartbeat_running;
+            if !is_needed
+                && link.heartbeat_sent_at.take().is_some()
+                && link.was_heard_within(SUBSCRIPTION_LIFETIME, now)
+            {
+                deselected_ids.push(*peer_id);
+            }
+            is_needed
+                || link
+                    .subscribed_at
+                    .is_some_and(|time| now - time < SUBSCRIPTION_LIFETIME)
         });
+        deselected_ids
     }
 
     fn select_link(&mut self, member: &Member, interval: Duration) -> &Link {
@@ -155,12 +174,25 @@ impl Links {
         }
     }
 
-    /// Records a heartbeat from `peer_id`, or its response to one, and subscribes it to pushes.
+    /// Records a heartbeat from `peer_id`, and subscribes it to pushes.
     pub fn record_heartbeat(&mut self, peer_id: PeerId, known_range: AddressRange, now: Instant) {
         if self.links.len() < MAX_LINKS || self.links.contains_key(&peer_id) {
-            let link = self.links.entry(peer_id).or_default();
+            self.links.entry(peer_id).or_default().subscribed_at = Some(now);
+            self.record_response(peer_id, known_range, now);
+        }
+    }
+
+    /// Records the response of `peer_id` to a heartbeat.
+    pub fn record_response(&mut self, peer_id: PeerId, known_range: AddressRange, now: Instant) {
+        if let Some(link) = self.links.get_mut(&peer_id) {
             link.known_range = Some(known_range);
             link.heard_at = Some(now);
+        }
+    }
+
+    pub fn cancel_subscription(&mut self, peer_id: PeerId) {
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            link.subscribed_at = None;
         }
     }
 

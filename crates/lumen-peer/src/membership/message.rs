@@ -74,6 +74,8 @@ pub(super) enum Request {
     Query(Query),
     /// Asks for contacts spread over a range. Answered by [`Reply::Sample`].
     Sample(AddressRange),
+    /// Ends the subscription of an earlier heartbeat. Not answered.
+    Unsubscribe,
 }
 
 impl Request {
@@ -81,7 +83,7 @@ impl Request {
     /// own `known_length`.
     pub fn estimate_response_bytes(&self, responder_id: PeerId, known_length: u64) -> usize {
         match self {
-            Self::Ping | Self::Heartbeat { .. } | Self::Push(_) => 0,
+            Self::Ping | Self::Heartbeat { .. } | Self::Push(_) | Self::Unsubscribe => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
             Self::Sample(_) => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {

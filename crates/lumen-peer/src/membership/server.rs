@@ -48,6 +48,10 @@ pub(super) fn handle_request(
             state.apply_entries(entries, Source::Peer(remote_id))?;
             return Ok(None);
         }
+        Request::Unsubscribe => {
+            state.links.cancel_subscription(remote_id);
+            return Ok(None);
+        }
         Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
