@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::Membership;
 use super::client::is_remote_failure;
 use super::message::{Entry, Reply, Request, create_unexpected_reply_error};
-use super::pacing::Pacer;
+use super::pacing::{Pacer, compute_saturation_delay};
 use super::record::{Fingerprint, create_connected_address, truncate_address};
 use super::state::{Source, State};
 use super::view::Liveness;
@@ -31,7 +31,6 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let executor = &membership.environment.executor;
     let mut pacer = Pacer::new();
-    let mut pacing_delay = Duration::ZERO;
     loop {
         let address = truncate_address(membership.network.transport().get_local_address());
         let queuing_delay = membership.network.get_queuing_delay();
@@ -39,7 +38,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
-            state.view.hop_delay = pacing_delay + queuing_delay;
+            state.view.saturation_delay = compute_saturation_delay(queuing_delay);
             state.expire_timers();
             // A link that is about to be dropped still gets what its comparison found.
             let pushes = state.links.start_pushes();
@@ -66,7 +65,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         for (link_id, subject_ids) in pushes {
             executor.spawn_detached(push_to_link(membership.clone(), link_id, subject_ids));
         }
-        pacing_delay = pacer.charge_datagrams(datagram_count, queuing_delay);
+        let pacing_delay = pacer.charge_datagrams(datagram_count, queuing_delay);
         let resume_at = Instant::now() + pacing_delay;
         let signal = timeout(TICK_INTERVAL, membership.maintenance_signal.notified()).await;
         if signal.is_ok() {

@@ -13,7 +13,14 @@ const MIN_DATAGRAM_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_QUEUED_DATAGRAMS: u32 = 4;
 /// Unused allowance accumulates for this long, so that a single join or failure is not delayed.
 const BURST_DURATION: Duration = Duration::from_secs(5);
-const MAX_DELAY: Duration = Duration::from_secs(4);
+/// A suspicion and its refutation must still travel within the suspicion timeout.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+const MAX_SATURATION_DELAY: Duration = Duration::from_secs(3);
+
+/// How much a `queuing_delay` extends [`MAX_DELAY`].
+pub(super) fn compute_saturation_delay(queuing_delay: Duration) -> Duration {
+    MAX_SATURATION_DELAY.min(3 * queuing_delay)
+}
 
 pub(super) struct Pacer {
     /// When the charged datagrams are paid for.
@@ -32,7 +39,7 @@ impl Pacer {
         let now = Instant::now();
         let interval = MIN_DATAGRAM_INTERVAL.max(queuing_delay / MAX_QUEUED_DATAGRAMS);
         self.settled_at = (self.settled_at.max(now) + interval * count as u32)
-            .min(now + BURST_DURATION + MAX_DELAY);
+            .min(now + BURST_DURATION + MAX_DELAY + compute_saturation_delay(queuing_delay));
         (self.settled_at - now).saturating_sub(BURST_DURATION)
     }
 }

@@ -127,8 +127,8 @@ pub(super) enum Transition {
 
 /// Every peer other than the own one that is relevant to `known_range`.
 pub(super) struct View {
-    /// How much longer than usual a push of this peer, and presumably of its neighbors, takes.
-    pub hop_delay: Duration,
+    /// How much longer than usual this peer, and presumably its neighbors, delay each push.
+    pub saturation_delay: Duration,
     own_position: Address,
     known_range: AddressRange,
     /// Keyed by the clockwise distance from `own_position`.
@@ -138,7 +138,7 @@ pub(super) struct View {
 impl View {
     pub fn new(own_position: Address) -> Self {
         Self {
-            hop_delay: Duration::ZERO,
+            saturation_delay: Duration::ZERO,
             own_position,
             known_range: AddressRange::EMPTY,
             members: BTreeMap::new(),
@@ -255,7 +255,7 @@ impl View {
 
     /// Applies the timeouts and returns the members that went offline.
     pub fn expire_members(&mut self, now: Instant) -> Vec<Member> {
-        let suspicion_timeout = SUSPICION_TIMEOUT + REFUTATION_HOP_COUNT * self.hop_delay;
+        let suspicion_timeout = SUSPICION_TIMEOUT + REFUTATION_HOP_COUNT * self.saturation_delay;
         let mut failed_members = Vec::new();
         self.members.retain(|_, member| {
             if member.liveness == Liveness::Suspected
