@@ -24,6 +24,10 @@ fn check_every_crash_point(
                     .await;
                 let (peer, mut records) = (&peers[4], simulation.create_records(40, 100));
                 peers[0].save_records(&records).await;
+                let has_records = || peer.count_missing_records(&records) == 0;
+                simulation
+                    .wait_until("the peer has the records", CONVERGENCE_TIMEOUT, has_records)
+                    .await;
                 sleep(Duration::from_secs(5)).await;
                 peer.schedule_crash(operation_index, kind);
                 records.extend(task(&simulation, peer).await);
