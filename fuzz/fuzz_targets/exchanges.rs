@@ -14,7 +14,7 @@ use lumen_net::{
     Datagram, MAX_FRAME_BYTES, NetError, Network, NetworkOptions, NetworkSecret, Service, Stream,
 };
 use lumen_sim::{Simulation, run_simulation};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SECRET: NetworkSecret = NetworkSecret([7; 32]);
 const TARGET_ID: PeerId = PeerId([1; 32]);
@@ -127,6 +127,8 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
         });
     }
     sleep(10 * DELAY_UNIT).await;
+    // A connection of the stream fallback that stays in the accept queue forms a reference cycle.
+    while let Ok(Some(_)) = timeout(DELAY_UNIT, transport.accept()).await {}
     let observations = observations.lock().unwrap().clone();
     if authenticated_bytes == 0 || !has_returned_token {
         assert!(observations.reply_body_bytes <= AMPLIFICATION_FACTOR * authenticated_bytes);
