@@ -36,7 +36,8 @@ const LEAVE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct LeaveProgress {
     /// Own records that are not yet saved.
     pub pending_write_count: u64,
-    /// Replicas that 4 other machines have not yet confirmed.
+    /// Replicas that 4 other machines have not yet confirmed. Until the slice is withdrawn, saved
+    /// own records count too.
     pub pending_handoff_count: u64,
 }
 
@@ -214,10 +215,20 @@ pub(crate) async fn leave_network(node: &Arc<Node>, timeout: Duration) -> LeaveP
     loop {
         node.slice.lock_state().is_leaving = true;
         resize_now(node);
+        let is_withdrawn = {
+            let state = node.slice.lock_state();
+            state.is_sized && state.range.is_empty()
+        };
         let statistics = node.store.get_statistics();
+        // Only the withdrawal shows that other holders of the own records still exist.
+        let retained_count = if is_withdrawn {
+            statistics.own_record_count
+        } else {
+            statistics.pending_write_count
+        };
         let progress = LeaveProgress {
             pending_write_count: statistics.pending_write_count,
-            pending_handoff_count: statistics.record_count - statistics.own_record_count,
+            pending_handoff_count: statistics.record_count - retained_count,
         };
         departure.is_finished = progress == LeaveProgress::default();
         if departure.is_finished || started_at.elapsed() >= timeout {

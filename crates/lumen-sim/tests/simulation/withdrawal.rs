@@ -172,3 +172,16 @@ fn write_is_saved_soon_after_three_of_five_holders_fail() {
         });
     }
 }
+
+#[test]
+fn author_with_the_last_copies_of_its_saved_records_cannot_leave() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        peers[0]
+            .save_records(&simulation.create_records(3, 100))
+            .await;
+        peers[1..].iter().for_each(|peer| peer.erase_disk());
+        let progress = peers[0].peer().leave_network(Duration::from_secs(60)).await;
+        assert_eq!(progress.pending_handoff_count, 3);
+    });
+}
