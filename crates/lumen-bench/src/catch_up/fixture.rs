@@ -198,6 +198,10 @@ async fn start_network(
         replication: 2 * returning_index as u8 + 1,
         ..ClusterSpec::new(&arguments.binary, directory)
     };
+    let returning_cores =
+        Vec::from_iter(arguments.first_core..arguments.first_core + arguments.core_count);
+    let mut other_cores = Vec::from_iter(0..std::thread::available_parallelism()?.get());
+    other_cores.retain(|core| !returning_cores.contains(core));
     let build_peer_spec = |index: usize| {
         let mut peer_spec = spec.build_peer_spec(index);
         // Offsets of up to 4 minutes alternate in sign. The first peers have none, so network time
@@ -214,13 +218,17 @@ async fn start_network(
         if !arguments.is_unshaped {
             peer_spec.listen_address = (get_host_address(index), 0).into();
         }
-        if index == returning_index {
-            let cores = format!(
-                "{}-{}",
-                arguments.first_core,
-                arguments.first_core + arguments.core_count - 1
-            );
-            peer_spec.command_prefix = ["taskset", "--cpu-list", &cores].map(Into::into).into();
+        // The other peers stand for other machines, so they avoid the returning peer's cores.
+        let cores = if index == returning_index {
+            &returning_cores
+        } else {
+            &other_cores
+        };
+        if !cores.is_empty() {
+            let list: Vec<_> = cores.iter().map(usize::to_string).collect();
+            peer_spec.command_prefix = ["taskset", "--cpu-list", &list.join(",")]
+                .map(Into::into)
+                .into();
         }
         peer_spec
     };
