@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 use super::message::{Query, Scope};
 use super::search::Search;
 use super::server::restrict_to_radius;
-use super::{Membership, PeerRecord};
+use super::{Membership, Neighborhood, PeerRecord};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_QUERY_COUNT: usize = 32;
@@ -57,8 +57,8 @@ type SearchLock = tokio::sync::Mutex<()>;
 
 #[derive(Default)]
 pub(super) struct HolderCache {
-    /// The epoch in which the results were received.
-    epoch: u64,
+    /// The [`get_cache_generation`] in which the results were received.
+    generation: u64,
     /// Results with the times of their arrival, newest first.
     results: VecDeque<(Instant, Arc<Holders>)>,
     /// Keyed by the first address of a cell.
@@ -70,11 +70,11 @@ impl HolderCache {
     fn get_result(
         &mut self,
         address: Address,
-        epoch: u64,
+        generation: u64,
         min_time: Option<Instant>,
     ) -> Option<Arc<Holders>> {
-        if self.epoch < epoch {
-            self.epoch = epoch;
+        if self.generation < generation {
+            self.generation = generation;
             self.results.clear();
         }
         self.expire_results();
@@ -121,6 +121,12 @@ impl HolderCache {
     }
 }
 
+/// Increases with each epoch, and when a merge starts and settles. Earlier results lack the holders
+/// of the other ring, which would then miss every push.
+fn get_cache_generation(neighborhood: &Neighborhood) -> u64 {
+    neighborhood.epoch + 2 * neighborhood.merge_count - u64::from(neighborhood.is_merging)
+}
+
 impl Membership {
     /// Finds the holders of `address`, within 8 s. Concurrent look-ups of one range share work.
     pub async fn find_holders(
@@ -150,7 +156,7 @@ impl Membership {
         let get_cached = || {
             self.cache
                 .lock()
-                .get_result(address, neighborhood.epoch, min_time)
+                .get_result(address, get_cache_generation(&neighborhood), min_time)
         };
         if let Some(holders) = get_cached() {
             return Ok(holders);
