@@ -8,7 +8,7 @@ use encoding_rs::{Encoding, UTF_8};
 use roxmltree::{Document, Node};
 use zip::ZipArchive;
 
-use super::columns::check_column_names;
+use super::columns::{check_column_count, check_column_names};
 use super::delimited::{Dialect, Row, read_row};
 use super::lines::LineReader;
 use super::rows::{RowCollector, find_timestamp_cell};
@@ -67,15 +67,19 @@ pub(super) fn read_archive(input: &InputFile, collector: &mut RowCollector) -> a
         .timestamp_column
         .as_deref()
         .filter(|_| tables.len() > 1);
-    let (mut core_timestamps, mut total_bytes) = (HashMap::new(), 0u64);
+    let mut total_bytes = 0u64;
+    for location in tables.iter().flat_map(|table| &table.locations) {
+        let entry = archive.by_name(&format!("{directory}{location}"));
+        total_bytes = total_bytes.saturating_add(entry.map_or(0, |entry| entry.size()));
+        check_file_size(total_bytes)?;
+    }
+    let mut core_timestamps = HashMap::new();
     for table in &tables {
         for location in &table.locations {
             let describe_entry = || format!("{location:?} in the archive");
             let entry = archive
                 .by_name(&format!("{directory}{location}"))
                 .with_context(describe_entry)?;
-            total_bytes = total_bytes.saturating_add(entry.size());
-            check_file_size(total_bytes).with_context(describe_entry)?;
             input.progress.set_length(entry.size());
             input.progress.set_position(0);
             if tables.len() > 1 {
@@ -169,7 +173,8 @@ fn read_descriptor(source: impl Read, core_only: bool) -> anyhow::Result<Vec<Tab
     let core = find_elements(document.root(), "core")
         .next()
         .context("there is no <core> element")?;
-    let extensions = find_elements(document.root(), "extension").filter(|_| !core_only);
+    let extensions = find_elements(document.root(), "extension")
+        .filter(|extension| !core_only && extension.parent() == core.parent());
     std::iter::once(core)
         .chain(extensions)
         .map(parse_table)
@@ -210,7 +215,10 @@ fn parse_columns(table: Node) -> anyhow::Result<Vec<Column>> {
     let mut columns: Vec<Column> = Vec::new();
     let is_extension = table.tag_name().name() == "extension";
     let key_name = if is_extension { CORE_ID_NAME } else { ID_NAME };
-    for element in find_elements(table, key_name).chain(find_elements(table, "field")) {
+    let elements =
+        Vec::from_iter(find_elements(table, key_name).chain(find_elements(table, "field")));
+    check_column_count(elements.len())?;
+    for element in elements {
         let term = element
             .attribute("term")
             .or((element.tag_name().name() == key_name).then_some(key_name))

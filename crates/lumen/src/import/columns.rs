@@ -26,13 +26,17 @@ pub(super) fn is_private_column(name: &str) -> bool {
         })
 }
 
+pub(super) fn check_column_count(column_count: usize) -> anyhow::Result<()> {
+    ensure!(
+        column_count <= MAX_COLUMN_COUNT,
+        "there are {column_count} columns, but the maximum is {MAX_COLUMN_COUNT}"
+    );
+    Ok(())
+}
+
 /// Refuses too many columns, a repeated name, and the columns of an export.
 pub(super) fn check_column_names(names: &[&str]) -> anyhow::Result<()> {
-    ensure!(
-        names.len() <= MAX_COLUMN_COUNT,
-        "there are {} columns, but the maximum is {MAX_COLUMN_COUNT}",
-        names.len()
-    );
+    check_column_count(names.len())?;
     ensure!(
         !names.starts_with(&CSV_METADATA_COLUMNS) && !names.starts_with(&JSON_METADATA_NAMES),
         "this is the output of `lumen export`, and importing it would publish its rows again. \

@@ -450,3 +450,15 @@ fn extension_rows_are_records_with_the_timestamps_of_their_core_rows() {
         r#"line 2 of "occurrence.csv": column "date""#,
     );
 }
+
+#[test]
+fn archive_files_share_one_size_limit() {
+    let table = r#"<files><location>a</location></files><field index="0" term="x"/>"#;
+    let extensions = format!("<extension>{table}</extension>\n").repeat(4096);
+    let descriptor = format!("<archive><core>{table}</core>{extensions}</archive>");
+    let archive = create_archive(&[
+        ("meta.xml", descriptor.as_bytes()),
+        ("a", &b"1\n".repeat(1 << 19)),
+    ]);
+    assert_error(archive, "", "maximum of 4 GiB");
+}
