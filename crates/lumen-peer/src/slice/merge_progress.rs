@@ -143,7 +143,6 @@ mod tests {
             is_merging: false,
             merged_rings: vec![(0..3).map(|number| PeerId([number; 32])).collect()],
             is_known: true,
-            suspected_ids: Default::default(),
             known_range: AddressRange::FULL,
             neighbors: (0..)
                 .zip([20, 10, 10, 30])
