@@ -37,13 +37,13 @@ pub struct Arguments {
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
     /// The number of peers, each with its own machine ID and link
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u8).range(4..=254))]
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u8).range(4..=254))]
     peers: u8,
     /// Confines all peers to these cores once the network has formed, as in 0-1
     #[arg(long)]
     cores: Option<String>,
     /// The time between the last join and the first step
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 120)]
     settling_seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,

@@ -29,12 +29,12 @@ const QUEUING_DELAYS_PER_RECORD: f64 = 6.0;
 const MIN_QUEUING_SECONDS: f64 = 0.02;
 /// A higher queuing delay counts as this many seconds, which bounds the recovery time.
 const MAX_QUEUING_SECONDS: f64 = 2.0;
-/// The reserved rate relative to the usual one. Saturation that has another cause, such as a ring
-/// merge, therefore does not refuse an author's normal load.
+/// The reserved rate relative to the usual one. A short saturation therefore does not refuse a busy
+/// author's normal load, and a long one lowers its rate gradually.
 const RESERVED_RATE_FACTOR: f64 = 1.25;
 /// A burst is this many records, plus [`BURST_SECONDS`] of the usual rate.
 const MIN_BURST_SIZE: f64 = 2.0;
-const BURST_SECONDS: f64 = 10.0;
+const BURST_SECONDS: f64 = 3.0;
 /// A request with more records than tokens delays later ones by at most this many seconds.
 const MAX_DEBT_SECONDS: f64 = 15.0;
 /// A request of this size saturates the own uplink by itself, and the send window limits it instead.
@@ -62,9 +62,9 @@ struct State {
     queuing_seconds: DecayingValue<6>,
     /// Requests saved without saturation. Each raises the concurrency limit, which thus doubles per
     /// round trip.
-    recent_save_count: DecayingValue<5>,
+    recent_save_count: DecayingValue<3>,
     /// The same over a longer time, which gives the usual rate.
-    usual_save_count: DecayingValue<120>,
+    usual_save_count: DecayingValue<20>,
     /// The tokens missing from a full bucket, at one per record.
     used_token_count: f64,
     request_count: usize,

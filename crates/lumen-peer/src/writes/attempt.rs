@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::TARGET_MACHINE_COUNT;
+use super::forwarding::select_covered_indices;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
 use crate::holder_selection::rank_holders;
@@ -22,6 +23,10 @@ use crate::membership::{Holders, PeerRecord};
 use crate::node::Node;
 
 pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
+/// With more holders that need a connection, a coordinator's open ones are cheaper.
+const MAX_STREAM_HOLDER_COUNT: usize = 2;
+/// An author with more records in progress leaves the copy per holder to coordinators.
+const MAX_DIRECT_BACKLOG_COUNT: usize = 3;
 
 /// A running attempt. Dropping it ends its streams.
 pub(super) struct Attempt {
@@ -50,7 +55,9 @@ impl Attempt {
             updates: update_sender,
         };
         let task = node.executor().spawn_task(async move {
-            let sending = if sender.can_send_directly() {
+            let backlog_count = sender.node.writes.queue.lock().get_record_count();
+            let sending = if sender.can_use_datagrams() && backlog_count <= MAX_DIRECT_BACKLOG_COUNT
+            {
                 sender.send_directly().boxed()
             } else {
                 sender.send_through_coordinators().boxed()
@@ -78,12 +85,7 @@ impl Attempt {
     /// Waits up to `max_wait` until every record has [`TARGET_MACHINE_COUNT`] acknowledgements,
     /// and returns each record's count.
     pub async fn collect_machine_counts(mut self, max_wait: Duration) -> Vec<(IdPrefix, usize)> {
-        let is_finished = |_: &()| {
-            self.tally
-                .lock()
-                .iter_machine_counts()
-                .all(|(_, count)| count >= TARGET_MACHINE_COUNT)
-        };
+        let is_finished = |_: &()| self.tally.lock().has_machine_count(TARGET_MACHINE_COUNT);
         let _ = timeout(max_wait, self.updates.wait_for(is_finished)).await;
         self.tally.lock().iter_machine_counts().collect()
     }
@@ -102,6 +104,15 @@ pub(super) struct BatchSender {
 }
 
 impl BatchSender {
+    pub fn can_use_datagrams(&self) -> bool {
+        let needs_stream = |holder: &&Arc<PeerRecord>| {
+            !self.node.network.has_datagram_path(&holder.address)
+                && !select_covered_indices(holder, &self.batch.ids).is_empty()
+        };
+        self.batch.is_short()
+            && self.ranked_holders.iter().filter(needs_stream).count() <= MAX_STREAM_HOLDER_COUNT
+    }
+
     /// Only holders from the author's own look-up count, so a coordinator cannot invent replicas.
     pub fn count_acknowledgement(
         &self,

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::attempt::BatchSender;
 use super::forwarding::can_acknowledge;
-use super::message::{Response, Targets, send_request};
+use super::message::{Response, Targets, request_all_acknowledgements, send_request};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 
 /// The most coordinators that one record is sent to in one attempt.
@@ -60,7 +60,7 @@ impl BatchSender {
     ) {
         let (node, coordinator) = (&*self.node, &self.ranked_holders[rank]);
         let body = self.batch.encode_body(node, &indices).await;
-        let is_large = body.is_large();
+        let (is_large, is_single_frame) = (body.is_large(), self.can_use_datagrams());
         // Hedging because of the own backlog would add to it.
         let queuing_delay = node.writes.queue.lock().estimate_queuing_delay();
         let accept_delay = get_hedge_delay(node, coordinator.peer_id());
@@ -85,19 +85,31 @@ impl BatchSender {
                     self.count_acknowledgement(acknowledgement, indices)
                 }
             };
-            let targets = Targets::All {
-                author_machine_id: node.config.machine_id.clone(),
+            let result = if is_single_frame {
+                handle_response(Response::Accepted);
+                let result =
+                    request_all_acknowledgements(node, coordinator, self.nonce, body).await;
+                result.map(|collected| {
+                    collected
+                        .into_iter()
+                        .map(Response::Acknowledged)
+                        .for_each(handle_response)
+                })
+            } else {
+                let targets = Targets::All {
+                    author_machine_id: node.config.machine_id.clone(),
+                };
+                send_request(
+                    node,
+                    coordinator,
+                    self.nonce,
+                    targets,
+                    body,
+                    handle_response,
+                )
+                .await
             };
-            if let Err(error) = send_request(
-                node,
-                coordinator,
-                self.nonce,
-                targets,
-                body,
-                handle_response,
-            )
-            .await
-            {
+            if let Err(error) = result {
                 report_failure(node, coordinator.peer_id(), &error);
             }
         };

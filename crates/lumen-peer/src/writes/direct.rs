@@ -20,10 +20,6 @@ use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::holder_selection::{get_saturation_margin, report_failure};
 use crate::membership::PeerRecord;
 
-/// With more holders that need a connection, a coordinator's open ones are cheaper.
-const MAX_STREAM_HOLDER_COUNT: usize = 2;
-/// An author with a larger backlog cannot spare the uplink for a copy per holder.
-const MAX_BACKLOG_BYTES: usize = 8 << 10;
 /// A holder is replaced after this time, which allows for one retransmission.
 const HEDGE_DELAY: Duration = Duration::from_millis(800);
 
@@ -35,22 +31,12 @@ struct Recipient {
 }
 
 impl BatchSender {
-    pub(super) fn can_send_directly(&self) -> bool {
-        let needs_stream = |holder: &&Arc<PeerRecord>| {
-            !self.node.network.has_datagram_path(&holder.address)
-                && !select_covered_indices(holder, &self.batch.ids).is_empty()
-        };
-        self.batch.is_short()
-            && self.node.writes.queue.lock().get_backlog_bytes() <= MAX_BACKLOG_BYTES
-            && self.ranked_holders.iter().filter(needs_stream).count() <= MAX_STREAM_HOLDER_COUNT
-    }
-
     /// Ends once enough machines have acknowledged, or every holder has responded.
     pub(super) async fn send_directly(&self) {
         let node = &*self.node;
         let mut unasked = self.list_recipients().await;
         let mut selected = self.select_recipients(&mut unasked, &[]);
-        if node.config.is_push_enabled && self.batch.has_records() {
+        if node.config.is_push_enabled {
             self.start_pushes(&unasked);
         }
         let mut requests = FuturesUnordered::new();

@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::attempt::Attempt;
+use super::forwarding::can_acknowledge;
 use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};
 use crate::membership::{Freshness, Holders};
@@ -21,6 +22,8 @@ const MAX_PAGE_COUNT: usize = 256;
 /// busy one collects concurrent writes into one request.
 const BATCHING_DELAY_PER_PAGE: Duration = Duration::from_millis(4);
 const MAX_BATCHING_DELAY: Duration = Duration::from_millis(100);
+/// How often the holders are looked up again while a small write lacks its quorum.
+const HOLDER_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The number of outbox entries that the retry loop lists at once.
@@ -109,10 +112,17 @@ async fn run_attempt(
     let _permit = node.writes.attempt_permits.acquire().await;
     let batch = read_batch(node, ids).await?;
     let record_count = batch.ids.len();
+    // A large body may be late because it is still being transmitted.
+    let watched_id = batch.ids.first().copied().filter(|_| batch.is_short());
+    let mut new_holder = Box::pin(wait_for_new_holder(node, holders.clone(), watched_id));
     let mut attempt = Attempt::start(node, &holders, batch);
-    while saved_ids.len() < record_count
-        && let Some(receipts) = attempt.receive_receipts().await
-    {
+    while saved_ids.len() < record_count {
+        let receipts = tokio::select! {
+            biased;
+            receipts = attempt.receive_receipts() => receipts,
+            () = &mut new_holder => None,
+        };
+        let Some(receipts) = receipts else { break };
         let saved_at = node.membership.get_network_time();
         let receipts = node
             .run_store_job(move |store| store.mark_saved(&receipts, saved_at).map(|()| receipts))
@@ -128,6 +138,31 @@ async fn run_attempt(
     node.executor()
         .spawn_detached(recheck::schedule_rechecks(node.clone(), holders, attempt));
     Ok(())
+}
+
+/// Returns once a peer can acknowledge `id` that could not according to `holders`. An attempt that
+/// waits for offline holders is then repeated before its timeout.
+async fn wait_for_new_holder(node: &Node, holders: Arc<Holders>, id: Option<IdPrefix>) {
+    let Some(id) = id else {
+        return std::future::pending().await;
+    };
+    let list_acknowledging_peers = |holders: &Holders| {
+        let peers = holders
+            .peers
+            .iter()
+            .filter(|peer| can_acknowledge(peer, &id));
+        BTreeSet::from_iter(peers.map(|peer| peer.peer_id()))
+    };
+    loop {
+        sleep(HOLDER_REFRESH_INTERVAL).await;
+        if !node.network.is_saturated()
+            && let Ok(current) =
+                Box::pin(node.membership.find_holders(id.address(), Freshness::Fresh)).await
+            && !list_acknowledging_peers(&current).is_subset(&list_acknowledging_peers(&holders))
+        {
+            return;
+        }
+    }
 }
 
 /// Queues the whole outbox after the start and after failures: with exponential backoff, or

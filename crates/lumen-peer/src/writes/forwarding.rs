@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use lumen_core::{Address, ChunkState, IdPrefix, PeerId};
 
-use super::QUORUM_MACHINE_COUNT;
+use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::membership::PeerRecord;
 
 /// With push enabled, the coordinator reaches this many machines beyond the quorum directly, so
 /// that one slow or offline holder does not delay the save.
 const SPARE_MACHINE_COUNT: usize = 1;
+/// The machines whose acknowledgements a coordinator needs. Two are spares.
+const ACKNOWLEDGING_MACHINE_COUNT: usize = TARGET_MACHINE_COUNT + 2;
 
 /// One outgoing request.
 pub(super) struct Forward {
@@ -22,6 +24,8 @@ pub(super) struct Forward {
     pub indices: Vec<usize>,
     /// The holders to which the peer forwards in turn.
     pub delegated: Vec<PeerId>,
+    /// False if the coordinator asks enough other machines to acknowledge.
+    pub needs_acknowledgement: bool,
 }
 
 /// What the forwarding peer knows.
@@ -81,6 +85,10 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
         machines_by_record: vec![Vec::new(); ids.len()],
     };
     quorum.add_peer(own_record);
+    let mut acknowledging = DirectQuorum {
+        machine_count: ACKNOWLEDGING_MACHINE_COUNT,
+        ..quorum.clone()
+    };
     let mut forwards: Vec<(Address, Forward)> = Vec::new();
     for peer in &targets {
         let indices = select_covered_indices(peer, ids);
@@ -118,6 +126,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
                 peer: peer.clone(),
                 indices,
                 delegated: Vec::new(),
+                needs_acknowledgement: acknowledging.add_peer(peer) || author_machine_id.is_none(),
             },
         ));
     }
@@ -125,6 +134,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
 }
 
 /// The machines that the coordinator reaches directly and that can acknowledge each record.
+#[derive(Clone)]
 struct DirectQuorum<'a> {
     ids: &'a [IdPrefix],
     author_machine_id: Option<&'a str>,
@@ -208,6 +218,17 @@ mod tests {
             forwards.len() <= 6,
             "only the 2 adjacent peers may be dialed"
         );
+    }
+
+    #[test]
+    fn only_distinct_machines_other_than_the_authors_acknowledge() {
+        let mut forwards = plan_for_connections(&Vec::from_iter(1..20), true);
+        assert_eq!(forwards.len(), 19);
+        forwards.retain(|forward| forward.needs_acknowledgement);
+        let mut machine_ids =
+            Vec::from_iter(forwards.iter().map(|forward| &*forward.peer.machine_id));
+        machine_ids.sort();
+        assert_eq!(machine_ids, ["2", "3", "4", "5", "6", "7", "8", "9"]);
     }
 
     #[test]

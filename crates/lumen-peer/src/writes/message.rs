@@ -11,6 +11,7 @@ use lumen_net::{NetError, Service, Stream, encode_batch};
 use lumen_store::Replica;
 use serde::{Deserialize, Serialize};
 
+use super::TARGET_MACHINE_COUNT;
 use crate::membership::PeerRecord;
 use crate::node::Node;
 
@@ -18,6 +19,8 @@ use crate::node::Node;
 pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
 /// The most holders that one request reaches besides its receiver.
 pub(super) const MAX_TARGET_COUNT: usize = 1024;
+/// The most acknowledgements in the response to `Targets::AllCollected`.
+pub(super) const MAX_COLLECTED_COUNT: usize = 64;
 pub(super) const MAX_HEADER_BYTES: usize = 256 + MAX_TARGET_COUNT * size_of::<PeerId>();
 /// An acknowledgement of a short batch fits in this size.
 const SHORT_RESPONSE_BYTES: usize = 256;
@@ -63,6 +66,11 @@ pub(super) enum Targets {
     /// None. The request is a single frame and has at most one response, so it needs no stream.
     ReceiverOnly {
         needs_acknowledgement: bool,
+        body: Bytes,
+    },
+    /// Like `All` in a single frame. The only response is a list of acknowledgements.
+    AllCollected {
+        author_machine_id: Arc<str>,
         body: Bytes,
     },
 }
@@ -172,15 +180,16 @@ impl Body {
         self.frame.len() > MAX_SMALL_BODY_BYTES
     }
 
-    fn into_single_frame(self, nonce: Nonce, needs_acknowledgement: bool) -> RequestHeader {
+    fn into_single_frame(
+        self,
+        nonce: Nonce,
+        create_targets: impl FnOnce(Bytes) -> Targets,
+    ) -> RequestHeader {
         RequestHeader {
             kind: self.kind,
             nonce,
             content_bytes: self.content_bytes,
-            targets: Targets::ReceiverOnly {
-                needs_acknowledgement,
-                body: self.frame,
-            },
+            targets: create_targets(self.frame),
         }
     }
 }
@@ -195,11 +204,6 @@ impl Batch {
 
     pub fn from_ids(ids: Vec<IdPrefix>) -> Self {
         Self { ids, records: None }
-    }
-
-    /// False for a check.
-    pub fn has_records(&self) -> bool {
-        self.records.is_some()
     }
 
     /// Whether the batch is small enough to be sent without congestion control.
@@ -262,7 +266,10 @@ pub(super) async fn request_acknowledgement(
     nonce: Nonce,
     body: Body,
 ) -> Result<Acknowledgement, NetError> {
-    let request = body.into_single_frame(nonce, true);
+    let request = body.into_single_frame(nonce, |body| Targets::ReceiverOnly {
+        needs_acknowledgement: true,
+        body,
+    });
     let response = node.network.send_short_request(
         &peer.address,
         Service::Write,
@@ -278,9 +285,38 @@ pub(super) async fn request_acknowledgement(
     }
 }
 
-/// Sends `body` to `peer` alone, without a response or a retransmission.
+/// Sends `body` to `coordinator` in a single frame, and returns the unverified acknowledgements.
+pub(super) async fn request_all_acknowledgements(
+    node: &Node,
+    coordinator: &PeerRecord,
+    nonce: Nonce,
+    body: Body,
+) -> Result<Vec<Acknowledgement>, NetError> {
+    let request = body.into_single_frame(nonce, |body| Targets::AllCollected {
+        author_machine_id: node.config.machine_id.clone(),
+        body,
+    });
+    let response = node.network.send_short_request(
+        &coordinator.address,
+        Service::Write,
+        &request,
+        TARGET_MACHINE_COUNT * SHORT_RESPONSE_BYTES,
+        SHORT_REQUEST_TIMEOUT,
+    );
+    let mut acknowledgements: Vec<Acknowledgement> = response.await?;
+    acknowledgements.truncate(MAX_COLLECTED_COUNT);
+    Ok(acknowledgements)
+}
+
+/// Sends `body` to `peer` alone, without a response or a retransmission. A check is not sent.
 pub(super) async fn push_body(node: &Node, peer: &PeerRecord, body: Body) -> Result<(), NetError> {
-    let request = body.into_single_frame(Nonce::default(), false);
+    if body.kind == RequestKind::Check {
+        return Ok(());
+    }
+    let request = body.into_single_frame(Nonce::default(), |body| Targets::ReceiverOnly {
+        needs_acknowledgement: false,
+        body,
+    });
     (node.network)
         .send_notification(&peer.address, Service::Write, &request)
         .await
@@ -300,7 +336,7 @@ pub(super) async fn send_request(
     let max_response_count = 2 + match &targets {
         Targets::All { .. } => MAX_TARGET_COUNT,
         Targets::Delegated(peer_ids) => peer_ids.len(),
-        Targets::ReceiverOnly { .. } => 0,
+        Targets::ReceiverOnly { .. } | Targets::AllCollected { .. } => 0,
     };
     let waits_for_acceptance = body.is_large() && matches!(targets, Targets::All { .. });
     let Body {

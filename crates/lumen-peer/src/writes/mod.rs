@@ -7,12 +7,14 @@
 
 mod admission;
 mod attempt;
+mod collection;
 mod coordinated;
 mod direct;
 mod dispatch;
 mod forwarding;
 mod grouping;
 mod message;
+mod push_buffer;
 mod queue;
 mod recheck;
 mod replica;
@@ -27,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use self::admission::Admission;
+use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
 use self::recheck::RecheckSchedule;
 pub(crate) use self::replica::handle_stream;
@@ -102,6 +105,7 @@ pub(crate) struct Writes {
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
     recheck_schedule: Mutex<RecheckSchedule>,
+    push_buffer: PushBuffer,
     /// Uncompressed records from other peers, until they are stored.
     incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
     /// Compressed records for other holders, until they are acknowledged.
@@ -118,6 +122,7 @@ impl Default for Writes {
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
             recheck_schedule: Mutex::default(),
+            push_buffer: PushBuffer::default(),
             incoming_budget: ByteBudget::default(),
             forwarding_budget: ByteBudget::default(),
         }
@@ -146,5 +151,6 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
     let executor = node.executor();
     executor.spawn_detached(dispatch::run_dispatch_loop(node.clone()));
     executor.spawn_detached(dispatch::run_retry_loop(node.clone()));
+    executor.spawn_detached(replica::run_push_loop(node.clone()));
     executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
 }

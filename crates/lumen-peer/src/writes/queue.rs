@@ -69,9 +69,9 @@ impl SendQueue {
         self.queued_bytes > self.max_queued_bytes
     }
 
-    /// The size of the records that are queued or in flight.
-    pub fn get_backlog_bytes(&self) -> usize {
-        self.queued_bytes + self.in_flight_bytes
+    /// The number of records that are queued or in flight.
+    pub fn get_record_count(&self) -> usize {
+        self.queued.len() + self.in_flight.len()
     }
 
     /// An upper estimate of how long a new request waits on the uplink behind those in flight.
@@ -81,7 +81,7 @@ impl SendQueue {
 
     /// Whether retries may be added. They leave half of the window to new writes.
     pub fn has_capacity_for_retries(&self) -> bool {
-        self.get_backlog_bytes() < self.window_bytes / 2
+        self.queued_bytes + self.in_flight_bytes < self.window_bytes / 2
     }
 
     /// Does nothing if the record is already queued or in flight.

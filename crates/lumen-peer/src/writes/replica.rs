@@ -13,11 +13,12 @@ use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
 use tokio::time::timeout;
 
 use super::attempt::ATTEMPT_TIMEOUT;
+use super::collection::collect_acknowledgements;
 use super::forwarding::{Forward, ForwardingInput, plan_forwards};
 use super::message::{
     Acknowledgement, Batch, Body, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
     MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce, RequestHeader, RequestKind, Response,
-    Targets, request_acknowledgement, send_request,
+    Targets, push_body, request_acknowledgement, send_request,
 };
 use crate::holder_selection::report_failure;
 use crate::ingest::{IngestSource, admit_records, verify_records};
@@ -63,11 +64,21 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
             needs_acknowledgement,
             body,
         } => (body.clone(), *needs_acknowledgement),
+        Targets::AllCollected { body, .. } => (body.clone(), true),
         _ => (receiver.receive_frame(max_frame_bytes).await?, true),
     };
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
-    let (batch, records) = decode_body(node, &header, frame).await?;
-    let ids = batch.ids.clone();
+    let (batch, records) = match header.kind {
+        RequestKind::Check => (Batch::from_ids(decode_ids(&frame)?), Vec::new()),
+        RequestKind::Store => {
+            let encoded = decode_records(node, header.content_bytes, frame).await?;
+            if !needs_acknowledgement && node.writes.push_buffer.try_add_records(&encoded) {
+                return Ok(());
+            }
+            verify_all_records(node, encoded).await?
+        }
+    };
+    let ids = &batch.ids.clone();
     let forwards = select_forwards(node, remote_id, &header.targets, &batch);
 
     let (own_sender, mut acknowledgements) = mpsc::unbounded();
@@ -82,12 +93,20 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
         drop(reservation);
         if needs_acknowledgement
             && let Some(acknowledgement) =
-                acknowledge_records(node, &header.nonce, &ids, stored_indices)
+                acknowledge_records(node, &header.nonce, ids, stored_indices)
         {
             let _ = own_sender.unbounded_send(acknowledgement);
         }
     };
     let responding = async move {
+        if let Targets::AllCollected {
+            author_machine_id, ..
+        } = header.targets
+        {
+            let collected =
+                collect_acknowledgements(acknowledgements, author_machine_id, ids.clone()).await;
+            return drop(sender.send_message(&collected).await);
+        }
         // The author ends the stream once it has enough acknowledgements; the push continues.
         while let Some(acknowledgement) = acknowledgements.next().await
             && sender
@@ -109,22 +128,19 @@ fn check_limit(name: &str, value: usize, maximum: usize) -> Result<(), NetError>
     Ok(())
 }
 
-/// Fails on any invalid record, because an honest sender has verified them all.
-async fn decode_body(
+fn decode_ids(frame: &[u8]) -> Result<Vec<IdPrefix>, NetError> {
+    let (ids, remainder) = frame.as_chunks();
+    check_limit("the number of trailing bytes", remainder.len(), 0)?;
+    check_limit("the ID count", ids.len(), MAX_REQUEST_RECORD_COUNT)?;
+    Ok(ids.iter().copied().map(IdPrefix).collect())
+}
+
+async fn decode_records(
     node: &Node,
-    header: &RequestHeader,
+    content_bytes: usize,
     frame: Bytes,
-) -> Result<(Batch, Vec<VerifiedRecord>), NetError> {
-    if header.kind == RequestKind::Check {
-        let (ids, remainder) = frame.as_chunks();
-        check_limit("the number of trailing bytes", remainder.len(), 0)?;
-        check_limit("the ID count", ids.len(), MAX_REQUEST_RECORD_COUNT)?;
-        return Ok((
-            Batch::from_ids(ids.iter().copied().map(IdPrefix).collect()),
-            Vec::new(),
-        ));
-    }
-    let encoded = if header.content_bytes <= MAX_INLINE_BODY_BYTES {
+) -> Result<Vec<Bytes>, NetError> {
+    let encoded = if content_bytes <= MAX_INLINE_BODY_BYTES {
         decode_batch(&frame)?
     } else {
         node.executor()
@@ -132,15 +148,29 @@ async fn decode_body(
             .await?
     };
     check_limit("the record count", encoded.len(), MAX_REQUEST_RECORD_COUNT)?;
-    check_limit(
-        "the size of the records",
-        encoded.iter().map(Bytes::len).sum(),
-        header.content_bytes,
-    )?;
+    let record_bytes = encoded.iter().map(Bytes::len).sum();
+    check_limit("the size of the records", record_bytes, content_bytes)?;
+    Ok(encoded)
+}
+
+/// Fails on any invalid record, because an honest sender has verified them all.
+async fn verify_all_records(
+    node: &Node,
+    encoded: Vec<Bytes>,
+) -> Result<(Batch, Vec<VerifiedRecord>), NetError> {
     let records: Result<Vec<_>, _> = verify_records(node, encoded).await.into_iter().collect();
     let records = records.map_err(|error| NetError::Protocol(error.to_string()))?;
     let batch = Batch::from_records(records.iter().map(|record| Record::clone(record)).collect());
     Ok((batch, records))
+}
+
+/// Stores the valid records of the push buffer.
+pub(super) async fn run_push_loop(node: Arc<Node>) {
+    loop {
+        let encoded = node.writes.push_buffer.take_batch().await;
+        let results = verify_records(&node, encoded).await;
+        store_records(&node, results.into_iter().flatten().collect()).await;
+    }
 }
 
 /// Ingests the records in the own slice and returns the indices of those now durable.
@@ -185,7 +215,10 @@ fn select_forwards(
     batch: &Batch,
 ) -> Vec<Forward> {
     let (author_machine_id, delegated) = match targets {
-        Targets::All { author_machine_id } => (Some(&**author_machine_id), None),
+        Targets::All { author_machine_id }
+        | Targets::AllCollected {
+            author_machine_id, ..
+        } => (Some(&**author_machine_id), None),
         Targets::ReceiverOnly { .. } => return Vec::new(),
         Targets::Delegated(peer_ids) if peer_ids.is_empty() => return Vec::new(),
         Targets::Delegated(peer_ids) => (None, Some(BTreeSet::from_iter(peer_ids))),
@@ -214,8 +247,9 @@ fn select_forwards(
         targets,
         connected,
         author_machine_id,
-        // Gossip delivers the omitted copies in batches, which costs far fewer packets.
-        is_push_enabled: node.config.is_push_enabled && !node.network.is_saturated(),
+        // Gossip delivers the omitted copies later. For a short batch it would cost more.
+        is_push_enabled: node.config.is_push_enabled
+            && (batch.is_short() || !node.network.is_saturated()),
     })
 }
 
@@ -272,11 +306,13 @@ async fn forward_body(
         }
     };
     let targets = Targets::Delegated(forward.delegated.clone());
-    let result = if is_short && forward.delegated.is_empty() {
+    let result = if !is_short || !forward.delegated.is_empty() {
+        send_request(node, &forward.peer, nonce, targets, body, relay_response).await
+    } else if forward.needs_acknowledgement {
         let result = request_acknowledgement(node, &forward.peer, nonce, body).await;
         result.map(Response::Acknowledged).map(relay_response)
     } else {
-        send_request(node, &forward.peer, nonce, targets, body, relay_response).await
+        push_body(node, &forward.peer, body).await
     };
     if let Err(error) = result {
         report_failure(node, peer_id, &error);

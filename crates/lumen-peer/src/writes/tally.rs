@@ -60,6 +60,11 @@ impl Tally {
         self.replicas_by_record[index].len() >= QUORUM_MACHINE_COUNT
     }
 
+    /// Whether every record is acknowledged by `min_count` machines.
+    pub fn has_machine_count(&self, min_count: usize) -> bool {
+        (self.replicas_by_record.iter()).all(|replicas| replicas.len() >= min_count)
+    }
+
     /// Each record with the number of machines, other than the author's, that acknowledged it.
     pub fn iter_machine_counts(&self) -> impl Iterator<Item = (IdPrefix, usize)> {
         self.ids

@@ -9,6 +9,7 @@ mod lifecycle;
 mod load_test;
 mod membership;
 mod mock_holders;
+mod overload;
 mod reads;
 mod ring_merge;
 mod sync_stream;

@@ -7,18 +7,21 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{RecordError, VerifiedRecord};
 use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
+use lumen_sim::{
+    Direction, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, WRITE_TIMEOUT,
+    run_simulation,
+};
 use lumen_store::{Store, StoreOptions, WriteState};
 use tokio::time::{Instant, sleep};
 
-fn encode_records(records: &[VerifiedRecord]) -> Vec<Bytes> {
+pub fn encode_records(records: &[VerifiedRecord]) -> Vec<Bytes> {
     records
         .iter()
         .map(|record| record.bytes().clone())
         .collect()
 }
 
-async fn write_records(
+pub async fn write_records(
     peer: &SimulatedPeer,
     records: Vec<Bytes>,
 ) -> Result<Vec<WriteResult>, WriteError> {
@@ -88,6 +91,42 @@ fn saved_batch_is_durable_on_four_machines_and_pushed_to_all_holders() {
                 is_pushed,
             )
             .await;
+    });
+}
+
+#[test]
+fn small_writes_of_idle_and_busy_authors_reach_all_holders_without_a_dial() {
+    run_simulation(13, async |simulation| {
+        let peers = simulation.add_peers(40).await;
+        sleep(Duration::from_secs(60)).await;
+        let write_class = TRAFFIC_CLASS_NAMES.iter().position(|name| *name == "write");
+        let get_counts = || simulation.network().get_message_counts()[write_class.unwrap()];
+        let get_author_datagram_count =
+            || simulation.network().get_machine_load(peers[0].machine()).0;
+        for (interval_ms, max_author_datagrams_per_write) in [(200, 45), (10, 8)] {
+            let records = simulation.create_records(100, 300);
+            let (initial_counts, initial_author_count) =
+                (get_counts(), get_author_datagram_count());
+            join_all((0..).zip(records.chunks(1)).map(async |(index, record)| {
+                sleep(Duration::from_millis(index * interval_ms)).await;
+                peers[0].save_records(record).await
+            }))
+            .await;
+            sleep(Duration::from_secs(2)).await;
+            assert!(
+                peers
+                    .iter()
+                    .all(|peer| peer.count_missing_records(&records) == 0)
+            );
+            let datagram_count = get_counts().datagram_count - initial_counts.datagram_count;
+            assert!(datagram_count <= 40 * 100, "{datagram_count}");
+            let author_count = get_author_datagram_count() - initial_author_count;
+            assert!(
+                author_count <= max_author_datagrams_per_write * 100,
+                "{author_count}"
+            );
+        }
+        assert_eq!(get_counts().handshake_count, 0);
     });
 }
 

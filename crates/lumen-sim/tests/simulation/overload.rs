@@ -1,0 +1,89 @@
+//! Admission control under load that is spread over all authors.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lumen_peer::writes::{WriteError, WriteStatus};
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::{Instant, sleep};
+
+use crate::writes::{encode_records, write_records};
+
+#[derive(Debug, Default)]
+struct Outcomes {
+    saved_count: u64,
+    pending_count: u64,
+    overloaded_count: u64,
+    max_latency: Duration,
+}
+
+/// Submits single records to `authors` in turn, whatever the response times.
+async fn offer_load(
+    simulation: &Simulation,
+    authors: &[SimulatedPeer],
+    seconds: std::ops::Range<u64>,
+    writes_per_second: u64,
+) -> Outcomes {
+    let write_record = async |index: u64| {
+        sleep(Duration::from_micros(index * 1_000_000 / writes_per_second)).await;
+        let author = &authors[index as usize % authors.len()];
+        let (records, started_at) = (simulation.create_records(1, 300), Instant::now());
+        let result = write_records(author, encode_records(&records)).await;
+        assert_eq!(author.has_record(records[0].id()), result.is_ok());
+        (result, started_at.elapsed())
+    };
+    let indexes = seconds.start * writes_per_second..seconds.end * writes_per_second;
+    let mut writes = FuturesUnordered::from_iter(indexes.map(write_record));
+    let mut outcomes = Outcomes::default();
+    while let Some((result, latency)) = writes.next().await {
+        outcomes.max_latency = outcomes.max_latency.max(latency);
+        match result.map(|mut results| results.remove(0).status) {
+            Ok(WriteStatus::Saved) => outcomes.saved_count += 1,
+            Ok(WriteStatus::Pending) => outcomes.pending_count += 1,
+            Err(WriteError::Overloaded) => outcomes.overloaded_count += 1,
+            other => panic!("unexpected result {other:?}"),
+        }
+    }
+    println!("{writes_per_second} writes/s in seconds {seconds:?}: {outcomes:?}");
+    outcomes
+}
+
+#[test]
+fn tenfold_overload_is_refused_and_the_network_recovers_within_30_seconds() {
+    // A write takes about 30 datagrams, each counted at 2 of the 30 machines.
+    const DATAGRAMS_PER_MACHINE_SECOND: f64 = 65.0;
+    const SATURATION_RATE: u64 = 30;
+    const NORMAL_RATE: u64 = 3;
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(30).await;
+        sleep(Duration::from_secs(120)).await;
+        for peer in &peers {
+            (simulation.network())
+                .set_machine_capacity(peer.machine(), DATAGRAMS_PER_MACHINE_SECOND);
+        }
+        let (before, overload, recovery, after) = tokio::join!(
+            offer_load(&simulation, &peers, 0..20, NORMAL_RATE),
+            offer_load(&simulation, &peers, 20..80, 10 * SATURATION_RATE),
+            offer_load(&simulation, &peers, 80..110, NORMAL_RATE),
+            offer_load(&simulation, &peers, 110..400, NORMAL_RATE),
+        );
+        assert!(overload.saved_count >= 60 * SATURATION_RATE / 2);
+        assert_eq!(overload.pending_count + recovery.pending_count, 0);
+        for outcomes in [before, after] {
+            assert_eq!(outcomes.pending_count + outcomes.overloaded_count, 0);
+            assert!(outcomes.max_latency < Duration::from_millis(1500));
+        }
+    });
+}
+
+#[test]
+fn writes_of_an_isolated_author_stay_pending_and_are_not_refused() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(10).await;
+        let network = simulation.network();
+        network.partition_machines([peers[0].machine()], Direction::Both);
+        let outcomes = offer_load(&simulation, &peers[..1], 0..60, 20).await;
+        assert_eq!(outcomes.pending_count, 60 * 20);
+    });
+}
