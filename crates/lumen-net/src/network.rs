@@ -206,6 +206,11 @@ impl Network {
         self.state.get_queuing_delay()
     }
 
+    /// When the latest response arrived, and how much longer than usual it took.
+    pub fn get_latest_response_delay(&self) -> Option<(tokio::time::Instant, Duration)> {
+        self.state.queuing_delay.lock().get_latest_delay()
+    }
+
     /// Whether most responses are late. Then few dials run at once, further ones fail with
     /// `Overloaded`, and callers should omit optional traffic.
     pub fn is_saturated(&self) -> bool {

@@ -45,8 +45,14 @@ impl QueuingDelayEstimator {
             let mut samples = Vec::from(self.samples.clone());
             let median = *samples.select_nth_unstable(SAMPLE_COUNT / 2).1;
             self.baseline = median.min(self.baseline + BASELINE_GROWTH_PER_SAMPLE);
-            (self.excess, self.updated_at) = (median - self.baseline, Instant::now());
+            self.excess = median - self.baseline;
         }
+        self.updated_at = Instant::now();
+    }
+
+    pub fn get_latest_delay(&self) -> Option<(Instant, Duration)> {
+        let delay = self.samples.front()?.saturating_sub(self.baseline);
+        Some((self.updated_at, delay))
     }
 
     pub fn get_queuing_delay(&self) -> Duration {

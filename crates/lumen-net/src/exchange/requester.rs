@@ -19,6 +19,8 @@ use crate::rate_limit::Throttle;
 use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service};
 
 const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
+/// A write waits for an fsync, and normally needs only some of its responses.
+const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// A peer that is silent at this retransmission may have a firewall that admits only QUIC.
 const FALLBACK_RETRANSMISSION_COUNT: u32 = 3;
@@ -141,10 +143,13 @@ impl<'a> Request<'a> {
         let (exchanges, peer_id) = (&*self.network.exchanges, self.key.remote_id);
         let mut registration = Registration::new(exchanges, self.key);
         self.send_under_limit().await?;
+        let min_delay = match self.service {
+            Service::Write => MIN_WRITE_RETRANSMISSION_DELAY,
+            _ => MIN_RETRANSMISSION_DELAY,
+        };
         let compute_delay = |retransmission_count: u32| {
             let round_trip_time = exchanges.paths.lock().get_round_trip_time(&peer_id);
-            let backoff =
-                MIN_RETRANSMISSION_DELAY * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
+            let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
             backoff.max(2 * round_trip_time) + 2 * self.network.get_queuing_delay()
         };
         let mut timer = pin!(sleep(compute_delay(0)));

@@ -13,16 +13,22 @@ use std::time::Duration;
 use lumen_net::Network;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::WriteError;
 
 /// A request that would wait longer for a token is refused at once.
 const MAX_PACING_DELAY: Duration = Duration::from_secs(3);
-/// How long a request waits at the concurrency limit.
-const MAX_CONCURRENCY_DELAY: Duration = Duration::from_secs(3);
-/// How long the concurrency limit is suspended after such a wait that showed no queuing delay.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
+/// A request at the concurrency limit is refused after this time if responses are late.
+const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// A timely response this long after the start of the wait shows that congestion is not its cause.
+const MIN_SUSPENSION_DELAY: Duration = Duration::from_secs(1);
+/// So does this time without a late response.
+const MAX_SUSPENSION_DELAY: Duration = Duration::from_secs(12);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The delays, beyond the usual response time, of a timely and of a late response.
+const MAX_TIMELY_DELAY: Duration = Duration::from_millis(200);
+const MIN_LATE_DELAY: Duration = Duration::from_secs(1);
 /// A paced author may add one record per this many queuing delays to its reserved rate.
 const QUEUING_DELAYS_PER_RECORD: f64 = 6.0;
 /// A remembered queuing delay below this many seconds ends the pacing.
@@ -33,7 +39,7 @@ const MAX_QUEUING_SECONDS: f64 = 2.0;
 /// author's normal load, and a long one lowers its rate gradually.
 const RESERVED_RATE_FACTOR: f64 = 1.25;
 /// A burst is this many records, plus [`BURST_SECONDS`] of the usual rate.
-const MIN_BURST_SIZE: f64 = 2.0;
+const MIN_BURST_SIZE: f64 = 1.0;
 const BURST_SECONDS: f64 = 3.0;
 /// A request with more records than tokens delays later ones by at most this many seconds.
 const MAX_DEBT_SECONDS: f64 = 15.0;
@@ -69,20 +75,30 @@ struct State {
     used_token_count: f64,
     request_count: usize,
     bulk_request_count: usize,
-    limit_suspended_until: Option<Instant>,
+    /// Whether the requests in progress wait for unreachable holders, and so do not count.
+    is_limit_suspended: bool,
+    /// The arrival time and the delay of the latest response.
+    latest_response: Option<(Instant, Duration)>,
 }
 
 impl State {
-    fn advance_time(&mut self, queuing_delay: Duration) {
+    fn advance_time(&mut self, network: &Network) {
         let now = Instant::now();
         let seconds = (now - self.updated_at.replace(now).unwrap_or(now)).as_secs_f64();
         self.queuing_seconds.apply_decay(seconds);
         self.recent_save_count.apply_decay(seconds);
         self.usual_save_count.apply_decay(seconds);
         if self.bulk_request_count == 0 {
-            let current_seconds = queuing_delay.as_secs_f64().min(MAX_QUEUING_SECONDS);
+            self.latest_response = network.get_latest_response_delay();
+            let current_seconds = network
+                .get_queuing_delay()
+                .as_secs_f64()
+                .min(MAX_QUEUING_SECONDS);
             self.queuing_seconds.0 = self.queuing_seconds.0.max(current_seconds);
+        } else {
+            self.latest_response = Some((now, Duration::ZERO));
         }
+        self.is_limit_suspended &= !self.is_congested() && !self.is_below_concurrency_limit();
         self.used_token_count = self.get_paced_rate().map_or(0.0, |rate| {
             (self.used_token_count - rate * seconds)
                 .clamp(0.0, self.get_burst_size() + rate * MAX_DEBT_SECONDS)
@@ -115,8 +131,24 @@ impl State {
     }
 
     fn is_below_concurrency_limit(&self) -> bool {
-        (self.request_count as f64) < self.get_burst_size() + self.recent_save_count.0
-            || self.limit_suspended_until > self.updated_at
+        (self.request_count + 1) as f64 <= self.get_burst_size() + self.recent_save_count.0
+    }
+
+    fn has_capacity(&self) -> bool {
+        self.is_limit_suspended || self.is_below_concurrency_limit()
+    }
+
+    /// The arrival time of the latest response, if it was timely.
+    fn get_timely_response_time(&self) -> Option<Instant> {
+        let (time, delay) = self.latest_response?;
+        (delay <= MAX_TIMELY_DELAY).then_some(time)
+    }
+
+    fn is_congested(&self) -> bool {
+        let is_late = |(time, delay): (Instant, _)| {
+            delay >= MIN_LATE_DELAY && time.elapsed() < MAX_SUSPENSION_DELAY
+        };
+        self.get_paced_rate().is_some() || self.latest_response.is_some_and(is_late)
     }
 }
 
@@ -157,34 +189,38 @@ impl Admission {
         })
     }
 
-    /// Counts a request once the concurrency limit allows it, or after `max_delay` without pacing.
+    /// Counts a request once the concurrency limit allows it, or after `max_delay` without congestion.
     async fn add_request(&self, network: &Network, max_delay: Duration) -> Result<(), WriteError> {
-        let deadline = Instant::now() + max_delay.min(MAX_CONCURRENCY_DELAY);
+        let started_at = Instant::now();
         loop {
+            let delay = started_at.elapsed();
             {
                 let mut state = self.lock_state(network);
-                let is_below_limit = state.is_below_concurrency_limit();
-                if is_below_limit || Instant::now() >= deadline {
-                    if !is_below_limit && state.get_paced_rate().is_some() {
-                        return Err(WriteError::Overloaded);
-                    }
-                    if !is_below_limit && max_delay >= MAX_CONCURRENCY_DELAY {
-                        state.limit_suspended_until = Some(deadline + SUSPENSION_DURATION);
-                    }
+                let is_congested = state.is_congested();
+                state.is_limit_suspended |= !is_congested
+                    && !state.has_capacity()
+                    && (delay >= MAX_SUSPENSION_DELAY
+                        || state.get_timely_response_time()
+                            >= Some(started_at + MIN_SUSPENSION_DELAY));
+                if state.has_capacity() || (!is_congested && delay >= max_delay) {
                     state.request_count += 1;
-                    if state.is_below_concurrency_limit() {
+                    if state.has_capacity() {
                         self.capacity_available.notify_one();
                     }
                     return Ok(());
                 }
+                if is_congested && delay >= max_delay.min(REFUSAL_DELAY) {
+                    return Err(WriteError::Overloaded);
+                }
             }
-            let _ = timeout_at(deadline, self.capacity_available.notified()).await;
+            let wait = POLL_INTERVAL.min(max_delay - delay);
+            let _ = timeout(wait, self.capacity_available.notified()).await;
         }
     }
 
     fn lock_state(&self, network: &Network) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        state.advance_time(network.get_queuing_delay());
+        state.advance_time(network);
         state
     }
 }
@@ -206,7 +242,10 @@ impl Drop for AdmissionPermit<'_> {
             return;
         }
         state.request_count -= 1;
-        if self.is_saved && !self.network.is_saturated() {
+        if self.is_saved
+            && !self.network.is_saturated()
+            && state.get_timely_response_time().is_some()
+        {
             state.recent_save_count.0 += 1.0;
             state.usual_save_count.0 += 1.0;
         }

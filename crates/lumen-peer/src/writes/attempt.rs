@@ -98,7 +98,7 @@ pub(super) struct BatchSender {
     pub batch: Batch,
     pub nonce: Nonce,
     epoch: u64,
-    pub deadline: Instant,
+    deadline: Instant,
     pub tally: Arc<Mutex<Tally>>,
     updates: watch::Sender<()>,
 }

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lumen_net::NetError;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::attempt::BatchSender;
 use super::forwarding::{can_acknowledge, select_covered_indices};
@@ -20,8 +20,11 @@ use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::holder_selection::{get_saturation_margin, report_failure};
 use crate::membership::PeerRecord;
 
-/// A holder is replaced after this time, which allows for one retransmission.
-const HEDGE_DELAY: Duration = Duration::from_millis(800);
+/// A silent holder is replaced after this time plus a multiple of the fastest holder's latency.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+const HEDGE_LATENCY_FACTOR: u32 = 3;
+/// The delay while no holder has acknowledged. Congestion is then the more likely cause.
+const UNANSWERED_HEDGE_DELAY: Duration = Duration::from_millis(2500);
 
 /// A holder and the records in its slice.
 struct Recipient {
@@ -42,29 +45,32 @@ impl BatchSender {
         let mut requests = FuturesUnordered::new();
         // The asked holders that have not responded and are not late.
         let mut awaited = Vec::new();
-        let mut hedge_at = self.deadline;
-        let mut unanswered_since = Some(Instant::now());
+        let started_at = Instant::now();
+        let mut asked_at = started_at;
+        let mut first_latency: Option<Duration> = None;
         loop {
             for recipient in selected {
-                hedge_at = Instant::now() + HEDGE_DELAY + get_saturation_margin(node);
+                asked_at = Instant::now();
                 awaited.push(recipient.holder.clone());
                 requests.push(self.ask_recipient(recipient));
             }
-            match timeout_at(hedge_at, requests.next()).await {
-                Ok(None) => return,
-                Ok(Some((holder, is_acknowledged))) => {
+            let hedge_delay = first_latency.map_or(UNANSWERED_HEDGE_DELAY, |latency| {
+                HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
+            }) + get_saturation_margin(node);
+            tokio::select! {
+                biased;
+                response = requests.next() => {
+                    let Some((holder, is_acknowledged)) = response else { return };
                     awaited.retain(|other| other.peer_id() != holder.peer_id());
-                    // The fastest of several fsyncs adds little to a round trip.
-                    if let Some(sent_at) = unanswered_since.take_if(|_| is_acknowledged) {
-                        node.network.record_response_time(sent_at.elapsed());
+                    if is_acknowledged && first_latency.is_none() {
+                        first_latency = Some(started_at.elapsed());
+                        // The fastest of several fsyncs adds little to a round trip.
+                        node.network.record_response_time(asked_at.elapsed());
                     }
                 }
-                Err(_) if hedge_at >= self.deadline => return,
-                Err(_) => {
-                    hedge_at = self.deadline;
+                () = sleep_until(asked_at + hedge_delay), if !awaited.is_empty() => {
                     for holder in awaited.drain(..) {
-                        // If no holder responds, the cause is more likely local.
-                        if unanswered_since.is_none() && !node.network.is_saturated() {
+                        if first_latency.is_some() && !node.network.is_saturated() {
                             report_failure(node, holder.peer_id(), &NetError::Timeout);
                         }
                     }

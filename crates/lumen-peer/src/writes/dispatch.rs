@@ -98,7 +98,12 @@ async fn save_group(node: &Arc<Node>, group: Group, started_at: Instant) -> Vec<
     records.retain(|record| !saved_ids.contains(&record.id));
     tracing::trace!(byte_count, unsaved_count = records.len(), latency = ?started_at.elapsed(), "attempt ended");
     node.writes.update_queue(|queue| {
-        queue.adjust_window(byte_count, started_at.elapsed(), records.is_empty())
+        queue.adjust_window(byte_count, started_at.elapsed(), records.is_empty());
+        queue.adjust_retry_budget(
+            saved_ids.len(),
+            started_at.elapsed(),
+            node.network.is_saturated(),
+        );
     });
     records
 }
@@ -196,7 +201,7 @@ async fn enqueue_outbox(node: &Node) {
                     .list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
                 for entry in &entries {
                     if queue.has_capacity_for_retries() {
-                        queue.enqueue_record(OutgoingRecord {
+                        queue.enqueue_retry(OutgoingRecord {
                             id: entry.id,
                             byte_count: Store::get_size_bound(entry),
                         });

@@ -3,7 +3,7 @@
 //! The store's outbox is the source of truth. A record that leaves this queue unsaved returns
 //! through its waiting request or the retry loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -24,6 +24,10 @@ const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 const MAX_QUEUED_WINDOW_COUNT: usize = 4;
 /// The limit instead, until a slow save shows that the window has reached the link's capacity.
 const INITIAL_MAX_QUEUED_BYTES: usize = MAX_QUEUED_WINDOW_COUNT * MAX_WINDOW_BYTES;
+/// The bounds on the number of retried records that are queued or in flight.
+const MIN_RETRY_BUDGET: usize = 2;
+const INITIAL_RETRY_BUDGET: usize = 16;
+const MAX_RETRY_BUDGET: usize = 1 << 14;
 
 /// A record and a number that is unique to one waiter.
 pub(super) type WaiterKey = (IdPrefix, u64);
@@ -38,6 +42,11 @@ pub(super) struct SendQueue {
     /// No page is taken while this many bytes are in flight. It adapts to the link, so that
     /// attempts end within their timeout on a slow one.
     window_bytes: usize,
+    /// The queued or in-flight records that are not on their first submission.
+    retried_ids: BTreeSet<IdPrefix>,
+    /// Bounds `retried_ids`. It halves after a slow attempt and doubles per round trip of saves, so
+    /// that the outboxes of all authors together do not saturate the network after a partition.
+    retry_budget: usize,
     /// Pages proceed around the ring from here, so each spans few holders and no record starves.
     cursor: IdPrefix,
     waiters: BTreeMap<WaiterKey, oneshot::Sender<Vec<Replica>>>,
@@ -53,6 +62,8 @@ impl Default for SendQueue {
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             window_bytes: INITIAL_WINDOW_BYTES,
+            retried_ids: BTreeSet::new(),
+            retry_budget: INITIAL_RETRY_BUDGET,
             cursor: IdPrefix([0; 16]),
             waiters: BTreeMap::new(),
             next_waiter_number: 0,
@@ -82,6 +93,37 @@ impl SendQueue {
     /// Whether retries may be added. They leave half of the window to new writes.
     pub fn has_capacity_for_retries(&self) -> bool {
         self.queued_bytes + self.in_flight_bytes < self.window_bytes / 2
+            && self.retried_ids.len() < self.retry_budget
+    }
+
+    /// Does nothing if the record is already queued or in flight, or the retry budget is used up.
+    pub fn enqueue_retry(&mut self, record: OutgoingRecord) {
+        if self.retried_ids.len() < self.retry_budget
+            && !self.queued.contains_key(&record.id)
+            && !self.in_flight.contains_key(&record.id)
+        {
+            self.retried_ids.insert(record.id);
+            self.enqueue_record(record);
+        }
+    }
+
+    /// Adapts the retry budget after an attempt that took `latency`.
+    pub fn adjust_retry_budget(
+        &mut self,
+        saved_count: usize,
+        latency: Duration,
+        is_saturated: bool,
+    ) {
+        if latency > TARGET_SAVE_LATENCY && (saved_count == 0 || is_saturated) {
+            self.retry_budget = (self.retry_budget / 2).max(MIN_RETRY_BUDGET);
+        } else if !is_saturated {
+            // An unused budget does not grow beyond the initial one.
+            let max_budget = (2 * (self.retried_ids.len() + saved_count)).clamp(
+                INITIAL_RETRY_BUDGET.max(self.retry_budget),
+                MAX_RETRY_BUDGET,
+            );
+            self.retry_budget = (self.retry_budget + saved_count).min(max_budget);
+        }
     }
 
     /// Does nothing if the record is already queued or in flight.
@@ -122,6 +164,7 @@ impl SendQueue {
     /// Marks a record as no longer in flight.
     pub fn release_record(&mut self, id: &IdPrefix) {
         self.in_flight_bytes -= self.in_flight.remove(id).unwrap_or(0);
+        self.retried_ids.remove(id);
     }
 
     /// Adapts the window after `byte_count` bytes took `latency` to be saved or to fail.

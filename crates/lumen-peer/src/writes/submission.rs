@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::grouping::OutgoingRecord;
-use super::queue::WaiterKey;
+use super::queue::{SendQueue, WaiterKey};
 use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, Writes};
 use crate::ingest::{IngestSource, admit_records, verify_records, wait_for_first_neighborhood};
 use crate::node::Node;
@@ -200,6 +200,7 @@ impl<'a> Waiters<'a> {
 
     async fn wait_until_saved(&mut self, results: &mut [WriteResult]) {
         let mut interval = MIN_RETRY_INTERVAL;
+        let mut enqueue_record: fn(&mut SendQueue, OutgoingRecord) = SendQueue::enqueue_record;
         while !self.remaining.is_empty() {
             self.writes.update_queue(|queue| {
                 for &Waiter {
@@ -207,13 +208,17 @@ impl<'a> Waiters<'a> {
                 } in &self.remaining
                 {
                     if queue.has_waiter(&key) {
-                        queue.enqueue_record(OutgoingRecord {
-                            id: key.0,
-                            byte_count,
-                        });
+                        enqueue_record(
+                            queue,
+                            OutgoingRecord {
+                                id: key.0,
+                                byte_count,
+                            },
+                        );
                     }
                 }
             });
+            enqueue_record = SendQueue::enqueue_retry;
             let retry_at = Instant::now() + interval;
             interval = (2 * interval).min(MAX_RETRY_INTERVAL);
             while let Some(waiter) = self.remaining.front_mut()
