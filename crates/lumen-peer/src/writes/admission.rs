@@ -47,7 +47,7 @@ const MAX_DEBT_SECONDS: f64 = 15.0;
 const MIN_BULK_REQUEST_BYTES: usize = 256 << 10;
 
 /// A value that decays exponentially with a time constant of `SECONDS`.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct DecayingValue<const SECONDS: u32>(f64);
 
 impl<const SECONDS: u32> DecayingValue<SECONDS> {
@@ -61,7 +61,7 @@ impl<const SECONDS: u32> DecayingValue<SECONDS> {
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct State {
     updated_at: Option<Instant>,
     /// The recent maximum. Its decay raises the rate gradually after the delay has ended.
@@ -117,17 +117,31 @@ impl State {
         MIN_BURST_SIZE + BURST_SECONDS * self.usual_save_count.get_rate()
     }
 
-    /// Returns the delay until the first token is available; `None` if it exceeds `max_delay`.
-    fn reserve_tokens(&mut self, record_count: usize, max_delay: Duration) -> Option<Duration> {
+    /// Returns the delay until the first token is available, unless it exceeds `max_delay`.
+    fn reserve_tokens(
+        &mut self,
+        record_count: usize,
+        max_delay: Duration,
+    ) -> Result<Duration, WriteError> {
         let Some(rate) = self.get_paced_rate() else {
-            return Some(Duration::ZERO);
+            return Ok(Duration::ZERO);
         };
+        // The queuing delay is a median and lags. One request at a time probes whether it has ended.
+        if self.request_count == 0 && self.get_timely_response_time().is_some() {
+            return Ok(Duration::ZERO);
+        }
         let missing_count = (self.used_token_count + 1.0 - self.get_burst_size()).max(0.0);
         let delay = Duration::from_secs_f64(missing_count / rate);
-        (delay <= max_delay).then(|| {
-            self.used_token_count += record_count as f64;
-            delay
-        })
+        if delay > max_delay {
+            return Err(self.create_refusal());
+        }
+        self.used_token_count += record_count as f64;
+        Ok(delay)
+    }
+
+    fn create_refusal(&self) -> WriteError {
+        tracing::debug!(state = ?self, "write refused by admission control");
+        WriteError::Overloaded
     }
 
     fn is_below_concurrency_limit(&self) -> bool {
@@ -174,8 +188,7 @@ impl Admission {
         } else {
             let pacing_delay = self
                 .lock_state(network)
-                .reserve_tokens(record_count, max_delay.min(MAX_PACING_DELAY))
-                .ok_or(WriteError::Overloaded)?;
+                .reserve_tokens(record_count, max_delay.min(MAX_PACING_DELAY))?;
             if !pacing_delay.is_zero() {
                 sleep(pacing_delay).await;
             }
@@ -210,7 +223,7 @@ impl Admission {
                     return Ok(());
                 }
                 if is_congested && delay >= max_delay.min(REFUSAL_DELAY) {
-                    return Err(WriteError::Overloaded);
+                    return Err(state.create_refusal());
                 }
             }
             let wait = POLL_INTERVAL.min(max_delay - delay);
