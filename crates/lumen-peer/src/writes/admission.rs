@@ -29,6 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The delays, beyond the usual response time, of a timely and of a late response.
 const MAX_TIMELY_DELAY: Duration = Duration::from_millis(200);
 const MIN_LATE_DELAY: Duration = Duration::from_secs(1);
+/// A request that follows a pause of this length and a timely response is not paced.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// A paced author may add one record per this many queuing delays to its reserved rate.
 const QUEUING_DELAYS_PER_RECORD: f64 = 6.0;
 /// A remembered queuing delay below this many seconds ends the pacing.
@@ -73,6 +75,7 @@ struct State {
     usual_save_count: DecayingValue<20>,
     /// The tokens missing from a full bucket, at one per record.
     used_token_count: f64,
+    latest_request_at: Option<Instant>,
     request_count: usize,
     bulk_request_count: usize,
     /// Whether the requests in progress wait for unreachable holders, and so do not count.
@@ -123,11 +126,13 @@ impl State {
         record_count: usize,
         max_delay: Duration,
     ) -> Result<Duration, WriteError> {
+        let previous_request_at = self.latest_request_at.replace(Instant::now());
+        let is_after_pause = previous_request_at.is_none_or(|time| time.elapsed() >= MIN_PAUSE);
         let Some(rate) = self.get_paced_rate() else {
             return Ok(Duration::ZERO);
         };
-        // The queuing delay is a median and lags. One request at a time probes whether it has ended.
-        if self.request_count == 0 && self.get_timely_response_time().is_some() {
+        // The queuing delay is a median and lags, so it may have ended.
+        if is_after_pause && self.request_count == 0 && self.get_timely_response_time().is_some() {
             return Ok(Duration::ZERO);
         }
         let missing_count = (self.used_token_count + 1.0 - self.get_burst_size()).max(0.0);

@@ -1,7 +1,7 @@
 //! Sends a small batch from the author straight to its holders, in datagrams.
 //!
 //! Holders on 7 machines are asked to acknowledge, so the fastest 3 decide the latency. The others
-//! get one datagram each and do not respond.
+//! then get one datagram each and do not respond.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,10 +38,8 @@ impl BatchSender {
     pub(super) async fn send_directly(&self) {
         let node = &*self.node;
         let mut unasked = self.list_recipients().await;
-        let mut selected = self.select_recipients(&mut unasked, &[]);
-        if node.config.is_push_enabled {
-            self.start_pushes(&unasked);
-        }
+        let mut needs_push = node.config.is_push_enabled;
+        let mut selected = self.select_recipients(&mut unasked, &[], false);
         let mut requests = FuturesUnordered::new();
         // The asked holders that have not responded and are not late.
         let mut awaited = Vec::new();
@@ -64,8 +62,6 @@ impl BatchSender {
                     awaited.retain(|other| other.peer_id() != holder.peer_id());
                     if is_acknowledged && first_latency.is_none() {
                         first_latency = Some(started_at.elapsed());
-                        // The fastest of several fsyncs adds little to a round trip.
-                        node.network.record_response_time(asked_at.elapsed());
                     }
                 }
                 () = sleep_until(asked_at + hedge_delay), if !awaited.is_empty() => {
@@ -76,7 +72,18 @@ impl BatchSender {
                     }
                 }
             }
-            selected = self.select_recipients(&mut unasked, &awaited);
+            // An attempt that fails, as under congestion, thus costs a third of the datagrams.
+            if needs_push
+                && self
+                    .tally
+                    .lock()
+                    .iter_machine_counts()
+                    .any(|(_, count)| count >= QUORUM_MACHINE_COUNT)
+            {
+                needs_push = false;
+                self.start_pushes(&unasked);
+            }
+            selected = self.select_recipients(&mut unasked, &awaited, node.network.is_saturated());
         }
     }
 
@@ -101,9 +108,10 @@ impl BatchSender {
         &self,
         unasked: &mut Vec<Recipient>,
         awaited: &[Arc<PeerRecord>],
+        is_quorum_enough: bool,
     ) -> Vec<Recipient> {
         let config = &self.node.config;
-        let machine_count = if config.is_push_enabled {
+        let machine_count = if config.is_push_enabled && !is_quorum_enough {
             TARGET_MACHINE_COUNT
         } else {
             QUORUM_MACHINE_COUNT

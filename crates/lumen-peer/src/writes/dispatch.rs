@@ -14,6 +14,7 @@ use super::attempt::Attempt;
 use super::forwarding::can_acknowledge;
 use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};
+use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders};
 use crate::node::Node;
 
@@ -61,6 +62,9 @@ async fn save_page(node: &Arc<Node>, mut unsaved: Vec<OutgoingRecord>) {
             return;
         }
         unsaved.sort();
+        if node.network.is_saturated() {
+            sleep(get_saturation_margin(node).min(MAX_RETRY_INTERVAL)).await;
+        }
     }
     node.writes.update_queue(|queue| {
         unsaved
