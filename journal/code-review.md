@@ -28,7 +28,11 @@ discard that valid record.
 One `lumen demo` run in 40 took 65 s instead of 5. The guess was a 60 s timeout in catch-up. No log was kept, but the demo killed 3
 peers at replication 5, which can leave an address with 2 holders. A write there waits for failure detection and the 30 s before slices
 grow. With 32 peers and 3 holders of the least covered address killed, a save took 52 s where there had been 5 holders, and about 1 s
-where there had been 6. At replication 7, which the demo now uses, it took at most 0.5 s in 3 seeds.
+where there had been 6. At replication 7, which the demo used for a time, it took at most 0.5 s in 3 seeds.
+
+The demo is back at 5. With all but 2 holders killed, a save took 23.6 s once growth below 4 machines had no grace period: slices grew
+after 16 s, when the suspicions expired. Growing on suspicion (59584d9) gave 12.1 to 12.3 s in 4 seeds, and later changes to writes and
+membership 8.1 s in the first 2 of them. Most of the rest is failure detection.
 
 ## Preemption on a full downlink
 
@@ -57,8 +61,7 @@ These were judged by reading only.
   cannot know of the heal before the rings merge. The window then lasts until handoff or the author's recheck delivers the record.
   Handoff treated one holder range after another. It now works on 8 arcs of the ring at once (gain not measured); for many
   scattered records in a large ring, the window can still exceed 2 minutes.
-- **A physically full disk cannot delete.** Tombstones, the slice state and compaction all need space. The records reach their new
-  holders first, so nothing is lost. A fix needs a preallocated reserve of one log file, up to 64 MiB per peer.
+- **A physically full disk could not delete.** That was [fixed later](full-disk.md).
 - **A peer whose disk fills stays `complete`.** It acknowledges no new record, and its rounds fail, so it stops confirming absence
   within 5 minutes. Returning to `syncing` would leave a range of full holders without any source.
 - **Recheck renewal has no cap.** It lists 16 B per own record of the last day, half of what their receipts already occupy.
@@ -69,3 +72,13 @@ These were judged by reading only.
 
 - ed25519-zebra multiplies by the cofactor in both batch and single verification.
 - zstd's bulk decompression refuses frames that declare more than the given capacity.
+
+## Caveats that hid a fault
+
+A later pass over the warnings and limits in the manual found three more.
+
+| Statement | Fault | Fix |
+|---|---|---|
+| `lumen run --join TICKET` | Every user of the machine could read the network secret in the process list. | b13b76e: the process replaces itself, with the ticket in a variable. It is visible only during start-up. |
+| After `lumen leave`, the directory can be deleted | An author without replicas left at once, even with the last copies of its saved records. | 960ea37: it waits until 4 other machines hold its slice. |
+| Each new stream first receives one window at full speed | Windows and streams both grew with the download limit. Real processes were 1.52 s of allowance ahead at 1.2 MB/s, and 0.64 s at 500 kB/s. | 525b96b: smaller windows, 0.55 and 0.52 s (one run each). |

@@ -98,10 +98,10 @@ The sample below is seeds 50000 to 50199 at `4d7e7d3`, stopped by a time limit w
 | Hole punching and two write tests | Weakened at first; restored in `3acd20c` and `8fe485d` |
 | The P3 exception lasts 2 minutes past a heal | Not a change: the first checker had it. It is wider than "beyond a partition". With 1 s instead, the sample had no violation. |
 | A simulated round is judged only if no other stream used its connection | Slightly weaker: a run passes if all its rounds are skipped. The sample skipped 24 of 1,588, and no agreeing round among them reached the limit. |
-| Rate limits are measured after the first 1.5 MB | Weaker: the initial burst is not bounded |
-| The planted deletion also skips the withdrawal check | Weaker: it deletes every replica, and the seeds miss a deletion that only skips confirmations. `4f51233` adds a directed test for that. |
-| The stream flood, reshaped before its first commit | Cannot be compared. It fails without the fix in `833b134`, as it should, and passes with starts 10 ms apart. It uses 80 connections; with 120, the honest read is refused. |
-| The demo's replication is 7 instead of 5 | Weaker workload, same assertions. At 5, writes can still wait about a minute while 3 peers are down. That breaks no promise, and three quarters of the seeds use 5. |
+| Rate limits are measured after the first 1.5 MB | Weaker: the initial burst is not bounded. Restored in `525b96b`. |
+| The planted deletion also skips the withdrawal check | Weaker: it deletes every replica, and the seeds miss a deletion that only skips confirmations. `4f51233` adds a directed test for that. Restored in `9535fe7`. |
+| The stream flood, reshaped before its first commit | Cannot be compared. It fails without the fix in `833b134`, as it should, and passes with starts 10 ms apart. It uses 80 connections; with 120, the honest read is refused. Fixed in `e0c5f31`. |
+| The demo's replication is 7 instead of 5 | Weaker workload, same assertions. At 5, writes can still wait about a minute while 3 peers are down. That breaks no promise, and three quarters of the seeds use 5. Restored in `59584d9`. |
 | On real machines, a new peer joins through a peer of its own machine | Weaker workload: many joins through one contact are no longer tested |
 
 ## Promises that the checker does not judge

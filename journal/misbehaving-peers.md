@@ -45,6 +45,45 @@ Options rejected without being built:
 The first slow-link test set the link profile after the peers had started, where it has no effect, and passed although the
 fault was present. Its printed time, at most 30 s for 100 s of data, revealed that.
 
+## Shared quotas
+
+The rule of 1/16 only moved the limit: about 110 connections still took all streams. Served rounds, write memory and connections
+were also granted in order of arrival, and 4 mocks with valid requests that stall were enough to block honest peers.
+
+| Option | Verdict |
+|---|---|
+| 8 guaranteed streams per connection | Not built: 5 times the memory bound (arithmetic), and no help for rounds or write memory. |
+| Preempt the oldest request | Not built: under honest overload, new requests would discard nearly finished work. |
+| Preempt a stream that waits for its remote side, if its peer holds more or it has stalled | Chosen, as one type for every quota (e0c5f31). |
+
+The first version failed at 120 connections. Streams whose handler had not started counted as local work, so some connections of a
+simultaneous flood got no stream and were closed. Simulated, one seed each; all five fail without preemption and connection replacement:
+
+| Mocks | Catch-up | Peak heap |
+|---|---|---|
+| 120 connections with 128 incomplete requests each | 0.8 s | 29 MiB |
+| 1,200 with 10 each | 0.6 s | 24 MiB |
+| 2,400 with one each | 0.6 s | 20 MiB |
+| 4 with 24 stalled rounds and writes at every peer | 0.6 s | 14 MiB |
+| 30 with 4 | 0.9 s | 15 MiB |
+
+## Holders that never finish a round
+
+Any frame prevented a stall, and any new record renewed the cross-check's timeout. A minimum rate would also end honest rounds on
+slow links. But a slow link delivers few frames with many records, so fa851bf sums only the waits for frames that have arrived,
+and resets the sum at each 16 KiB of new records. Simulated catch-up from 5 honest holders, one seed each:
+
+| Mock | Before: 1, 3 and 8 mocks | After |
+|---|---|---|
+| Stalls | 1.3, 6.3, 8.0 s | 1.2, 6.2, 7.8 s |
+| Splits without end | 1.1, 5.5, 5.5 s | 1.1, 5.4, 5.8 s |
+| Offers without end | 11 s, over 600 s, not run | 6.9, 8.8, 8.9 s |
+| Repeats one record | 21 s, not run, not run | 6.9, 8.8, 8.9 s |
+| Signs new records at 1.4 kB/s | Over 600 s, not run, not run | 6.9, 9.9, 10.0 s |
+| Two that sign at 54 kB/s | Over 600 s | 11.2 s |
+
+That commit also barred such sources from further work units. Without that, all 16 times were equal, so 1036122 removed it.
+
 ## Fuzzing
 
 The last run of each [target](../fuzz/README.md) took 600 s of wall time on one thread, at a load average near 100 on 32 cores,
@@ -65,6 +104,7 @@ All three findings needed a recomputed checksum, so random damage is unlikely to
 These follow from the code; only the first was measured.
 
 - A peer that offers real IDs and withholds the records delays their convergence, to 92 s in the test.
-- A holder that keeps sending newly signed records, or 3 that keep offering, can hold catch-up for a round's 30 minutes.
-- About 110 connections that open their streams one after another exhaust the stream quota until those streams expire.
+- Three holders that each send new, valid records at over 3 kB/s can hold a catch-up for a round's 30 minutes. Three that send one
+  frame very slowly hold it for 40 s.
+- The quotas do not count QUIC's receive buffers, up to 16 MiB per connection, and the floods ran only on the simulated transport.
 - Identities and machine IDs are free, so one ticket holder can pose as a whole write quorum.

@@ -35,7 +35,9 @@ would rarely show a premature deletion.
 | `not_found` from a syncing peer | 2 | An old record is `not_found` |
 
 The deletion bug first deleted a withdrawn range without confirmations. After the withdrawal fix below, these seeds no longer caught
-it: a withdrawal itself waits for 4 complete holders, so no sampled record fell below 4 copies. It now skips both steps.
+it: a withdrawal itself waits for 4 complete holders, so no sampled record fell below 4 copies. For a time it skipped both steps.
+Since 9535fe7, it again only skips confirmations. The checker was right, but no scenario had a record on just 4 machines whose other
+holders could not store it. The shrink fault now ends with that case, and 3 of the 4 seeds failed with the bug.
 
 ## Speed
 
