@@ -17,7 +17,7 @@ pub const SERVICES: [Service; 5] = [
 ];
 
 /// A reconciliation message whose only action splits the first open region into two address parts.
-pub const SPLIT_MESSAGE: &[u8] = &[0x80, 0x02, 0x10];
+pub const SPLIT_MESSAGE: &[u8] = &[0x80, 0x03, 0x10];
 
 /// Answers `request` as a complete holder of the records in `input`.
 pub async fn accept_round(
