@@ -26,7 +26,7 @@ const PERMANENT_PROBE_FACTOR: f64 = 0.125;
 /// A peer that knows this much of the ring may hold the only surviving address of another ring, so
 /// it probes every stored contact. In a larger ring, many peers share each contact.
 const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
-const ROUNDS_PER_SWEEP: usize = 24;
+const ROUNDS_PER_SWEEP: usize = 12;
 const ROUNDS_PER_SWEEP_IN_SMALL_GROUP: usize = 8;
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lumen_sim::Direction;
 use lumen_sim::scale::wait_until_exact;
+use lumen_sim::{Direction, Simulation, run_simulation};
 
 use super::{
     DAY_US, create_ring, get_epoch, get_merge_count, is_partition_suspected, run_test,
@@ -128,22 +128,32 @@ fn peer_that_has_reached_nobody_repairs_its_contacts_file() {
 
 #[test]
 fn ring_finds_a_returning_peer_whose_contacts_have_all_moved() {
-    run_test(async |simulation| {
-        let mut ring = create_ring(&simulation, 20).await;
-        // A late joiner that announces its departure is neither a permanent contact nor a lost one.
-        let peer = ring.add_peer(simulation.allocate_machine()).await;
-        sleep_seconds(310).await;
-        peer.membership.announce_departure().await;
-        peer.process.kill();
-        for other in ring.list_online_peers() {
-            let address = simulation.network().allocate_address();
-            other.process.change_address(address);
-            sleep_seconds(20).await;
-        }
-        ring.wait_until_exact(Duration::from_secs(30)).await;
-        ring.restart_peer(20).await;
-        ring.wait_until_exact(Duration::from_secs(180)).await;
-    });
+    for seed in 1..=6 {
+        run_simulation(seed, return_after_all_contacts_have_moved);
+    }
+}
+
+async fn return_after_all_contacts_have_moved(simulation: Simulation) {
+    let mut ring = create_ring(&simulation, 20).await;
+    // A late joiner that announces its departure is neither a permanent contact nor a lost one.
+    let peer = ring.add_peer(simulation.allocate_machine()).await;
+    sleep_seconds(310).await;
+    peer.membership.announce_departure().await;
+    peer.process.kill();
+    for other in ring.list_online_peers() {
+        let address = simulation.network().allocate_address();
+        other.process.change_address(address);
+        sleep_seconds(20).await;
+    }
+    ring.wait_until_exact(Duration::from_secs(30)).await;
+    // With few remaining peers, the wait for a probe approaches the period of the sweep.
+    for other in &ring.peers[2..20] {
+        other.membership.announce_departure().await;
+        other.process.kill();
+        sleep_seconds(5).await;
+    }
+    ring.restart_peer(20).await;
+    ring.wait_until_exact(Duration::from_secs(125)).await;
 }
 
 #[test]
