@@ -8,7 +8,7 @@ fixes. Later changes to the peer, such as `2b674b5`, did not run on separate mac
 | Faults on 14 three-core machines | Pass |
 | Faults on 16 one-core machines | **Fail**: 20 Durability violations, most likely a gap in the test |
 | Simulation of seeds `100000..110000`, all accounted for | **2 failed**, later traced to [a bug in the simulator](simulation.md) |
-| Simulation of `110000..110500` at the later commit `02620ff` | **1 failed**, and is open |
+| Simulation of `110000..110500` at the later commit `02620ff` | **1 failed**, [since fixed](#seed-110276) |
 | 1,256 catch-ups, each checked against the saved records | No record missing. **1 of 28 benchmark instances aborted** on an unsaved write. |
 
 ## Fault runs
@@ -38,7 +38,7 @@ The changes between the checks were measured only together. [docs/fault-testing.
 | Longest convergence | 20 s, 37 s | 121 s, 73 s |
 | `complete` while lacking an earlier record | 1 of 77, 2 of 77 | 10 of 118, 2 of 129 |
 
-Those four peers lacked 1 to 20 records. The cause was not traced.
+Those four peers lacked 1 to 20 records. [catch-up-completeness.md](catch-up-completeness.md) has the causes found later.
 
 ### The 20 Durability violations
 
@@ -60,8 +60,10 @@ verdict stands. The test now samples the slice after each inspection, with no ch
 
 Ten of 281 savable writes stayed pending beyond their timeout, against a limit of 1%. All ten were saved after the faults ended.
 The seed combines churn, the loss of half of 24 peers, and frequent address changes. The writes came from three authors, each of
-which had restarted at a new address. They may have had no surviving contact, which the predicate for savable writes does not
-consider; that is not confirmed. Neither the peer nor the test was changed.
+which had restarted at a new address. A later trace showed that they reached nobody for minutes. The contacts file was rewritten
+every 5 minutes or for new peer IDs, but not when neighbors moved. One author had joined with the ticket of another, which listed
+such stale addresses. The file is now rewritten once it lacks the current address of a fifth of the neighbors. The predicate is
+unchanged and the seed passes; as other commits also changed its run, the evidence is a directed test that fails without the fix.
 
 ## A refused write in the catch-up benchmark
 
@@ -70,7 +72,7 @@ instance had run for 115 s. With the result printed, 3 of 48 local runs of `catc
 --write-rate 5` failed in that way, each with `future_timestamp`. The authors were at most 4 minutes ahead, the peer's own clock was
 right, and so was the median of all 18 clocks. By reading, a peer samples only those to which it sends membership requests, and
 7 of the 18 were 2 or 4 minutes slow, so a small sample can have a slow median. P4 holds as worded and the client gets an error.
-This is not fixed. An instance with another seed replaced the lost runs, and two more brought the short cases to 300 runs.
+[network-time.md](network-time.md) has the fix. An instance with another seed replaced the lost runs, and two more brought the short cases to 300 runs.
 
 ## The link shaper against separate machines
 
@@ -118,8 +120,12 @@ The open gaps of [the first check](independent-check.md) remain. In addition:
 | P5 at any write rate | Rounds are probed only after the load. |
 | `complete` means that the slice is up to date | Reported for real runs, but not a violation |
 
+Closed since: `complete` is judged; a run without an agreeing round fails; simulated runs probe rounds under load; a contacts file
+that should have had a surviving address earns no ticket; and in simulation the P3 exception
+[ends at the reconnection](simulation.md#the-exception-of-p3-after-a-heal).
+
 ## A gap in P3, found by reading
 
 `d282f73` let a round count although its time bound lags by up to 210 s. That round also renewed the holder's 300 s of authority
 to confirm absence. By arithmetic, a record dated 300 s ahead could then be `not_found` 810 s after its save. No seed had shown
-it. `4f51233` dates such a round at its bound; that fix has no directed test.
+it. `4f51233` dates such a round at its bound; a directed test was added later, and fails with the fix reverted.

@@ -117,4 +117,19 @@ Seed 201819 and the earlier 224 and 7600 now have directed tests, each of which 
 The first guess for the large group was the contact sweep, because the times end near 240 s. Eight such seeds from 200000 were
 traced. In seven, every late peer was `complete` with all its neighbors, and all 17 sampled missing records were dated +4:59. In
 the eighth, 201004, every peer had been inspected as converged by 110 s, but the checker used a final inspection, so its 236 s
-is only an upper bound. Nothing was changed: a shorter wait needs closer medians, and sampling more peers was not tried.
+is only an upper bound.
+
+Each row has since had a change:
+
+| Row | Change |
+|---|---|
+| Skewed clocks | [Closer medians](network-time.md) |
+| 104714 | The sweep takes 120 s, which doubles the probes of dead contacts in small rings. |
+| 600 s | A disk is inspected once only authors have what it lacks, and again whenever it lacks less. The checker still decides what is due, and the run still waits for those records. They are still not restored: that would take a recheck of old writes by every author after each mass loss, when the network is weakest. |
+
+## The exception of P3 after a heal
+
+The checker excused `not_found` for 2 minutes past a heal, and the load ended at the heal, so almost no read fell in that time. Ending the
+exception at the heal itself is impossible: no peer can know of it before a probe crosses. Long runs now read old records 5 times
+a second after the final heal, and the exception ends 3 s after the reader and one of the record's peers each list a neighbor
+from the other side. A peer's own report can thus only make the verdict stricter. Real runs do not record it and keep the 2 minutes.

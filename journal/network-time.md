@@ -1,0 +1,33 @@
+# Network time
+
+## Problem
+
+A peer took the median of the machines to which it sent membership requests, mostly its 6 links. In a benchmark with 7 slow
+clocks among 18, 3 of 48 runs refused a write that was at most 4 minutes ahead, although the median of all clocks was right.
+In simulation, neighbors' medians differed by up to 8 minutes, which explains most seeds that converged in over 180 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ping every machine of the view | Not built. A join would cost 4 datagrams per neighbor, or a handshake where datagrams are blocked (arithmetic). |
+| The median of the neighbors' network times | Not built. The feedback detaches it from the raw clocks, so a wrong time would persist. |
+| Gossip a table of samples in heartbeats | Not built. A new machine would need several heartbeats to reach everybody, and the benchmark writes at once. |
+| Each entry of the view relays its peer's clock | Chosen. It adds 8 bytes per entry and no datagram, and an exact view has every clock. |
+
+Relaying alone has two faults. One peer can forge all clocks that it relays, and each hop adds its latency, whereas P4 is tested
+to a second. So the own samples stay. Their median applies where the two agree within 5 s, and their quartiles bound the view's
+median otherwise. A small unlucky sample would then bring the first bug back, so a peer pings 8 more machines while the bound is
+in effect. Those pings and a new record after a clock step are the only added messages.
+
+## Results
+
+| Measure | Before | After |
+|---|---|---|
+| Real runs of `lumen-bench catch-up --case empty_disk --records 1000 --runs 1 --write-rate 5` with a refused write | 3 of 48 | REAL |
+| Simulated seeds 300000 to 300099 that converge in over 180 s | 3, up to 226 s | 0, up to 121 s |
+
+Other commits lie between the columns. Of 200 further seeds that all skew every clock, one took over 180 s: 326880, with 192 s.
+There, 7 of 20 clocks are 4 minutes slow, a record dated +4:59 is saved, and then half of the peers stop. The timing fits
+survivors whose median is 4 minutes slow: P4 would forbid them that record for 163 s, and gossip takes the rest. Medians
+can also still differ between distant parts of a large ring. A holder's `future_timestamp` is retried, so that only delays a write.
