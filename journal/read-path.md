@@ -6,7 +6,7 @@ The methods are those of [write-path.md](write-path.md).
 
 Three confirmations are not enough after a partition heals: 3 complete holders of one side can lack an old record of the
 other. A read therefore asks one holder, and after a miss all holders of a fresh look-up. It withholds `not_found` while
-over a third of them are silent or suspect a partition. Simulated, 400 peers, with a background of 0.29 handshakes and
+over a third of them are silent or any suspects a partition. Simulated, 400 peers, with a background of 0.29 handshakes and
 13.1 kB per read:
 
 | Read | p50 | p99 | Handshakes | kB |

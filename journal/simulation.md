@@ -133,3 +133,8 @@ The checker excused `not_found` for 2 minutes past a heal, and the load ended at
 exception at the heal itself is impossible: no peer can know of it before a probe crosses. Long runs now read old records 5 times
 a second after the final heal, and the exception ends 3 s after the reader and one of the record's peers each list a neighbor
 from the other side. A peer's own report can thus only make the verdict stricter. Real runs do not record it and keep the 2 minutes.
+
+Those reads found a wrong answer in seed 9465. Two peers had been cut off for 15 minutes. At the heal, four newer peers reached them
+20 s before the main ring, caught up from them, and confirmed the absence of old records: a third of the holders could suspect a
+partition without preventing that. Now one such holder prevents it. The price is that one wrong suspicion makes misses in a slice
+`unavailable` for up to an hour.

@@ -20,8 +20,9 @@ impl AbsenceTally {
         self.0.insert(peer_id, (machine_id.clone(), absence));
     }
 
-    /// Besides the confirmations, at most a third of the holders may be silent or suspect a
-    /// partition: they could be the side of a partition on which the record was saved.
+    /// Besides the confirmations, at most a third of the holders may be silent: they could be the
+    /// side of a partition on which the record was saved. None may suspect a partition, because the
+    /// others may have joined its side later and taken their records from it.
     pub fn is_absence_proven(&self) -> bool {
         let mut confirming_machines = BTreeSet::new();
         let mut recorded_machine_count = 1;
@@ -34,7 +35,8 @@ impl AbsenceTally {
                         authority.recorded_machine_count.max(recorded_machine_count);
                 }
                 Some(Absence::Unconfirmed) => {}
-                Some(Absence::PartitionSuspected) | None => inconclusive_count += 1,
+                Some(Absence::PartitionSuspected) => return false,
+                None => inconclusive_count += 1,
             }
         }
         confirming_machines.len() >= recorded_machine_count.min(CONFIRMING_MACHINE_COUNT)
@@ -89,8 +91,17 @@ mod tests {
     }
 
     #[test]
+    fn one_holder_that_suspects_a_partition_prevents_the_proof() {
+        assert!(!is_proven(&[
+            ("abcdef", confirm_absence(7)),
+            ("g", Some(Absence::PartitionSuspected))
+        ]));
+    }
+
+    #[test]
     fn many_inconclusive_holders_prevent_the_proof() {
         assert!(is_proven(&[("abc", confirm_absence(5)), ("d", None)]));
+        assert!(!is_proven(&[("abc", confirm_absence(5)), ("de", None)]));
         assert!(!is_proven(&[
             ("abc", confirm_absence(5)),
             ("d", None),
