@@ -18,10 +18,7 @@ use crate::replication::{RoundKind, run_background_round};
 /// The pause before a pass. It doubles while rounds fail.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(32);
-/// The mean pause after a round that downloaded records. All holders merge at once, and the rounds
-/// that they start meanwhile often reduce the next one to a probe.
-const TRANSFER_PAUSE: Duration = Duration::from_secs(4);
-/// A saturated peer also pauses for this many queuing delays after each round.
+/// A saturated peer pauses for this many queuing delays after each round.
 const PACING_QUEUING_DELAY_FACTOR: u32 = 4;
 
 pub(super) async fn run_merge_round_loop(node: Arc<Node>) {
@@ -31,7 +28,8 @@ pub(super) async fn run_merge_round_loop(node: Arc<Node>) {
         let _ = neighborhood_changes
             .wait_for(|neighborhood| !neighborhood.merged_rings.is_empty())
             .await;
-        sleep_with_jitter(&node, interval).await;
+        let jitter = node.environment.with_rng(|rng| rng.random_range(0.5..1.5));
+        sleep(interval.mul_f64(jitter)).await;
         let mut failed_peer_ids = BTreeSet::new();
         while let Some((peer, range, level)) = choose_round(&node, &failed_peer_ids) {
             if !run_merge_round(&node, &peer, range, level).await {
@@ -45,11 +43,6 @@ pub(super) async fn run_merge_round_loop(node: Arc<Node>) {
             MAX_PASS_INTERVAL.min(2 * interval)
         };
     }
-}
-
-async fn sleep_with_jitter(node: &Node, mean_duration: Duration) {
-    let jitter = node.environment.with_rng(|rng| rng.random_range(0.5..1.5));
-    sleep(mean_duration.mul_f64(jitter)).await;
 }
 
 /// Chooses the longest due round. A range that waits for its withdrawal is only uploaded, and a
@@ -74,12 +67,17 @@ fn choose_round(
         let due = (state.merge_progress).list_due_rounds(&neighborhood, range, level);
         rounds.extend(due.into_iter().map(|(peer, part)| (peer, part, level)));
     }
+    // A much longer slice belongs to a small group, which may itself be about to withdraw.
+    let max_usual_length = 2 * state.surplus_range.complement().length();
     drop(state);
     rounds.retain(|(peer, ..)| !failed_peer_ids.contains(&peer.peer_id()));
     node.environment.with_rng(|rng| rounds.shuffle(rng));
-    rounds
-        .into_iter()
-        .max_by_key(|(_, range, _)| range.length())
+    rounds.into_iter().max_by_key(|(peer, range, _)| {
+        (
+            peer.slice.range().length() <= max_usual_length,
+            range.length(),
+        )
+    })
 }
 
 /// Returns whether no part of `range` is still due with `peer`.
@@ -93,10 +91,7 @@ async fn run_merge_round(
         MergeLevel::Uploaded => RoundKind::Handoff(node.store.get_index()),
         MergeLevel::Reconciled => RoundKind::Full,
     };
-    let outcome = run_background_round(node, peer, range, kind).await;
-    if outcome.is_some_and(|outcome| outcome.report.records_received > 0) {
-        sleep_with_jitter(node, TRANSFER_PAUSE).await;
-    }
+    run_background_round(node, peer, range, kind).await;
     let neighborhood = node.membership.get_neighborhood();
     let due = (node.slice.lock_state().merge_progress).list_due_rounds(&neighborhood, range, level);
     due.iter()

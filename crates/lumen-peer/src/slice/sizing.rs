@@ -16,7 +16,7 @@ const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(30);
 const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
 /// With fewer acknowledging machines, an author among them cannot save a write.
 pub(super) const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
-const SUFFICIENT_MACHINE_COUNT: usize = 8;
+const SUFFICIENT_MACHINE_COUNT: usize = 10;
 /// The same while a partition is suspected, whose other side has further copies.
 const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;
 /// Each step costs a catch-up pass and two advertisements, whatever its length.

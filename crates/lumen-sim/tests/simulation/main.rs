@@ -11,6 +11,7 @@ mod membership;
 mod mock_holders;
 mod overload;
 mod reads;
+mod recheck;
 mod ring_merge;
 mod sync_stream;
 mod transport;

@@ -100,12 +100,23 @@ fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
 
 #[test]
 fn small_group_uploads_its_records_before_it_withdraws() {
+    merge_small_groups(1);
+}
+
+#[test]
+fn small_groups_do_not_rely_on_each_other() {
+    merge_small_groups(2);
+}
+
+fn merge_small_groups(group_count: usize) {
     run_simulation(4, async |simulation| {
         simulation.set_replication(5);
         let peers = create_network(&simulation, 50).await;
-        simulation
-            .network()
-            .partition_machines(45..50, Direction::Both);
+        for first in (0..group_count).map(|index| 45 - 5 * index) {
+            simulation
+                .network()
+                .partition_machines(first..first + 5, Direction::Both);
+        }
         sleep(Duration::from_secs(120)).await;
         let records = simulation.create_records(200, 100);
         peers[49].save_records(&records).await;
