@@ -45,6 +45,9 @@ pub struct LoadTest {
     /// Apply the capacity only from the middle of the idle time, which allows a short join time.
     #[arg(long)]
     pub unlimited_formation: bool,
+    /// The share of the machines that drop datagrams outside connections.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub firewalled_percent: u8,
     /// The time in which the network grows to its full size with one ticket. The join rate rises linearly.
     #[arg(long, default_value_t = 120)]
     pub join_seconds: u64,
@@ -94,7 +97,7 @@ impl LoadTest {
             replication: NetworkChoice::DEFAULT_REPLICATION,
             is_push_enabled: true,
             log_file_bytes: StoreOptions::default().log_file_bytes,
-            firewalled_fraction: 0.0,
+            firewalled_fraction: f64::from(self.firewalled_percent) / 100.0,
             faults: Vec::new(),
             fault_duration: Duration::from_secs(self.partition_seconds),
             ..Scenario::from_seed(self.seed)
@@ -117,12 +120,35 @@ impl LoadTest {
             1 => run_simulation(self.seed, record_history),
             jobs => run_sharded_simulation(self.seed, jobs.into(), record_history),
         };
+        print_unsaved_writes(&history);
         print_missed_reads(&history);
         let report = check_history(&history);
         let mut summary = report.clone();
         summary.violations.truncate(MAX_PRINTED_VIOLATION_COUNT);
         println!("# {} violations: {summary:?}", report.violations.len());
         report
+    }
+}
+
+/// Tells a problem of one busy author from one of the whole network.
+fn print_unsaved_writes(history: &[Event]) {
+    for expected in [WriteOutcome::Pending, WriteOutcome::Failed] {
+        let mut counts = BTreeMap::new();
+        for event in history {
+            if let Observation::Write {
+                peer_id, outcome, ..
+            } = &event.observation
+                && *outcome == expected
+            {
+                *counts.entry(peer_id).or_insert(0_u64) += 1;
+            }
+        }
+        println!(
+            "# {expected:?} writes: {} at {} authors, at most {} at one",
+            counts.values().sum::<u64>(),
+            counts.len(),
+            counts.values().max().unwrap_or(&0)
+        );
     }
 }
 
@@ -290,6 +316,9 @@ impl LoadRun<'_> {
                 .cluster
                 .draw_number(-MAX_CLOCK_OFFSET_US..=MAX_CLOCK_OFFSET_US);
             self.cluster.set_clock_offset(machine, offset_us);
+            if self.cluster.draw_bool(scenario.firewalled_fraction) {
+                simulation.network().block_datagrams(machine);
+            }
         }
         for machine in 0..FOUNDING_PEER_COUNT {
             self.cluster.add_peer(machine).await;
