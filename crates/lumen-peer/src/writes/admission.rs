@@ -13,24 +13,27 @@ use std::time::Duration;
 use lumen_net::Network;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::WriteError;
 
-/// A request that would wait longer for a token is refused at once.
-const MAX_PACING_DELAY: Duration = Duration::from_secs(3);
-/// A request at the concurrency limit is refused after this time if responses are late.
-const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// Under congestion, a request is refused after this wait, or if this many are already waiting.
+const REFUSAL_DELAY: Duration = Duration::from_secs(15);
+const MAX_WAITING_COUNT: f64 = 8.0;
+/// For this long after a refusal, the wait is limited to the same time. Admitted requests then have
+/// a low latency, and no queue remains when the overload ends.
+const SHEDDING_DURATION: Duration = Duration::from_secs(3);
+/// With at most this many waiting requests and no refusal, a paced author may exceed its burst size
+/// and its concurrency limit by as many. Jitter or a short saturation then delays no write.
+const LOW_DEMAND_COUNT: usize = 3;
 /// A timely response this long after the start of the wait shows that congestion is not its cause.
 const MIN_SUSPENSION_DELAY: Duration = Duration::from_secs(1);
 /// So does this time without a late response.
 const MAX_SUSPENSION_DELAY: Duration = Duration::from_secs(12);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The delays, beyond the usual response time, of a timely and of a late response.
 const MAX_TIMELY_DELAY: Duration = Duration::from_millis(200);
 const MIN_LATE_DELAY: Duration = Duration::from_secs(1);
-/// A request that follows a pause of this length and a timely response is not paced.
-const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// A paced author may add one record per this many queuing delays to its reserved rate.
 const QUEUING_DELAYS_PER_RECORD: f64 = 6.0;
 /// A remembered queuing delay below this many seconds ends the pacing.
@@ -43,8 +46,8 @@ const RESERVED_RATE_FACTOR: f64 = 1.25;
 /// A burst is this many records, plus [`BURST_SECONDS`] of the usual rate.
 const MIN_BURST_SIZE: f64 = 1.0;
 const BURST_SECONDS: f64 = 3.0;
-/// A request with more records than tokens delays later ones by at most this many seconds.
-const MAX_DEBT_SECONDS: f64 = 15.0;
+/// The records of a request beyond its first delay later requests by at most this many seconds.
+const MAX_DEBT_SECONDS: f64 = 3.0;
 /// A request of this size saturates the own uplink by itself, and the send window limits it instead.
 const MIN_BULK_REQUEST_BYTES: usize = 256 << 10;
 
@@ -75,7 +78,8 @@ struct State {
     usual_save_count: DecayingValue<20>,
     /// The tokens missing from a full bucket, at one per record.
     used_token_count: f64,
-    latest_request_at: Option<Instant>,
+    refused_at: Option<Instant>,
+    waiting_count: usize,
     request_count: usize,
     bulk_request_count: usize,
     /// Whether the requests in progress wait for unreachable holders, and so do not count.
@@ -101,10 +105,9 @@ impl State {
         } else {
             self.latest_response = Some((now, Duration::ZERO));
         }
-        self.is_limit_suspended &= !self.is_congested() && !self.is_below_concurrency_limit();
+        self.is_limit_suspended &= !self.is_congested() && !self.is_below_concurrency_limit(0.0);
         self.used_token_count = self.get_paced_rate().map_or(0.0, |rate| {
-            (self.used_token_count - rate * seconds)
-                .clamp(0.0, self.get_burst_size() + rate * MAX_DEBT_SECONDS)
+            (self.used_token_count - rate * seconds).max(0.0)
         });
     }
 
@@ -120,41 +123,59 @@ impl State {
         MIN_BURST_SIZE + BURST_SECONDS * self.usual_save_count.get_rate()
     }
 
-    /// Returns the delay until the first token is available, unless it exceeds `max_delay`.
-    fn reserve_tokens(
-        &mut self,
-        record_count: usize,
-        max_delay: Duration,
-    ) -> Result<Duration, WriteError> {
-        let previous_request_at = self.latest_request_at.replace(Instant::now());
-        let is_after_pause = previous_request_at.is_none_or(|time| time.elapsed() >= MIN_PAUSE);
-        let Some(rate) = self.get_paced_rate() else {
-            return Ok(Duration::ZERO);
-        };
-        // The queuing delay is a median and lags, so it may have ended.
-        if is_after_pause && self.request_count == 0 && self.get_timely_response_time().is_some() {
-            return Ok(Duration::ZERO);
-        }
-        let missing_count = (self.used_token_count + 1.0 - self.get_burst_size()).max(0.0);
-        let delay = Duration::from_secs_f64(missing_count / rate);
-        if delay > max_delay {
-            return Err(self.create_refusal());
-        }
-        self.used_token_count += record_count as f64;
-        Ok(delay)
+    fn is_shedding(&self) -> bool {
+        self.refused_at
+            .is_some_and(|time| time.elapsed() < SHEDDING_DURATION)
     }
 
-    fn create_refusal(&self) -> WriteError {
+    fn refuse_request(&mut self) -> WriteError {
         tracing::debug!(state = ?self, "write refused by admission control");
+        self.refused_at = Some(Instant::now());
         WriteError::Overloaded
     }
 
-    fn is_below_concurrency_limit(&self) -> bool {
-        (self.request_count + 1) as f64 <= self.get_burst_size() + self.recent_save_count.0
+    fn is_queue_full(&self) -> bool {
+        let base_count = if self.is_shedding() {
+            0.0
+        } else {
+            MAX_WAITING_COUNT
+        };
+        self.is_congested() && self.waiting_count as f64 >= base_count + self.get_burst_size()
     }
 
-    fn has_capacity(&self) -> bool {
-        self.is_limit_suspended || self.is_below_concurrency_limit()
+    /// Zero if a request may proceed now, and otherwise the time until the next check.
+    fn compute_wait(&self) -> Duration {
+        let Some(rate) = self.get_paced_rate() else {
+            let has_capacity = self.is_limit_suspended || self.is_below_concurrency_limit(0.0);
+            return if has_capacity {
+                Duration::ZERO
+            } else {
+                POLL_INTERVAL
+            };
+        };
+        let is_demand_low = self.waiting_count <= LOW_DEMAND_COUNT && !self.is_shedding();
+        let margin = if is_demand_low {
+            LOW_DEMAND_COUNT as f64
+        } else {
+            0.0
+        };
+        if !self.is_below_concurrency_limit(margin) {
+            return POLL_INTERVAL;
+        }
+        let missing_count = self.used_token_count + 1.0 - self.get_burst_size() - margin;
+        Duration::from_secs_f64(missing_count.max(0.0) / rate).min(POLL_INTERVAL)
+    }
+
+    fn start_request(&mut self, record_count: usize) {
+        self.waiting_count -= 1;
+        self.request_count += 1;
+        if let Some(rate) = self.get_paced_rate() {
+            self.used_token_count += (record_count as f64).min(1.0 + rate * MAX_DEBT_SECONDS);
+        }
+    }
+
+    fn is_below_concurrency_limit(&self, margin: f64) -> bool {
+        (self.request_count + 1) as f64 <= self.get_burst_size() + self.recent_save_count.0 + margin
     }
 
     /// The arrival time of the latest response, if it was timely.
@@ -175,6 +196,8 @@ impl State {
 #[derive(Default)]
 pub(super) struct Admission {
     state: Mutex<State>,
+    /// Held by the oldest waiting request.
+    queue_lock: tokio::sync::Mutex<()>,
     capacity_available: Notify,
 }
 
@@ -187,51 +210,64 @@ impl Admission {
         byte_count: usize,
         max_delay: Duration,
     ) -> Result<AdmissionPermit<'a>, WriteError> {
-        let is_bulk = byte_count >= MIN_BULK_REQUEST_BYTES;
-        if is_bulk {
-            self.state.lock().bulk_request_count += 1;
-        } else {
-            let pacing_delay = self
-                .lock_state(network)
-                .reserve_tokens(record_count, max_delay.min(MAX_PACING_DELAY))?;
-            if !pacing_delay.is_zero() {
-                sleep(pacing_delay).await;
+        let phase = {
+            let mut state = self.lock_state(network);
+            if byte_count >= MIN_BULK_REQUEST_BYTES {
+                state.bulk_request_count += 1;
+                Phase::Bulk
+            } else if state.is_queue_full() {
+                return Err(state.refuse_request());
+            } else {
+                state.waiting_count += 1;
+                Phase::Waiting
             }
-            self.add_request(network, max_delay - pacing_delay).await?;
-        }
-        Ok(AdmissionPermit {
+        };
+        let mut permit = AdmissionPermit {
             admission: self,
             network,
-            is_bulk,
+            phase,
             is_saved: false,
-        })
+        };
+        if phase == Phase::Waiting {
+            let wait = timeout(
+                max_delay.min(REFUSAL_DELAY),
+                self.wait_for_capacity(network),
+            );
+            let queue_guard = wait.await.ok().flatten();
+            let mut state = self.lock_state(network);
+            if queue_guard.is_none() && state.is_congested() {
+                return Err(state.refuse_request());
+            }
+            state.start_request(record_count);
+            permit.phase = Phase::Admitted;
+        }
+        Ok(permit)
     }
 
-    /// Counts a request once the concurrency limit allows it, or after `max_delay` without congestion.
-    async fn add_request(&self, network: &Network, max_delay: Duration) -> Result<(), WriteError> {
+    /// Returns the guard of `queue_lock`, or `None` if the wait is too long while shedding.
+    async fn wait_for_capacity(
+        &self,
+        network: &Network,
+    ) -> Option<tokio::sync::MutexGuard<'_, ()>> {
         let started_at = Instant::now();
+        let queue_guard = self.queue_lock.lock().await;
+        // Only a wait at the head of the queue shows that the admitted requests make no progress.
+        let blocked_at = Instant::now();
         loop {
-            let delay = started_at.elapsed();
-            {
+            let wait = {
                 let mut state = self.lock_state(network);
-                let is_congested = state.is_congested();
-                state.is_limit_suspended |= !is_congested
-                    && !state.has_capacity()
-                    && (delay >= MAX_SUSPENSION_DELAY
+                if !state.is_congested() {
+                    state.is_limit_suspended |= blocked_at.elapsed() >= MAX_SUSPENSION_DELAY
                         || state.get_timely_response_time()
-                            >= Some(started_at + MIN_SUSPENSION_DELAY));
-                if state.has_capacity() || (!is_congested && delay >= max_delay) {
-                    state.request_count += 1;
-                    if state.has_capacity() {
-                        self.capacity_available.notify_one();
-                    }
-                    return Ok(());
+                            >= Some(blocked_at + MIN_SUSPENSION_DELAY);
+                } else if state.is_shedding() && started_at.elapsed() >= SHEDDING_DURATION {
+                    return None;
                 }
-                if is_congested && delay >= max_delay.min(REFUSAL_DELAY) {
-                    return Err(state.create_refusal());
-                }
+                state.compute_wait()
+            };
+            if wait.is_zero() {
+                return Some(queue_guard);
             }
-            let wait = POLL_INTERVAL.min(max_delay - delay);
             let _ = timeout(wait, self.capacity_available.notified()).await;
         }
     }
@@ -243,11 +279,18 @@ impl Admission {
     }
 }
 
-/// Counts a request as in progress until it is dropped.
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Waiting,
+    Admitted,
+    Bulk,
+}
+
+/// Counts a request until it is dropped.
 pub(super) struct AdmissionPermit<'a> {
     admission: &'a Admission,
     network: &'a Network,
-    is_bulk: bool,
+    phase: Phase,
     /// Whether the request's records were saved.
     pub is_saved: bool,
 }
@@ -255,11 +298,11 @@ pub(super) struct AdmissionPermit<'a> {
 impl Drop for AdmissionPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.admission.lock_state(self.network);
-        if self.is_bulk {
-            state.bulk_request_count -= 1;
-            return;
+        match self.phase {
+            Phase::Waiting => state.waiting_count -= 1,
+            Phase::Admitted => state.request_count -= 1,
+            Phase::Bulk => state.bulk_request_count -= 1,
         }
-        state.request_count -= 1;
         if self.is_saved
             && !self.network.is_saturated()
             && state.get_timely_response_time().is_some()
