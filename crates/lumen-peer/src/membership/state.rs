@@ -355,6 +355,10 @@ impl State {
         let addresses = failed_members
             .iter()
             .map(|member| member.signed.record.address.clone());
+        // A mass loss overflows the list of lost peers, and the last update may predate their joins.
+        let online = (self.view.iter_online()).map(|member| member.signed.record.address.clone());
+        let neighbors = online.chain(addresses.clone()).collect();
+        (self.contacts).set_online_peers(self.own.position, neighbors, Vec::new());
         self.contacts.add_lost(addresses.collect(), is_mass_loss);
         if self.view.iter_online().next().is_none()
             || now - self.last_message_at >= ABSENCE_THRESHOLD
