@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
 use lumen_net::PeerAddress;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{Instant, sleep};
 
 use super::Membership;
@@ -84,9 +84,12 @@ async fn refresh_sector(membership: &Membership, sector: AddressRange) {
         let result = membership
             .send_request(&address, &Request::Sample(sector), QUERY_TIMEOUT)
             .await;
-        if let Ok(Reply::Sample(contacts)) = result.map(|response| response.reply) {
+        if let Ok(Reply::Sample(mut contacts)) = result.map(|response| response.reply) {
+            contacts.truncate(MAX_SAMPLE_CONTACTS);
+            // In their given order, every table would keep the last peer of each cell.
+            membership.environment.with_rng(|rng| contacts.shuffle(rng));
             return membership.update_state(|state| {
-                for contact in contacts.into_iter().take(MAX_SAMPLE_CONTACTS) {
+                for contact in contacts {
                     if sector.contains(contact.address.peer_id.position()) {
                         state.add_contact(contact);
                     }
