@@ -5,6 +5,7 @@ mod lookup;
 mod network_time;
 mod partition;
 mod restart;
+mod saturation;
 
 use std::time::Duration;
 
