@@ -99,6 +99,9 @@ and had no finding. It used 49b2c26 plus that target's later fix, and the corpus
 All three findings needed a recomputed checksum, so random damage is unlikely to cause them. Two came after more than
 10 minutes, and the coverage of `peer` was still growing, so longer runs may find more.
 
+After exchanges were added, 600 s runs had no finding in `exchanges` (416,887 inputs), `peer` (30,829) and `store_files` (1,236,932).
+The first run of `exchanges` reached its memory limit, because its harness leaked the connections that the mock never accepted.
+
 ## Remaining limits
 
 These follow from the code; only the first was measured.

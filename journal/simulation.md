@@ -38,6 +38,7 @@ The deletion bug first deleted a withdrawn range without confirmations. After th
 it: a withdrawal itself waits for 4 complete holders, so no sampled record fell below 4 copies. For a time it skipped both steps.
 Since 9535fe7, it again only skips confirmations. The checker was right, but no scenario had a record on just 4 machines whose other
 holders could not store it. The shrink fault now ends with that case, and 3 of the 4 seeds failed with the bug.
+After changes to the write path none did, and later seed 11 again. Of the first 10 seeds of that fault alone, 7 catch it, so the script runs 5.
 
 ## Speed
 

@@ -11,7 +11,8 @@ cd "$copy"
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_DEV_DEBUG=false
 
 # A crash in disk operations, destroyed machine pairs, a stale group, and a range that all holders leave.
-seeds=(0 2 6 11)
+# The last has its first 5 seeds, because 3 in 10 of them expose no unconfirmed deletion.
+seeds=(0 2 6 11 92 173 254 335)
 
 run_seeds() {
     cargo build --quiet --package lumen-sim || exit
