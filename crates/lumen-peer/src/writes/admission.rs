@@ -17,13 +17,20 @@ use tokio::time::{Instant, timeout};
 
 use super::WriteError;
 
-/// Under congestion, a request is refused after this wait, or if this many are already waiting.
+/// Demand is sustained once this many bursts have arrived since the queue was last empty, or this
+/// many requests wait. Requests within [`BURST_INTERVAL`] are one burst.
+const SUSTAINED_BURST_COUNT: usize = 8;
+const SUSTAINED_WAITING_COUNT: usize = 256;
+const BURST_INTERVAL: Duration = Duration::from_millis(100);
+/// Without sustained demand, congestion delays a request by at most this time.
+const MAX_BURST_DELAY: Duration = Duration::from_secs(5);
+/// With it, a request is refused after this wait, or if this many are already waiting.
 const REFUSAL_DELAY: Duration = Duration::from_secs(15);
 const MAX_WAITING_COUNT: f64 = 8.0;
 /// For this long after a refusal, the wait is limited to the same time. Admitted requests then have
 /// a low latency, and no queue remains when the overload ends.
 const SHEDDING_DURATION: Duration = Duration::from_secs(3);
-/// With at most this many waiting requests and no refusal, a paced author may exceed its burst size
+/// With at most this many waiting requests and no refusal, a paced author may exceed its bucket size
 /// and its concurrency limit by as many. Jitter or a short saturation then delays no write.
 const LOW_DEMAND_COUNT: usize = 3;
 /// A timely response this long after the start of the wait shows that congestion is not its cause.
@@ -43,9 +50,9 @@ const MAX_QUEUING_SECONDS: f64 = 2.0;
 /// The reserved rate relative to the usual one. A short saturation therefore does not refuse a busy
 /// author's normal load, and a long one lowers its rate gradually.
 const RESERVED_RATE_FACTOR: f64 = 1.25;
-/// A burst is this many records, plus [`BURST_SECONDS`] of the usual rate.
-const MIN_BURST_SIZE: f64 = 1.0;
-const BURST_SECONDS: f64 = 3.0;
+/// The bucket holds this many tokens, plus [`BUCKET_SECONDS`] of the usual rate.
+const MIN_BUCKET_SIZE: f64 = 1.0;
+const BUCKET_SECONDS: f64 = 3.0;
 /// The records of a request beyond its first delay later requests by at most this many seconds.
 const MAX_DEBT_SECONDS: f64 = 3.0;
 /// A request of this size saturates the own uplink by itself, and the send window limits it instead.
@@ -80,6 +87,9 @@ struct State {
     used_token_count: f64,
     refused_at: Option<Instant>,
     waiting_count: usize,
+    /// The bursts since the queue was last empty, and the start of the latest.
+    burst_count: usize,
+    burst_started_at: Option<Instant>,
     request_count: usize,
     bulk_request_count: usize,
     /// Whether the requests in progress wait for unreachable holders, and so do not count.
@@ -119,8 +129,30 @@ impl State {
         })
     }
 
-    fn get_burst_size(&self) -> f64 {
-        MIN_BURST_SIZE + BURST_SECONDS * self.usual_save_count.get_rate()
+    fn get_bucket_size(&self) -> f64 {
+        MIN_BUCKET_SIZE + BUCKET_SECONDS * self.usual_save_count.get_rate()
+    }
+
+    fn add_waiting_request(&mut self) {
+        if self.waiting_count == 0 {
+            self.burst_count = 0;
+        }
+        if self
+            .burst_started_at
+            .is_none_or(|time| time.elapsed() >= BURST_INTERVAL)
+        {
+            self.burst_started_at = Some(Instant::now());
+            self.burst_count += 1;
+        }
+        self.waiting_count += 1;
+    }
+
+    /// Whether congestion meets sustained demand, which is the condition for any refusal.
+    fn is_overloaded(&self) -> bool {
+        self.is_congested()
+            && (self.is_shedding()
+                || self.burst_count >= SUSTAINED_BURST_COUNT
+                || self.waiting_count >= SUSTAINED_WAITING_COUNT)
     }
 
     fn is_shedding(&self) -> bool {
@@ -134,13 +166,21 @@ impl State {
         WriteError::Overloaded
     }
 
+    fn get_max_congestion_delay(&self) -> Duration {
+        match (self.is_shedding(), self.is_overloaded()) {
+            (true, _) => SHEDDING_DURATION,
+            (false, true) => REFUSAL_DELAY,
+            (false, false) => MAX_BURST_DELAY,
+        }
+    }
+
     fn is_queue_full(&self) -> bool {
         let base_count = if self.is_shedding() {
             0.0
         } else {
             MAX_WAITING_COUNT
         };
-        self.is_congested() && self.waiting_count as f64 >= base_count + self.get_burst_size()
+        self.is_overloaded() && self.waiting_count as f64 >= base_count + self.get_bucket_size()
     }
 
     /// Zero if a request may proceed now, and otherwise the time until the next check.
@@ -162,7 +202,7 @@ impl State {
         if !self.is_below_concurrency_limit(margin) {
             return POLL_INTERVAL;
         }
-        let missing_count = self.used_token_count + 1.0 - self.get_burst_size() - margin;
+        let missing_count = self.used_token_count + 1.0 - self.get_bucket_size() - margin;
         Duration::from_secs_f64(missing_count.max(0.0) / rate).min(POLL_INTERVAL)
     }
 
@@ -175,7 +215,8 @@ impl State {
     }
 
     fn is_below_concurrency_limit(&self, margin: f64) -> bool {
-        (self.request_count + 1) as f64 <= self.get_burst_size() + self.recent_save_count.0 + margin
+        (self.request_count + 1) as f64
+            <= self.get_bucket_size() + self.recent_save_count.0 + margin
     }
 
     /// The arrival time of the latest response, if it was timely.
@@ -218,7 +259,7 @@ impl Admission {
             } else if state.is_queue_full() {
                 return Err(state.refuse_request());
             } else {
-                state.waiting_count += 1;
+                state.add_waiting_request();
                 Phase::Waiting
             }
         };
@@ -235,16 +276,17 @@ impl Admission {
             );
             let queue_guard = wait.await.ok().flatten();
             let mut state = self.lock_state(network);
-            if queue_guard.is_none() && state.is_congested() {
+            if queue_guard.is_none() && state.is_overloaded() {
                 return Err(state.refuse_request());
             }
-            state.start_request(record_count);
+            // A request that was admitted because of its wait leaves no debt to later ones.
+            state.start_request(queue_guard.as_ref().map_or(0, |_| record_count));
             permit.phase = Phase::Admitted;
         }
         Ok(permit)
     }
 
-    /// Returns the guard of `queue_lock`, or `None` if the wait is too long while shedding.
+    /// Returns the guard of `queue_lock`, or `None` if the wait is too long under congestion.
     async fn wait_for_capacity(
         &self,
         network: &Network,
@@ -260,7 +302,7 @@ impl Admission {
                     state.is_limit_suspended |= blocked_at.elapsed() >= MAX_SUSPENSION_DELAY
                         || state.get_timely_response_time()
                             >= Some(blocked_at + MIN_SUSPENSION_DELAY);
-                } else if state.is_shedding() && started_at.elapsed() >= SHEDDING_DURATION {
+                } else if started_at.elapsed() >= state.get_max_congestion_delay() {
                     return None;
                 }
                 state.compute_wait()

@@ -87,3 +87,23 @@ fn writes_of_an_isolated_author_stay_pending_and_are_not_refused() {
         assert_eq!(outcomes.pending_count, 60 * 20);
     });
 }
+
+#[test]
+fn busy_author_is_not_refused_in_a_partition() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(80).await;
+        sleep(Duration::from_secs(60)).await;
+        let partition = async {
+            sleep(Duration::from_secs(5)).await;
+            (simulation.network()).partition_machines(40..80, Direction::Both);
+        };
+        let (first, last, ()) = tokio::join!(
+            offer_load(&simulation, &peers[..1], 0..25, 200),
+            offer_load(&simulation, &peers[..1], 25..35, 200),
+            partition
+        );
+        assert_eq!(first.overloaded_count, 0);
+        assert_eq!(last.saved_count, 10 * 200);
+    });
+}
