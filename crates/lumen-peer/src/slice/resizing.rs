@@ -24,7 +24,9 @@ use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use crate::node::Node;
 
 /// Coalesces bursts of neighborhood changes.
-const MIN_RESIZE_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while the slice is unsettled or catching up.
+const MIN_UNSETTLED_RESIZE_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval while the slice has yet to reach its required or target length.
 const UNSETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
 const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
@@ -51,10 +53,18 @@ pub(super) async fn run_resizing_loop(node: Arc<Node>) {
             let elapsed = resized_at
                 .replace(Instant::now())
                 .map_or(Duration::ZERO, |time| time.elapsed());
-            if !resize_slice(&node, &neighborhood, elapsed) {
+            let is_settled = resize_slice(&node, &neighborhood, elapsed);
+            if !is_settled {
                 interval = UNSETTLED_RESIZE_INTERVAL;
             }
-            sleep(MIN_RESIZE_INTERVAL).await;
+            let is_syncing =
+                get_lowest_state(&node.slice.lock_state()) == Some(ChunkState::Syncing);
+            let delay = if is_settled && !is_syncing {
+                MIN_RESIZE_INTERVAL
+            } else {
+                MIN_UNSETTLED_RESIZE_INTERVAL
+            };
+            sleep(delay).await;
         } else {
             resized_at = None;
         }
