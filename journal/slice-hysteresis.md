@@ -27,3 +27,17 @@ the early peers of a fast-growing network release their long slices.
 
 The cost: a group that was cut off with more than a fifth of the peers keeps its longer slices for a day after the heal. Before,
 that applied to groups of more than a third.
+
+## Is day 1 only the start state?
+
+Yes. The model starts every slice at exactly its required length, and the first two days build the hysteresis margin once. A new peer
+does the same, so the steady cost depends on turnover. With `--peers 2000 --days 10`, data scaled to 40,000:
+
+| `--new-peer-percent` | Day 1 | Day 2 | Day 3 | Day 10 |
+|---|---|---|---|---|
+| 0 | 11.2 | 3.5 | 2.3 | 1.0 |
+| 2 | 11.3 | 3.9 | 2.8 | 1.6 |
+| 10 | 11.4 | 5.0 | 4.3 | 3.7 |
+
+The [longer grace period](ring-merge.md#growth) lowered days 1 to 3 at full size only from 11.7, 3.6 and 2.2 to 11.0, 3.4 and 2.1.
+Giving new peers a longer first slice would move the same bytes out of the measure, not off the wire, so it was not tried.

@@ -51,3 +51,5 @@ now needs only the online holders.
 
 The first regression test passed without the change: on links without delay, the old code also completed in time. With
 80 ms links, the old code misses the test's 45 s limit and the new code meets it.
+
+That rule was later removed together with the reset; see [ring-merge.md](ring-merge.md).
