@@ -27,6 +27,8 @@ impl Membership {
         time_limit: Duration,
     ) -> Result<Response, NetError> {
         let needs_dial = self.needs_dial(address);
+        // Decided beforehand, because the fallback from a blocked port is no queuing delay.
+        let uses_open_connection = !needs_dial && !self.network.has_datagram_path(address);
         let is_first_contact = !self.network.is_recent_peer(&address.peer_id);
         let (sent_at, known_length) =
             self.update_state(|state| (state.now, state.view.known_range().length()));
@@ -59,7 +61,7 @@ impl Membership {
             }
             state.last_message_at = state.now;
         });
-        if !needs_dial && !self.network.has_datagram_path(address) {
+        if uses_open_connection {
             self.network.record_response_time(sent_at.elapsed());
         }
         if !needs_dial {

@@ -47,7 +47,7 @@ pub(super) async fn inspect_until_converged(
         biased;
         result = timeout(CONVERGENCE_DEADLINE, wait_until_settled(cluster, &mut missing_counts)) => result,
         () = churn.inject(cluster) => unreachable!("churn does not end"),
-        () = final_heal::observe_heal(cluster, &partitions) => unreachable!("observe_heal does not return"),
+        () = final_heal::observe_heal(cluster, partitions) => unreachable!("observe_heal does not return"),
     };
     if result.is_err() {
         for peer in cluster.simulation.get_online_peers() {

@@ -170,3 +170,17 @@ fn peer_restarts_at_a_new_address_soon_after_its_neighbors_have_moved() {
         ring.wait_until_exact(Duration::from_secs(10)).await;
     });
 }
+
+#[test]
+fn fallback_from_a_blocked_datagram_port_is_not_saturation() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 20).await;
+        let machine = ring.peers[5].setup.machine;
+        simulation.network().block_datagrams(machine);
+        let peer = ring.restart_peer(5).await;
+        let is_saturated = || peer.network.is_saturated();
+        let result = simulation.try_wait_until(Duration::from_secs(30), is_saturated);
+        assert_eq!(result.await, None);
+        assert!(peer.membership.get_neighborhood().is_known);
+    });
+}
