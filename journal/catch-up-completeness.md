@@ -39,3 +39,6 @@ other side's ring first. Around a partition, a replica therefore counts only if 
 Catch-up dialed every complete holder. It now dials 10 sources and compares root digests with the other holders by probes, which
 need no connection. With 30 simulated holders, a join took 30 handshakes before; the test now allows 20. A probe that shows a
 difference adds a round trip before the dial.
+
+Afterward, 40 real `overnight` catch-ups on 100,000 records with 8 sources took a median of 0.79 s and at most 0.87 s, on a loaded
+machine. They did not alternate with the earlier version.

@@ -24,7 +24,7 @@ in effect. Those pings and a new record after a clock step are the only added me
 
 | Measure | Before | After |
 |---|---|---|
-| Real runs of `lumen-bench catch-up --case empty_disk --records 1000 --runs 1 --write-rate 5` with a refused write | 3 of 48 | 0 of 31 |
+| Real runs of `lumen-bench catch-up --case empty_disk --records 1000 --runs 1 --write-rate 5` with a refused write | 3 of 48 | 0 of 48 |
 | Simulated seeds 300000 to 300099 that converge in over 180 s | 3, up to 226 s | 0, up to 121 s |
 
 Other commits lie between the columns. Of 200 further seeds that all skew every clock, one took over 180 s: 326880, with 192 s.

@@ -139,3 +139,11 @@ Those reads found a wrong answer in seed 9465. Two peers had been cut off for 15
 20 s before the main ring, caught up from them, and confirmed the absence of old records: a third of the holders could suspect a
 partition without preventing that. Now one such holder prevents it. The price is that one wrong suspicion makes misses in a slice
 `unavailable` for up to an hour.
+
+## The campaign at `1a07146`
+
+This was the first campaign with admission control and with machines that block datagrams. Of 3,000 seeds, 28 failed Availability:
+27 by write requests that were rejected as a whole, and 201986 by a read whose dials were refused. A request that fell back from a
+blocked port to a stream reported its 1.6 s as a response time, so a firewalled peer took itself for saturated after each start. A
+directed test reproduces that. With the fix and other commits, 26 of the seeds pass, though some have no firewall and so pass only
+because their runs changed. The other two, 200553 and 200896, have packet faults, whose jitter also looks like a queuing delay.
