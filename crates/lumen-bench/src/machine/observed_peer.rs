@@ -116,24 +116,17 @@ impl<'a> ObservedPeer<'a> {
         self.record_online(started_at).await
     }
 
-    /// A new peer is invited by one of its machine that has joined. The contacts of the machine's
-    /// ticket may be gone, and each of them can take only about 10 joins per second on a shared core.
+    /// The network forms from one ticket. Its contacts can be destroyed under load, so a later
+    /// peer is invited by one of its machine.
     async fn choose_ticket(&self) -> Option<String> {
-        let ticket = self.machine.ticket.get()?;
-        if self.peer_id.is_some() {
-            return Some(self.spec.ticket.as_ref().unwrap_or(ticket).clone());
+        let ticket = self.spec.ticket.as_ref().or(self.machine.ticket.get())?;
+        if self.peer_id.is_none()
+            && get_true_time() > self.machine.arguments.plan.get_load_start()
+            && let Ok(Some(invitation)) = timeout(TICKET_TIMEOUT, self.request_invitation()).await
+        {
+            return Some(invitation);
         }
-        loop {
-            if let Ok(Some(invitation)) = timeout(TICKET_TIMEOUT, self.request_invitation()).await {
-                return Some(invitation);
-            }
-            if self.slot_index == 0
-                || get_true_time() > self.machine.arguments.plan.get_load_start()
-            {
-                return Some(ticket.clone());
-            }
-            tokio::time::sleep(SAMPLING_INTERVAL).await;
-        }
+        Some(ticket.clone())
     }
 
     async fn request_invitation(&self) -> Option<String> {
