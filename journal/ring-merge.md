@@ -68,7 +68,7 @@ gives 8. Never growing while coverage suffices would break the rule that the 12 
 A record on 8 machines is in slices or pending handoff, which is all that P2 needs, so a merge renews only the records that stayed
 below that. A restart renewed the whole day only because the schedule is in memory; a stored checkpoint now limits that to about
 the last 15 minutes. At the peak rate that is 70 records instead of 6,500 (arithmetic). The price: a restarted author no longer restores
-an older record after all of its 7 or more other copies were lost. An author that has a due record in every pass never advances its
+an older record after all of its 7 or more other copies were lost. One record that stays below 8 machines holds back the
 checkpoint.
 
 Idle gossip runs every 40 s instead of 20 s, and an agreeing round is one short request (d7fa65b). It now costs 7 datagrams per

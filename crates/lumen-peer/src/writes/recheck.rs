@@ -127,17 +127,27 @@ pub(super) async fn run_recheck_loop(node: Arc<Node>) {
         let current = get_connectivity(&node);
         let work = (node.writes.recheck_schedule.lock())
             .take_due_ids(connectivity.replace(current) != Some(current));
-        if work == IdSet::default() {
-            advance_checkpoint(&node, &mut checkpoint).await;
-        } else if let Err(error) = Box::pin(run_pass(&node, work, checkpoint)).await {
+        let started_at = node.membership.get_network_time();
+        if let Err(error) = Box::pin(run_pass(&node, &work, checkpoint)).await {
             tracing::warn!(%error, "saved writes could not be listed for the recheck");
             (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
+        }
+        if node.writes.recheck_schedule.lock().has_finished_work(&work) {
+            advance_checkpoint(&node, &mut checkpoint, started_at).await;
         }
         sleep(PASS_INTERVAL).await;
     }
 }
 
 impl RecheckSchedule {
+    /// Whether every scheduled record was added after `work` was taken.
+    fn has_finished_work(&self, work: &IdSet) -> bool {
+        !work.includes_recent_saves
+            && !self.due.includes_recent_saves
+            && self.due.ids.is_disjoint(&work.ids)
+            && self.deferred == IdSet::default()
+    }
+
     fn take_due_ids(&mut self, has_connectivity_changed: bool) -> IdSet {
         let mut due = std::mem::take(&mut self.due);
         if has_connectivity_changed {
@@ -168,12 +178,10 @@ async fn read_checkpoint(node: &Node) -> Timestamp {
         .unwrap_or(Timestamp::MIN)
 }
 
-/// Call it when no record is due.
-async fn advance_checkpoint(node: &Node, checkpoint: &mut Timestamp) {
-    let time = (node.membership.get_network_time()).saturating_sub(CHECKPOINT_MARGIN);
-    if node.writes.recheck_schedule.lock().deferred != IdSet::default()
-        || (*checkpoint..checkpoint.saturating_add(MIN_CHECKPOINT_ADVANCE)).contains(&time)
-    {
+/// Call it when no record that was scheduled before `pass_started_at` needs a recheck.
+async fn advance_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at: Timestamp) {
+    let time = pass_started_at.saturating_sub(CHECKPOINT_MARGIN);
+    if (*checkpoint..checkpoint.saturating_add(MIN_CHECKPOINT_ADVANCE)).contains(&time) {
         return;
     }
     *checkpoint = time;
@@ -184,7 +192,7 @@ async fn advance_checkpoint(node: &Node, checkpoint: &mut Timestamp) {
     }
 }
 
-async fn run_pass(node: &Arc<Node>, work: IdSet, checkpoint: Timestamp) -> Result<(), StoreError> {
+async fn run_pass(node: &Arc<Node>, work: &IdSet, checkpoint: Timestamp) -> Result<(), StoreError> {
     recheck_records(node, &Vec::from_iter(work.ids.iter().copied())).await;
     if work.includes_recent_saves {
         let now = node.membership.get_network_time();
