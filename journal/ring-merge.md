@@ -77,6 +77,11 @@ peer-minute and no handshake. Over the same 60 campaign seeds, the median conver
 Recomputing the slice and its holder set took 10.9% of the CPU of a simulated run with 120 peers, 30 returns and a partition. Doing so
 once a second instead of four times, while the slice is settled, gives 7.0% (118900d).
 
+## Real machines
+
+With the transport, membership and write changes together (9f0f2cd, one run), the 100 machines converged 28 s after the heal instead of
+233 s, and coverage stayed at 13 or more. That run's writes ended at the heal, so it does not measure write latency during a merge.
+
 ## Not solved
 
 Both cases recover by themselves within a minute.
