@@ -8,8 +8,8 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use lumen_core::is_small_order_sum;
 
-/// Enough terms with a zero scalar to select the eight-lane code.
-const PADDING_TERM_COUNT: usize = 48;
+/// Enough terms with a zero scalar to select the SIMD code.
+const PADDING_TERM_COUNT: usize = 160;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut terms =

@@ -48,7 +48,7 @@ impl Deref for VerifiedRecord {
 }
 
 /// Gives the result of [`VerifiedRecord::verify`] for each input, in order. Batches of 512 to
-/// 4,096 valid records cost about a third as much as single verification, or an eighth with AVX-512 IFMA.
+/// 4,096 valid records cost about a third as much as single verification, and far less with SIMD lanes.
 pub fn verify_batch(
     encoded_records: impl IntoIterator<Item = Bytes>,
 ) -> Vec<Result<VerifiedRecord, RecordError>> {

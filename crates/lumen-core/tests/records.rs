@@ -76,7 +76,7 @@ fn one_forged_signature_is_refused_at_each_index_of_a_large_batch() {
             &[index],
         )
     };
-    let valid: Vec<Bytes> = (0..67)
+    let valid: Vec<Bytes> = (0..115)
         .map(|index| sign(index).unwrap().bytes().clone())
         .collect();
     for forged_index in 0..valid.len() {

@@ -1,7 +1,7 @@
 //! The curve arithmetic of a batch equation, and the choice of its instructions at run time.
 
 #[cfg(target_arch = "x86_64")]
-mod ifma;
+mod lanes;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
@@ -13,9 +13,21 @@ pub(crate) type Term = (Scalar, CompressedEdwardsY);
 /// Whether every point decodes under ZIP-215 and the cofactor times the sum of `terms` is the identity.
 pub fn is_small_order_sum(terms: &[Term]) -> bool {
     #[cfg(target_arch = "x86_64")]
-    if terms.len() >= ifma::MIN_TERM_COUNT && ifma::is_supported() {
-        // SAFETY: the CPU has the features that the function enables.
-        return unsafe { ifma::is_small_order_sum(terms) };
+    {
+        use lanes::{avx2, ifma};
+        const COFACTOR_BITS: usize = 3;
+        // With fewer terms, the fixed cost of the buckets exceeds the gain.
+        const MIN_IFMA_TERM_COUNT: usize = 48;
+        const MIN_AVX2_TERM_COUNT: usize = 160;
+
+        if terms.len() >= MIN_IFMA_TERM_COUNT && ifma::is_supported() {
+            // SAFETY: the CPU has the feature that the function enables.
+            return unsafe { ifma::is_identity_multiple(terms, COFACTOR_BITS) } == Some(true);
+        }
+        if terms.len() >= MIN_AVX2_TERM_COUNT && avx2::is_supported() {
+            // SAFETY: as above.
+            return unsafe { avx2::is_identity_multiple(terms, COFACTOR_BITS) } == Some(true);
+        }
     }
     compute_portable_sum(terms).is_some_and(|sum| sum.is_small_order())
 }

@@ -1,4 +1,4 @@
-//! Differential tests against curve25519-dalek. They need a CPU with AVX-512 IFMA.
+//! Differential tests against curve25519-dalek. They cover the instruction sets that the CPU has.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -6,29 +6,33 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::field::Elements;
 use super::*;
 use crate::multiscalar::compute_portable_sum;
 
-/// Checks that both implementations refuse `terms`, or give exactly the same point.
+/// Checks that all implementations refuse `terms`, or give exactly the same point.
 fn check_sum(terms: &[Term]) {
-    if !is_supported() {
-        return;
+    let sum = compute_portable_sum(terms);
+    for (offset, expected) in [(EIGHT_TORSION[0], true), (EIGHT_TORSION[4], false)] {
+        let negation = (Scalar::ONE, (offset - sum.unwrap_or_default()).compress());
+        check_verdict(&[terms, &[negation]].concat(), 0, sum.map(|_| expected));
     }
-    let expected = compute_portable_sum(terms);
-    for (offset, expected_mask) in [(EIGHT_TORSION[0], LaneMask::MAX), (EIGHT_TORSION[4], 0)] {
-        let negation = (
-            Scalar::ONE,
-            (offset - expected.unwrap_or_default()).compress(),
+    check_verdict(terms, 3, sum.map(|sum| sum.is_small_order()));
+}
+
+fn check_verdict(terms: &[Term], exponent: usize, expected: Option<bool>) {
+    // SAFETY: each function runs only if the CPU has the feature that it enables.
+    let verdicts = unsafe {
+        [
+            avx2::is_supported().then(|| avx2::is_identity_multiple(terms, exponent)),
+            ifma::is_supported().then(|| ifma::is_identity_multiple(terms, exponent)),
+        ]
+    };
+    for verdict in verdicts.into_iter().flatten() {
+        assert_eq!(
+            verdict, expected,
+            "verdicts = {verdicts:?}, terms = {terms:?}"
         );
-        let extended = [terms, &[negation]].concat();
-        // SAFETY: the CPU has the features that the functions enable.
-        let mask = unsafe { compute_sum(&extended).map(|sum| sum.find_identity_lanes()) };
-        assert_eq!(mask, expected.map(|_| expected_mask), "terms = {terms:?}");
     }
-    // SAFETY: as above.
-    let verdict = unsafe { is_small_order_sum(terms) };
-    assert_eq!(verdict, expected.is_some_and(|sum| sum.is_small_order()));
 }
 
 fn draw_term(rng: &mut ChaCha8Rng) -> Term {
@@ -81,40 +85,30 @@ fn non_canonical_small_order_and_invalid_encodings_match() {
     }
 }
 
-#[target_feature(enable = "avx512ifma")]
-fn check_extreme_limbs() {
-    const LIMBS: [i64; 6] = [
+pub(super) fn check_extreme_limbs<const LANES: usize, F: Field<LANES>>() {
+    const LIMBS: [u64; 6] = [
         0,
         1,
         (1 << 51) - 19,
         (1 << 51) - 1,
         1 << 51,
-        (1 << 51) + (1 << 18) - 1,
+        (1 << 51) + (1 << 40) - 1,
     ];
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     for _ in 0..20_000 {
-        let [left, right] = [(); 2].map(|()| {
-            Elements::from_limbs([(); 5].map(|()| LIMBS[rng.random_range(0..LIMBS.len())]))
-        });
+        let [left, right] = [(); 2]
+            .map(|()| F::from_limbs(&[(); 5].map(|()| LIMBS[rng.random_range(0..LIMBS.len())])));
         let product = left.multiply(&right);
         let expansion = left
             .square()
             .add(&right.square())
             .subtract(&product.add(&product));
         let difference = left.subtract(&right).square().subtract(&expansion);
-        assert_eq!(difference.find_zero_lanes(), LaneMask::MAX);
-        let one = difference.add(&Elements::from_integer(1));
+        assert_eq!(difference.find_zero_lanes(), F::ALL_LANES);
+        let one = difference.add(&F::from_integer(1));
         assert_eq!(
             (one.find_zero_lanes(), one.find_odd_lanes()),
-            (0, LaneMask::MAX)
+            (0, F::ALL_LANES)
         );
-    }
-}
-
-#[test]
-fn binomial_identity_holds_at_the_limb_bounds() {
-    if is_supported() {
-        // SAFETY: the CPU has the features that the function enables.
-        unsafe { check_extreme_limbs() }
     }
 }

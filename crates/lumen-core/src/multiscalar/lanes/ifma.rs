@@ -1,45 +1,34 @@
-//! Arithmetic modulo p = 2^255 - 19 on eight independent elements.
+//! The field in the eight lanes of AVX-512 IFMA.
 
 use std::arch::x86_64::*;
 
-pub(super) const LANE_COUNT: usize = 8;
-pub(super) const LIMB_COUNT: usize = 5;
-const LIMB_BITS: u32 = 51;
-const LIMB_MASK: i64 = (1 << LIMB_BITS) - 1;
+use super::field::{self, LIMB_BITS, LIMB_COUNT, LaneMask, Limbs, implement_field};
 
-/// One bit per lane.
-pub(super) type LaneMask = __mmask8;
+const LANE_COUNT: usize = 8;
+const LIMB_MASK: i64 = field::LIMB_MASK as i64;
 
-/// One element per lane, in radix 2^51. Every operation takes and returns limbs below 2^51 + 2^18,
-/// so that they fit the 52-bit multiplier.
+/// Every operation takes and returns limbs within the bound of [`Limbs`], so they fit the 52-bit multiplier.
 #[derive(Clone, Copy)]
-pub(super) struct Elements(pub [__m512i; LIMB_COUNT]);
+struct Elements([__m512i; LIMB_COUNT]);
+
+implement_field!("avx512ifma");
 
 impl Elements {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn from_limbs(limbs: [i64; LIMB_COUNT]) -> Self {
-        Self(limbs.map(|limb| _mm512_set1_epi64(limb)))
+    fn from_lanes(lanes: [&Limbs; LANE_COUNT]) -> Self {
+        let mut limbs = [_mm512_setzero_si512(); LIMB_COUNT];
+        for (index, limb) in limbs.iter_mut().enumerate() {
+            *limb = bytemuck::cast(lanes.map(|lane| lane[index]));
+        }
+        Self(limbs)
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn from_integer(value: u8) -> Self {
-        Self::from_limbs([value.into(), 0, 0, 0, 0])
-    }
-
-    /// Reads the low 255 bits of each little-endian encoding, which may exceed p.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn from_bytes(encodings: &[[u8; 32]; LANE_COUNT]) -> Self {
-        Self(std::array::from_fn(|limb_index| {
-            let bit_offset = limb_index * LIMB_BITS as usize;
-            let byte_offset = (bit_offset / 8).min(24);
-            bytemuck::cast(encodings.each_ref().map(|bytes| {
-                let word: u64 = bytemuck::pod_read_unaligned(&bytes[byte_offset..][..8]);
-                (word >> (bit_offset - 8 * byte_offset)) & LIMB_MASK as u64
-            }))
-        }))
+    fn to_lanes(self) -> [Limbs; LANE_COUNT] {
+        let limbs: [[u64; LANE_COUNT]; LIMB_COUNT] = bytemuck::cast(self.0);
+        std::array::from_fn(|lane| std::array::from_fn(|index| limbs[index][lane]))
     }
 
     /// Restores the bound on `limbs`, which may use all 64 bits.
@@ -61,7 +50,7 @@ impl Elements {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn add(&self, other: &Self) -> Self {
+    fn add(&self, other: &Self) -> Self {
         Self::carry_limbs(std::array::from_fn(|index| {
             _mm512_add_epi64(self.0[index], other.0[index])
         }))
@@ -70,7 +59,7 @@ impl Elements {
     /// Adds 2p first, so that no limb becomes negative.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn subtract(&self, other: &Self) -> Self {
+    fn subtract(&self, other: &Self) -> Self {
         Self::carry_limbs(std::array::from_fn(|index| {
             let modulus_limb = if index == 0 {
                 LIMB_MASK - 18
@@ -84,7 +73,7 @@ impl Elements {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn multiply(&self, other: &Self) -> Self {
+    fn multiply(&self, other: &Self) -> Self {
         let mut product = WideProduct::new();
         for left in 0..LIMB_COUNT {
             for right in 0..LIMB_COUNT {
@@ -96,7 +85,7 @@ impl Elements {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn square(&self) -> Self {
+    fn square(&self) -> Self {
         let mut product = WideProduct::new();
         for left in 0..LIMB_COUNT {
             for right in 0..LIMB_COUNT {
@@ -115,68 +104,12 @@ impl Elements {
         product.reduce()
     }
 
-    /// Computes `self`^(2^`square_count`) * `factor`.
-    #[target_feature(enable = "avx512ifma")]
-    fn square_and_multiply(&self, square_count: u32, factor: &Self) -> Self {
-        let mut power = *self;
-        for _ in 0..square_count {
-            power = power.square();
-        }
-        power.multiply(factor)
-    }
-
-    /// Raises to (p - 5) / 8 = 2^252 - 3. Each `ones_N` is the power 2^N - 1.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn raise_to_root_exponent(&self) -> Self {
-        let ones_2 = self.square_and_multiply(1, self);
-        let ones_4 = ones_2.square_and_multiply(2, &ones_2);
-        let ones_5 = ones_4.square_and_multiply(1, self);
-        let ones_10 = ones_5.square_and_multiply(5, &ones_5);
-        let ones_20 = ones_10.square_and_multiply(10, &ones_10);
-        let ones_25 = ones_20.square_and_multiply(5, &ones_5);
-        let ones_50 = ones_25.square_and_multiply(25, &ones_25);
-        let ones_100 = ones_50.square_and_multiply(50, &ones_50);
-        let ones_125 = ones_100.square_and_multiply(25, &ones_25);
-        let ones_250 = ones_125.square_and_multiply(125, &ones_125);
-        ones_250.square_and_multiply(2, self)
-    }
-
-    /// Takes the lanes in `mask` from `other`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn replace_lanes(&mut self, mask: LaneMask, other: &Self) {
+    fn replace_lanes(&mut self, mask: LaneMask, other: &Self) {
         for (limb, other_limb) in self.0.iter_mut().zip(&other.0) {
             *limb = _mm512_mask_blend_epi64(mask, *limb, *other_limb);
         }
-    }
-
-    /// The unique limbs of the representative below p.
-    #[target_feature(enable = "avx512ifma")]
-    fn to_canonical_limbs(self) -> [__m512i; LIMB_COUNT] {
-        // A value is below 2p, and at least p exactly if adding 19 carries into bit 255.
-        let mut quotient = _mm512_set1_epi64(19);
-        for limb in self.0 {
-            quotient = _mm512_srli_epi64::<LIMB_BITS>(_mm512_add_epi64(limb, quotient));
-        }
-        let mut carry = _mm512_mul_epu32(quotient, _mm512_set1_epi64(19));
-        self.0.map(|limb| {
-            let sum = _mm512_add_epi64(limb, carry);
-            carry = _mm512_srli_epi64::<LIMB_BITS>(sum);
-            _mm512_and_si512(sum, _mm512_set1_epi64(LIMB_MASK))
-        })
-    }
-
-    #[target_feature(enable = "avx512ifma")]
-    pub fn find_zero_lanes(&self) -> LaneMask {
-        let limbs = self.to_canonical_limbs().into_iter();
-        limbs.fold(LaneMask::MAX, |mask, limb| {
-            _mm512_mask_testn_epi64_mask(mask, limb, limb)
-        })
-    }
-
-    #[target_feature(enable = "avx512ifma")]
-    pub fn find_odd_lanes(&self) -> LaneMask {
-        _mm512_test_epi64_mask(self.to_canonical_limbs()[0], _mm512_set1_epi64(1))
     }
 }
 
@@ -225,5 +158,12 @@ impl WideProduct {
             );
         }
         Elements::carry_limbs(limbs)
+    }
+}
+
+#[test]
+fn binomial_identity_holds_at_the_limb_bounds() {
+    if is_supported() {
+        super::tests::check_extreme_limbs::<LANE_COUNT, Elements>();
     }
 }

@@ -1,0 +1,159 @@
+//! Several independent points of the curve -x^2 + y^2 = 1 + d x^2 y^2.
+
+use super::field::{Field, LaneMask, Limbs, to_lane_mask};
+
+/// d = -121665 / 121666.
+const CURVE_D: Limbs = [
+    0x3_4dca_1359_78a3,
+    0x1_a828_3b15_6ebd,
+    0x5_e7a2_6001_c029,
+    0x7_39c6_63a0_3cbb,
+    0x5_2036_cee2_b6ff,
+];
+/// 2^((p - 1) / 4).
+const SQUARE_ROOT_OF_MINUS_ONE: Limbs = [
+    0x6_1b27_4a0e_a0b0,
+    0xd5a5_fc8f_189d,
+    0x7_ef5e_9cbd_0c60,
+    0x7_8595_a680_4c9e,
+    0x2_b832_4804_fc1d,
+];
+
+/// y + x, y - x and 2 d x y of one affine point.
+pub(super) struct AffinePoint([Limbs; 3]);
+
+/// One point per lane, in extended coordinates: the affine point is (x / z, y / z), and t = x y / z.
+#[derive(Clone, Copy)]
+pub(super) struct Points<const LANES: usize, F> {
+    x: F,
+    y: F,
+    z: F,
+    t: F,
+}
+
+/// Decodes points under ZIP-215: y may exceed p, and x = 0 may have either sign. `None` if any y
+/// is not on the curve.
+#[inline(always)]
+pub(super) fn decompress_points<const LANES: usize, F: Field<LANES>>(
+    encodings: &[[u8; 32]; LANES],
+) -> Option<[AffinePoint; LANES]> {
+    let (one, curve_d) = (F::from_integer(1), F::from_limbs(&CURVE_D));
+    let y = F::from_bytes(encodings);
+    // x^2 = u / v, and the candidate root is u v^3 (u v^7)^((p - 5) / 8): RFC 8032, section 5.1.3.
+    let y_squared = y.square();
+    let u = y_squared.subtract(&one);
+    let v = y_squared.multiply(&curve_d).add(&one);
+    let v_squared = v.square();
+    let u_v_cubed = u.multiply(&v).multiply(&v_squared);
+    let mut x = u_v_cubed
+        .multiply(&v_squared.square())
+        .raise_to_root_exponent()
+        .multiply(&u_v_cubed);
+    let v_x_squared = v.multiply(&x.square());
+    let root_lanes = v_x_squared.subtract(&u).find_zero_lanes();
+    let negated_square_lanes = v_x_squared.add(&u).find_zero_lanes();
+    if root_lanes | negated_square_lanes != F::ALL_LANES {
+        return None;
+    }
+    x.replace_lanes(
+        negated_square_lanes,
+        &x.multiply(&F::from_limbs(&SQUARE_ROOT_OF_MINUS_ONE)),
+    );
+    let sign_lanes = to_lane_mask(encodings.map(|bytes| bytes[31] >> 7 == 1));
+    x.replace_lanes(
+        x.find_odd_lanes() ^ sign_lanes,
+        &F::from_integer(0).subtract(&x),
+    );
+
+    let scaled_product = x.multiply(&y).multiply(&curve_d.add(&curve_d));
+    let coordinates = [y.add(&x), y.subtract(&x), scaled_product].map(F::to_lanes);
+    Some(std::array::from_fn(|lane| {
+        AffinePoint(coordinates.each_ref().map(|lanes| lanes[lane]))
+    }))
+}
+
+impl<const LANES: usize, F: Field<LANES>> Points<LANES, F> {
+    #[inline(always)]
+    pub fn create_identity() -> Self {
+        let (zero, one) = (F::from_integer(0), F::from_integer(1));
+        Self {
+            x: zero,
+            y: one,
+            z: one,
+            t: zero,
+        }
+    }
+
+    /// Adds one of `points` to each lane.
+    #[inline(always)]
+    pub fn add_affine(&self, points: [&AffinePoint; LANES]) -> Self {
+        self.add_prepared(
+            &F::from_lanes(points.map(|point| &point.0[0])),
+            &F::from_lanes(points.map(|point| &point.0[1])),
+            &F::from_lanes(points.map(|point| &point.0[2])),
+            &self.z,
+        )
+    }
+
+    #[inline(always)]
+    pub fn add(&self, other: &Self) -> Self {
+        let curve_d = F::from_limbs(&CURVE_D);
+        self.add_prepared(
+            &other.y.add(&other.x),
+            &other.y.subtract(&other.x),
+            &other.t.multiply(&curve_d.add(&curve_d)),
+            &self.z.multiply(&other.z),
+        )
+    }
+
+    /// The addition of RFC 8032, section 5.1.4, which holds for any two points, equal ones included.
+    /// Takes y + x, y - x and 2 d t of the other point, and the product of both z.
+    #[inline(always)]
+    fn add_prepared(&self, sum: &F, difference: &F, scaled_t: &F, z_product: &F) -> Self {
+        let a = self.y.subtract(&self.x).multiply(difference);
+        let b = self.y.add(&self.x).multiply(sum);
+        let c = self.t.multiply(scaled_t);
+        let d = z_product.add(z_product);
+        let (e, f, g, h) = (b.subtract(&a), d.subtract(&c), d.add(&c), b.add(&a));
+        Self {
+            x: e.multiply(&f),
+            y: g.multiply(&h),
+            z: f.multiply(&g),
+            t: e.multiply(&h),
+        }
+    }
+
+    /// Multiplies by 2^`exponent`.
+    #[inline(always)]
+    pub fn double_repeatedly(&self, exponent: usize) -> Self {
+        let mut points = *self;
+        for _ in 0..exponent {
+            points = points.add(&points);
+        }
+        points
+    }
+
+    /// Takes the lanes in `mask` from `other`.
+    #[inline(always)]
+    pub fn replace_lanes(&mut self, mask: LaneMask, other: &Self) {
+        self.x.replace_lanes(mask, &other.x);
+        self.y.replace_lanes(mask, &other.y);
+        self.z.replace_lanes(mask, &other.z);
+        self.t.replace_lanes(mask, &other.t);
+    }
+
+    /// Copies the point in `lane` to every lane.
+    #[inline(always)]
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        let [x, y, z, t] = [self.x, self.y, self.z, self.t]
+            .map(|elements| F::from_limbs(&elements.to_lanes()[lane]));
+        Self { x, y, z, t }
+    }
+
+    #[inline(always)]
+    pub fn find_identity_lanes(&self) -> LaneMask {
+        self.x.find_zero_lanes()
+            & self.y.subtract(&self.z).find_zero_lanes()
+            & !self.z.find_zero_lanes()
+    }
+}
