@@ -6,7 +6,6 @@ use anyhow::{Context, bail};
 use indicatif::ProgressBar;
 use lumen_core::{PublicKey, RING_LENGTH};
 use tokio::task::block_in_place;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::digest::{Interpretation, RowDigest, hash_column_name};
 use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
@@ -174,24 +173,18 @@ async fn list_local_rows(
     progress: &ProgressBar,
 ) -> anyhow::Result<Vec<PublishedRow>> {
     let mut rows = Vec::new();
-    // The peer reads the next page while this one is digested.
-    let start_request = |cursor| {
-        let client = client.clone();
-        let parameters = WriteListParameters { cursor, pending };
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            client.list_writes(&parameters).await
-        }))
-    };
-    let mut next_response = Some(start_request(None));
-    while let Some(response) = next_response {
-        let page = response.await??;
-        next_response = page.next_cursor.map(|cursor| {
-            progress.set_position(cursor.address().into());
-            start_request(Some(cursor))
-        });
+    let mut cursor = None;
+    loop {
+        let page = client
+            .list_writes(&WriteListParameters { cursor, pending })
+            .await?;
         rows.extend(block_in_place(|| digester.digest_records(&page.records)));
+        cursor = page.next_cursor;
+        match cursor {
+            Some(cursor) => progress.set_position(cursor.address().into()),
+            None => return Ok(rows),
+        }
     }
-    Ok(rows)
 }
 
 async fn list_network_rows(

@@ -5,7 +5,9 @@ use std::collections::{HashMap, HashSet};
 
 use super::columns::is_private_column;
 use super::rounding::{Precision, count_decimals, round_number};
-use super::spelling::{Notation, hash_approximately, hash_normalized_text, hash_value};
+use super::spelling::{
+    Notation, hash_approximately, hash_normalized_text, hash_value, normalize_unicode,
+};
 use crate::payload::Members;
 
 /// The columns that have large numbers, and other cells in a notation that these may stand for.
@@ -72,7 +74,7 @@ impl RowDigest {
         numbers.sort_by_key(|cell| (cell.column, cell.text.trim()));
         digest.approximate = digest.without_numbers;
         for (index, cell) in numbers.into_iter().enumerate() {
-            let text = cell.text.trim();
+            let text = &*normalize_unicode(cell.text.trim());
             digest.precision.add_number(index, count_decimals(text));
             let hash = common_precision
                 .ok()

@@ -1,6 +1,6 @@
 //! Checks the rows of every format, and collects their payloads and errors.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufWriter, Seek};
 use std::path::PathBuf;
@@ -28,7 +28,8 @@ pub(super) struct RowCollector<'a> {
     /// Replaces an absent or blank timestamp cell in the next rows.
     pub inherited_timestamp: Option<String>,
     entries: BufWriter<File>,
-    column_names: HashSet<String>,
+    /// Whether each column has a value. A column without any is compared as if it were removed.
+    column_names: HashMap<String, bool>,
     pub locations: RowLocations,
     timestamp_column: TimestampColumn,
     errors: Vec<String>,
@@ -46,7 +47,7 @@ impl<'a> RowCollector<'a> {
                 tempfile::tempfile().context("cannot create a temporary file in TMPDIR")?,
             ),
             inherited_timestamp: None,
-            column_names: HashSet::new(),
+            column_names: HashMap::new(),
             locations: RowLocations::default(),
             timestamp_column: TimestampColumn::new(options)?,
             errors: Vec::new(),
@@ -144,9 +145,12 @@ impl<'a> RowCollector<'a> {
         if self.summary.first_rows.len() < PREVIEW_ROW_COUNT {
             self.summary.add_preview_row(cells);
         }
-        for &(name, _) in cells {
-            if !self.column_names.contains(name) {
-                self.column_names.insert(name.into());
+        for (name, text) in cells {
+            let is_value = !text.as_ref().trim().is_empty();
+            if let Some(has_value) = self.column_names.get_mut(*name) {
+                *has_value |= is_value;
+            } else {
+                self.column_names.insert(name.to_string(), is_value);
             }
         }
         ensure!(
@@ -195,7 +199,8 @@ impl<'a> RowCollector<'a> {
             columns: self
                 .column_names
                 .iter()
-                .map(|name| hash_column_name(name))
+                .filter(|(_, has_value)| **has_value)
+                .map(|(name, _)| hash_column_name(name))
                 .collect(),
             locations: self.locations,
             timestamps,

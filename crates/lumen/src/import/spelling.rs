@@ -46,15 +46,19 @@ pub(super) fn hash_normalized_text(text: &str) -> u64 {
     hasher.finish()
 }
 
+pub(super) fn normalize_unicode(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() {
+        text.into()
+    } else {
+        text.nfkc().collect()
+    }
+}
+
 /// Hashes a number by its value, a time by its minute with day and month in either order, and other
 /// text by its letters and digits in any case and Unicode form. A large number gets the hash of its
 /// spelling in `column_notation`.
 pub(super) fn hash_approximately(text: &str, column_notation: Option<Notation>) -> (u64, Notation) {
-    let text: Cow<str> = if text.is_ascii() {
-        text.into()
-    } else {
-        text.nfkc().collect()
-    };
+    let text = normalize_unicode(text);
     if text.contains(|character: char| character.is_ascii_digit()) {
         if let Some(number) = parse_number(&text).filter(|number| number.is_finite()) {
             if number.abs() >= MAX_EXACT_NUMBER {

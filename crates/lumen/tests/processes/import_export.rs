@@ -198,7 +198,7 @@ async fn separate_file_with_only_published_rows_is_not_skipped_silently() -> Res
 }
 
 #[tokio::test]
-async fn rounded_numbers_do_not_make_rows_new() -> Result<()> {
+async fn rounded_numbers_and_cleared_columns_do_not_make_rows_new() -> Result<()> {
     let cluster = TestCluster::start(4).await?;
     let tables = [
         "species;latitude;tag\nHeron;51.123456789;7\nHeron;51.200000004;8\nSwan;4.125;123456789012345\n",
@@ -211,6 +211,10 @@ async fn rounded_numbers_do_not_make_rows_new() -> Result<()> {
             1,
             "(such rows: 3). Pass --similar-rows",
         );
+    }
+    for row in ["Heron;５１.１２;7", "Heron;;7"] {
+        let mut command = build_import(&cluster, 0, format!("species;latitude;tag\n{row}\n"), &[]);
+        assert_failure(&mut command, 1, "--similar-rows");
     }
     let extended = format!("{}7;Heron;51,12345678\n", tables[1]);
     assert_eq!(
