@@ -97,3 +97,5 @@ its address once in 14,000 at 10 million records, against once in 220,000, so it
 - It is also missed for dense differences, where lists of 34 bits per record dominate: 35x for a healed partition and 24x for
   half of one timestamp. Shorter list tags were not tried. By arithmetic, 24 bits would send 3% of the rounds with 500,000
   differences into the fallback.
+
+[discovery-dense-differences.md](discovery-dense-differences.md) continues with these misses.

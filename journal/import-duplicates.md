@@ -61,6 +61,37 @@ observation. Only the last option was built.
 Unlike the rejected ledger, this history never says that a row is published. Losing it causes a question, never a
 duplicate. The answer `--source` goes into the payload, so that import is repeatable by the ordinary comparison.
 
+That check ran only for files with a new row, and took any file that contains an earlier one as its next version. So Tuesday's list
+was still skipped if it was a part of Monday's, equal to it, or a superset. A part now always causes the question. For the other two, the
+history also has each file's path. Asking on every other path was rejected, because renaming a large file is common and its rows are not equal
+by chance. The thresholds, 2 rows with dates and 100 without, are a judgment and not measured.
+
+## Rounded numbers
+
+A spreadsheet saves 51.123456789 as 51.12345679 and 123456789012345 as 1.23457E+14. Such a file was published again without a question. No
+hash of one row can ignore rounding. Only the last option was built.
+
+| Option | Problem |
+|---|---|
+| Hash every number at a fixed low precision | Misses the rows near a boundary, which `--similar-rows skip` would then publish twice. |
+| One precision per column of each side | Another file, or one added row, with more decimals hides the rounding. |
+| Compare the unmatched rows in pairs | Holds all numbers in memory, and is quadratic for a table of only numbers. |
+| Group unmatched rows by their other cells, and round each group to the lower precision of its two sides (chosen) | A second pass if some group's precisions differ; 40 instead of 16 B per digest. |
+
+On real processes, 2 million published rows with the latitude rounded from 6 to 3 decimals were all recognized. A program that rounds ties
+to even, or rounds the binary value, differs on about half of the exact ties. Its other rows still raise the question, but `skip` publishes those.
+
+Machine-made variants of three extracts then showed two faults, both fixed: the decimals of full-width digits were counted in bytes, and
+clearing a whole column made every row new, although removing it did not.
+
+## Archive extensions
+
+An archive with extensions was refused unless they were omitted. That lost nothing silently, but the observations of a sampling event
+archive are all in an extension. Nesting them in the core row's record would exceed the payload limit for large events, and one added
+occurrence would republish the event. Copying the core cells into each extension row would make a measurement look like another
+observation. So each extension row is its own record, with the archive's `coreid`. Those keys are unique only within one archive;
+`--source` tells two archives apart.
+
 ## An own tokenizer
 
 The `csv` crate accepts every input, so an unclosed quote merges all later rows into one cell. That would be published

@@ -43,5 +43,18 @@ rows in parallel. Rates vary twofold between runs, so each figure is the CSV rat
 | One thread | 0.54, 0.49, 0.47 |
 | Parallel | 0.50, 0.52, 0.42 |
 
-It was reverted. Both passes still read and hash every record on one thread, and the first also parses it; collecting the
-columns during the download is untried.
+It was reverted. Both passes still read and hash every record on one thread, and the first also parses it.
+
+## One parallel pass
+
+The profile explains that result: encoding was a small part. The conversion took about 7 µs per record after the download had ended, and its largest
+items were hashing each record in both passes and parsing it twice. Now the columns are collected during the download, and the one
+remaining pass hashes, parses and encodes in parallel, while the calling thread reads and writes. These were not measured separately.
+
+200,000 records on 5 peers, alternating runs at a load average of about 60. The two CSV files are identical.
+
+| Export | Wall time | Rate over that of records |
+|---|---|---|
+| Records | 1.39, 1.47, 1.43 s | |
+| CSV before | 2.79, 2.48, 2.18 s | 0.50, 0.59, 0.66 |
+| CSV after (33f28c5) | 1.94, 1.79, 1.98 s | 0.72, 0.82, 0.72 |

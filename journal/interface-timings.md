@@ -2,89 +2,97 @@
 
 The question was whether anything that a user can call grows faster than its job.
 
-Method: real processes, a release build from shortly before 5ef8dc2, and a new 5-peer loopback cluster on tmpfs for each
-size. The records are random 7-column rows, all imported through the measured peer. Each cell is one run. The 32 cores
-had a load average of about 140 to 180, so compare CPU times, which add the command and all 5 peers. Wall times are noisy.
+Method: real processes, a release build from shortly before 1e3c929, and a new 5-peer loopback cluster on tmpfs for each
+size. The records are random 10-column rows, all imported through the measured peer. Each cell is one run. The 32 cores
+had a load average of about 60 to 90, so compare CPU times, which add the command and all 5 peers. Wall times are noisy.
 
 ## Commands
 
 Cells are CPU ms / wall ms / peak resident MiB of the command.
 
-| Command | 200 records | 20,000 | 200,000 |
-|---|--:|--:|--:|
-| `cluster up` | 27 / 435 / 13 | 27 / 593 / 14 | 31 / 383 / 14 |
-| `cluster status` | 12 / 55 / 13 | 11 / 107 / 12 | 10 / 45 / 13 |
-| `import --dry-run` | 34 / 102 / 15 | 179 / 569 / 17 | 1,919 / 3,519 / 22 |
-| `import` | 70 / 332 / 16 | 3,028 / 3,283 / 35 | 28,614 / 20,784 / 74 |
-| `import` (repeated) | 31 / 246 / 15 | 411 / 760 / 27 | 3,966 / 9,904 / 45 |
-| `import` (1 new row) | 34 / 268 / 15 | 220 / 408 / 24 | 2,350 / 4,648 / 39 |
-| `export --format records` | 75 / 135 / 13 | 472 / 375 / 23 | 4,224 / 1,903 / 38 |
-| `export --format jsonl` | 69 / 147 / 13 | 446 / 412 / 20 | 4,345 / 3,133 / 43 |
-| `export --format csv` | 55 / 130 / 12 | 485 / 969 / 21 | 5,760 / 11,655 / 35 |
-| `export` (no match) | 53 / 141 / 12 | 53 / 142 / 13 | 142 / 214 / 12 |
-| `import` (backup) | 37 / 280 / 14 | 788 / 1,408 / 44 | 8,684 / 10,301 / 61 |
-| `put` | 16 / 72 / 13 | 17 / 101 / 13 | 16 / 33 / 13 |
-| `get` | 12 / 60 / 12 | 12 / 103 / 12 | 12 / 43 / 12 |
-| `get` (absent) | 13 / 75 / 12 | 16 / 167 / 12 | 15 / 44 / 12 |
-| `status` | 9 / 45 / 13 | 10 / 38 / 13 | 12 / 29 / 12 |
-| `peers` | 10 / 27 / 12 | 10 / 135 / 12 | 12 / 34 / 12 |
-| `coverage` | 11 / 42 / 12 | 11 / 108 / 11 | 16 / 37 / 12 |
-| `sync` | 10 / 58 / 13 | 12 / 83 / 13 | 15 / 35 / 12 |
-| `scrub` | 10 / 24 / 12 | 37 / 152 / 12 | 386 / 1,220 / 12 |
-| `invite` | 9 / 23 / 12 | 12 / 167 / 12 | 16 / 30 / 12 |
-| `open --print` | 10 / 132 / 11 | 9 / 48 / 12 | 10 / 24 / 11 |
-| `key export` | 9 / 147 / 10 | 8 / 48 / 10 | 8 / 12 / 10 |
-| `completions bash` | 9 / 60 / 9 | 11 / 53 / 10 | 10 / 19 / 10 |
-| `pause` | 13 / 115 / 13 | 13 / 95 / 12 | 16 / 20 / 12 |
-| `resume` | 19 / 36 / 12 | 15 / 101 / 12 | 15 / 18 / 12 |
-| `leave` | 43 / 4,267 / 12 | 92 / 4,840 / 12 | 307 / 5,560 / 12 |
-| `cluster stop` | 12 / 144 / 13 | 11 / 136 / 13 | 15 / 84 / 13 |
-| `cluster start` | 11 / 137 / 13 | 13 / 151 / 13 | 20 / 206 / 13 |
-| `cluster down` | 11 / 89 / 10 | 17 / 123 / 9 | 129 / 680 / 10 |
+| Command | 200 records | 20,000 | 200,000 | 2 million |
+|---|--:|--:|--:|--:|
+| `cluster up` | 28 / 201 / 12 | 29 / 209 / 12 | 28 / 198 / 13 | 28 / 220 / 13 |
+| `cluster status` | 11 / 16 / 12 | 13 / 15 / 12 | 14 / 26 / 12 | 17 / 61 / 12 |
+| `import --dry-run` | 28 / 44 / 14 | 246 / 190 / 16 | 2,306 / 1,350 / 25 | 22,221 / 16,692 / 136 |
+| `import` | 61 / 78 / 14 | 2,249 / 1,122 / 32 | 25,201 / 9,921 / 66 | 244,972 / 106,782 / 135 |
+| `import` (repeated) | 46 / 48 / 14 | 637 / 418 / 27 | 6,874 / 4,287 / 63 | 59,957 / 51,465 / 255 |
+| `import` (rounded, skipped) | 38 / 42 / 14 | 1,242 / 854 / 37 | 10,964 / 9,487 / 79 | 130,532 / 62,522 / 375 |
+| `import` (1 new row) | 40 / 54 / 15 | 317 / 323 / 24 | 2,644 / 2,545 / 56 | 31,417 / 18,497 / 147 |
+| `export --format records` | 87 / 76 / 12 | 405 / 222 / 22 | 3,385 / 1,429 / 33 | 55,346 / 17,701 / 41 |
+| `export --format jsonl` | 80 / 70 / 13 | 478 / 250 / 22 | 3,919 / 1,468 / 33 | 50,297 / 17,565 / 39 |
+| `export --format csv` | 96 / 85 / 13 | 602 / 352 / 33 | 4,435 / 1,752 / 52 | 57,156 / 21,831 / 70 |
+| `export` (no match) | 50 / 46 / 11 | 75 / 56 / 12 | 98 / 84 / 12 | 454 / 236 / 12 |
+| `import` (backup) | 39 / 49 / 14 | 766 / 621 / 42 | 8,065 / 4,937 / 77 | 73,903 / 119,067 / 110 |
+| `put` | 16 / 22 / 11 | 14 / 25 / 12 | 15 / 20 / 12 | 13 / 51 / 12 |
+| `get` | 9 / 22 / 11 | 10 / 25 / 11 | 12 / 20 / 11 | 11 / 37 / 11 |
+| `get` (absent) | 10 / 16 / 11 | 10 / 16 / 11 | 13 / 23 / 11 | 12 / 28 / 11 |
+| `status` | 8 / 22 / 11 | 10 / 14 / 11 | 14 / 23 / 11 | 11 / 27 / 11 |
+| `peers` | 11 / 19 / 12 | 11 / 24 / 12 | 12 / 26 / 11 | 11 / 33 / 12 |
+| `coverage` | 8 / 18 / 11 | 8 / 15 / 11 | 11 / 21 / 11 | 11 / 114 / 11 |
+| `sync` | 13 / 20 / 11 | 16 / 26 / 11 | 9 / 18 / 12 | 15 / 109 / 11 |
+| `scrub` | 9 / 12 / 11 | 40 / 75 / 11 | 351 / 560 / 11 | 6,517 / 28,976 / 11 |
+| `invite` | 11 / 17 / 11 | 11 / 15 / 10 | 13 / 20 / 11 | 9 / 40 / 11 |
+| `open --print` | 9 / 24 / 11 | 9 / 15 / 11 | 10 / 18 / 11 | 9 / 55 / 10 |
+| `completions bash` | 6 / 17 / 8 | 6 / 9 / 8 | 8 / 15 / 9 | 8 / 36 / 9 |
+| `key export` | 8 / 20 / 9 | 7 / 14 / 9 | 8 / 16 / 9 | 7 / 38 / 9 |
+| `key import` | 9 / 24 / 9 | 7 / 17 / 9 | 7 / 15 / 9 | 8 / 34 / 9 |
+| `pause` | 10 / 12 / 11 | 12 / 18 / 11 | 13 / 19 / 11 | 11 / 22 / 11 |
+| `resume` | 19 / 28 / 11 | 12 / 14 / 11 | 15 / 23 / 11 | 20 / 46 / 11 |
+| `cluster stop` | 44 / 45 / 12 | 78 / 51 / 12 | 83 / 43 / 12 | 180 / 574 / 12 |
+| `cluster start` | 32 / 47 / 12 | 41 / 63 / 12 | 41 / 67 / 12 | 62 / 297 / 13 |
+| `leave` | 96 / 4,258 / 11 | 256 / 4,089 / 11 | 999 / 4,471 / 11 | 11,577 / 18,326 / 11 |
+| `cluster down` | 38 / 39 / 9 | 50 / 82 / 9 | 117 / 157 / 9 | 635 / 1,289 / 9 |
 
-The CPU time of `cluster` commands omits the peers, and that of `leave` omits the leaving peer. The importing peer peaked
-at 27, 59 and 85 MiB resident, the others at 26, 34 and 48 MiB. `demo --peers 16` took 27 s and 122 CPU-s in a dev build.
-Not timed: `relay`, `key import`, `POST /v1/page-sessions`, and the import and status of an upload.
+The CPU time of `cluster` commands omits the peers that they start or stop, and that of `leave` omits the leaving peer. Before the upload, the importing peer
+peaked at 152 and 322 MiB resident in the two largest sizes, the others at 53 and 137 MiB. `demo` and `relay` take no input of variable size, and are not in this run.
 
 ## Endpoints
 
 Cells are CPU ms / wall ms.
 
-| Request | 200 records | 20,000 | 200,000 |
-|---|--:|--:|--:|
-| `GET /v1/status` | 0.4 / 40 | 0.5 / 1 | 0.4 / 1 |
-| `GET /v1/peers` | 0.5 / 31 | 0.3 / 1 | 0.4 / 1 |
-| `GET /v1/coverage` | 0.6 / 1 | 0.9 / 5 | 0.4 / 1 |
-| `GET /v1/regions` | 1.0 / 14 | 2.0 / 23 | 5.7 / 10 |
-| `GET /v1/invite` | 0.6 / 28 | 0.4 / 1 | 0.3 / 1 |
-| `GET /v1/local/ids` | 1.2 / 48 | 55.5 / 242 | 600.8 / 1,003 |
-| `GET /v1/records` | 7.7 / 36 | 39.8 / 145 | 22.5 / 31 |
-| `GET /v1/writes` | 2.0 / 31 | 31.4 / 167 | 37.2 / 70 |
-| `GET /v1/writes?pending=true` | 0.9 / 10 | 1.3 / 35 | 8.9 / 13 |
-| `GET /v1/records?until_us=0` | 4.7 / 34 | 8.7 / 32 | 37.4 / 49 |
-| `GET /v1/records?author=` (no match) | 4.7 / 11 | 222.8 / 684 | 2,030.6 / 2,026 |
-| `GET /health` | 0.6 / 3 | 0.2 / 1 | 4.3 / 4 |
-| `GET /metrics` | 1.3 / 5 | 0.3 / 1 | 0.5 / 1 |
-| `GET /openapi.json` | 3.8 / 11 | 3.0 / 10 | 3.0 / 8 |
-| `GET /` | 0.8 / 13 | 0.4 / 1 | 0.7 / 1 |
-| `POST /v1/records` | 5.4 / 21 | 4.1 / 11 | 6.6 / 17 |
-| `GET /v1/records/{id}` | 0.8 / 1 | 1.1 / 17 | 1.0 / 8 |
-| `GET /v1/writes/{id}` | 0.4 / 13 | 0.6 / 7 | 0.6 / 1 |
-| `POST /v1/records/batch` (a tenth, resubmitted) | 1.9 / 9 | 58.5 / 353 | 445.0 / 747 |
-| `POST /v1/sync` | 1.3 / 2 | 3.4 / 44 | 3.3 / 13 |
-| `POST /v1/scrub` | 0.8 / 12 | 33.0 / 324 | 402.5 / 750 |
-| `POST /v1/write-session` | 0.9 / 8 | 2.8 / 52 | 0.5 / 5 |
-| `POST /v1/page-codes` | 0.5 / 15 | 1.4 / 9 | 0.2 / 1 |
-| `POST /v1/uploads` | 1.2 / 20 | 14.5 / 155 | 120.4 / 165 |
+| Request | 200 records | 20,000 | 200,000 | 2 million |
+|---|--:|--:|--:|--:|
+| `GET /v1/status` | 0.7 / 10 | 0.9 / 9 | 0.4 / 5 | 0.5 / 9 |
+| `GET /v1/peers` | 0.4 / 1 | 1.1 / 1 | 0.3 / 1 | 0.3 / 1 |
+| `GET /v1/coverage` | 0.7 / 1 | 0.9 / 1 | 0.4 / 1 | 0.3 / 1 |
+| `GET /v1/regions` | 1.0 / 1 | 1.4 / 2 | 7.0 / 8 | 68.0 / 467 |
+| `GET /v1/invite` | 0.7 / 1 | 1.0 / 6 | 0.4 / 1 | 0.8 / 12 |
+| `GET /v1/local/ids` | 1.2 / 1 | 50.5 / 67 | 632.4 / 783 | 8,308.5 / 19,490 |
+| `GET /v1/records` | 7.9 / 11 | 21.7 / 31 | 24.4 / 30 | 33.9 / 38 |
+| `GET /v1/writes` | 1.1 / 2 | 28.1 / 36 | 43.5 / 63 | 64.9 / 82 |
+| `GET /v1/writes?pending=true` | 0.4 / 1 | 1.3 / 2 | 6.1 / 11 | 69.3 / 91 |
+| `GET /v1/records?until_us=0` | 4.3 / 2 | 8.7 / 8 | 45.2 / 25 | 442.1 / 284 |
+| `GET /health` | 0.3 / 4 | 0.8 / 1 | 0.8 / 1 | 0.8 / 1 |
+| `GET /metrics` | 0.3 / 1 | 0.8 / 7 | 0.6 / 1 | 1.0 / 1 |
+| `GET /openapi.json` | 1.8 / 2 | 3.6 / 4 | 3.5 / 4 | 3.3 / 4 |
+| `GET /` | 0.2 / 1 | 0.8 / 1 | 1.0 / 1 | 1.8 / 2 |
+| `GET /v1/records?author=` | 7.2 / 8 | 228.3 / 170 | 3,171.2 / 2,081 | 1,579.5 / 2,057 |
+| `POST /v1/records` | 4.4 / 3 | 5.3 / 5 | 5.6 / 4 | 14.6 / 20 |
+| `GET /v1/records/{id}` | 0.7 / 4 | 0.4 / 1 | 0.6 / 5 | 0.4 / 7 |
+| `GET /v1/writes/{id}` | 1.1 / 1 | 1.3 / 6 | 0.6 / 1 | 0.7 / 4 |
+| `POST /v1/records/batch` | 2.3 / 2 | 43.7 / 61 | 377.3 / 536 | 809.1 / 1,074 |
+| `POST /v1/sync` | 3.3 / 3 | 2.7 / 2 | 2.0 / 5 | 2.8 / 3 |
+| `POST /v1/scrub` | 1.8 / 5 | 33.3 / 48 | 331.3 / 447 | 5,598.1 / 7,315 |
+| `POST /v1/write-session` | 0.6 / 1 | 0.9 / 1 | 0.5 / 1 | 1.3 / 1 |
+| `POST /v1/page-codes` | 0.6 / 1 | 0.4 / 1 | 0.5 / 1 | 0.7 / 5 |
+| `POST /v1/page-sessions` | 0.8 / 1 | 0.5 / 1 | 0.3 / 0 | 0.7 / 1 |
+| `POST /v1/uploads` | 1.3 / 1 | 13.5 / 21 | 109.4 / 113 | 823.2 / 776 |
+| `POST /v1/uploads/{id}/import` (repeated, until it ends) | 24.0 / 31 | 1,024.5 / 588 | 8,938.8 / 5,946 | 94,252.6 / 86,420 |
+| `GET /v1/uploads/{id}` | 0.2 / 1 | 0.2 / 1 | 0.6 / 1 | 0.5 / 4 |
+
+The batch resubmits a tenth of the records, and at most 40,000.
 
 ## What grows
 
-Ten times the records cost at most 12.2 times the CPU; `GET /health` at 200,000 is presumably background work of the
-peers. Two calls cost in proportion to what is stored, not to their result. Neither was changed:
+From 200,000 to 2 million records, CPU time grew at most 13-fold, except for a scrub (17 and 19-fold) and the export of records (16-fold). Those
+were not profiled; each is one run. These calls cost in proportion to what is stored, not to their result:
 
-- An import of one row reads every own record, at 12 µs each. That is the price of having no ledger; see
-  [import-duplicates.md](import-duplicates.md).
-- A listing by author reads every record at every holder: 10 µs per record with 5 holders. The index has no author.
+- An import of one row reads every own record, at 13 to 16 µs and about 65 B each. That is the price of having no ledger; see
+  [import-duplicates.md](import-duplicates.md). Requesting the next page while one is digested was tried: a repeated import of 200,000 rows took
+  2.4, 3.8 and 3.9 s against 2.4, 4.7 and 2.7 s, and 20 MiB more, so it was reverted.
+- A listing by author reads every record at every holder, because the index has no author. One page took 2 s at both large sizes.
+- A listing by time, the pending writes and the region counts scan the index, at under 0.05 µs per record and peer.
 
 ## Input past a limit
 
@@ -92,11 +100,15 @@ Each file went to `import --dry-run` under `prlimit --data=400000000`.
 
 | Input | Result |
 |---|---|
-| A 5 GiB file, a 30 MB row, a 30 MB unclosed quote, 30,000 columns, 500,000 distinct JSON names, 100,000 nesting levels, a ZIP with a 200 MB line, a 700 kB line in `meta.xml`, an oversized record in a backup | Each refused within 40 CPU-ms and 21 MiB |
-| 5 million blank lines | Refused after 330 CPU-ms, 15 MiB |
-| `put /dev/zero`, `key import /dev/zero`, `cluster up --peers 10001` | Each refused within 0.11 s |
-| A declared 5 GiB batch or upload; an endless payload, batch or sync body | 413 within 0.13 s; the peer had no memory cap |
-| A batch of 4 million empty entries | 400 in 0.23 s |
+| A 5 GiB file, a 30 MB row, a 30 MB unclosed quote, 30,000 columns, 500,000 distinct JSON names, 100,000 nesting levels in JSON or `meta.xml`, 70 kB payloads, a ZIP with a 200 MB line, an oversized record in a backup | Each refused within 100 CPU-ms and 37 MiB |
+| 5 million blank lines | Refused after 390 CPU-ms, 11 MiB |
+| `meta.xml` with 44,000 fields | Refused after 4.7 CPU-s, because names were compared in pairs first; now 46 ms |
+| Archive tables of 5 GB together | Not refused within 10 s, because sizes were added file by file; now 13 ms |
+| 500 nested extensions with 30,000 locations | Exhausted the memory cap; now only the core's siblings are extensions, 19 MiB |
+| `put /dev/zero`, `key import /dev/zero`, `cluster up --peers 10001` | Each refused within 12 CPU-ms |
+| A declared 5 GiB payload, batch, upload, sync body or import options, to a peer capped at 1.5 GB | 413 within 0.01 s |
+| The same as 2 GiB without a declared length | 413, read after all of it was sent; the peer survived |
+| A batch of 4 million empty entries | 400 in 0.03 s |
 
 ## Import at the disk quota
 
