@@ -140,13 +140,13 @@ fn is_copy_online(
                 && (peer.has_record_at_end(id) || peer.has_lost_data_since(record.submitted_at))
         })
     };
-    timeline.get_final_copies(id).iter().any(|peer_id| {
-        let peer = timeline.get_peer(peer_id);
-        peer.is_online_at_end()
-            && (*peer_id != save.author_id
-                || get_final_state(peer, id.address()).is_some()
-                || count_possible_machines() < REQUIRED_MACHINE_COUNT)
-    })
+    let final_copies = timeline.get_final_copies(id).iter();
+    let mut online_ids =
+        final_copies.filter(|peer_id| timeline.get_peer(peer_id).is_online_at_end());
+    online_ids.clone().any(|peer_id| {
+        *peer_id != save.author_id
+            || get_final_state(timeline.get_peer(peer_id), id.address()).is_some()
+    }) || (online_ids.next().is_some() && count_possible_machines() < REQUIRED_MACHINE_COUNT)
 }
 
 fn get_final_state(peer: &PeerTimeline, address: Address) -> Option<ChunkState> {
