@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::{Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::ReadError;
 use super::absence::AbsenceTally;
@@ -26,6 +26,9 @@ use crate::node::Node;
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// Added while responses arrive late, which shows that other peers are slow rather than unreachable.
 const SATURATED_TIMEOUT_EXTENSION: Duration = Duration::from_secs(12);
+/// Under saturation, a request can fail at once because of the limit on dials.
+const MAX_SATURATED_RETRY_COUNT: usize = 2;
+const SATURATED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long cached holders are tried before a fresh look-up.
 const CACHED_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long silent holders are awaited even if the others prove the absence.
@@ -43,18 +46,14 @@ pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record
             return Ok(record);
         }
         wait_for_first_neighborhood(node).await;
-        let mut first_answer = pin!(ask_one_holder(node, id));
-        let first_timeout = CACHED_HOLDER_TIMEOUT + get_saturation_margin(node);
-        match timeout(first_timeout, &mut first_answer).await {
-            Ok(Some(record)) => Ok(record),
-            Ok(None) => ask_all_holders(node, id).await,
-            // Holders that are only slow answer the earlier request first.
-            Err(_) => tokio::select! {
-                biased;
-                Some(record) = first_answer => Ok(record),
-                result = ask_all_holders(node, id) => result,
-            },
+        let mut result = ask_holders(node, id).await;
+        for _ in 0..MAX_SATURATED_RETRY_COUNT {
+            if result == Err(ReadError::Unavailable) && node.network.is_saturated() {
+                sleep(SATURATED_RETRY_DELAY).await;
+                result = ask_one_holder(node, id).await.ok_or(ReadError::Unavailable);
+            }
         }
+        result
     };
     let mut reading = pin!(reading);
     let mut result = timeout(READ_TIMEOUT, &mut reading).await;
@@ -62,6 +61,21 @@ pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record
         result = timeout(SATURATED_TIMEOUT_EXTENSION, reading).await;
     }
     result.unwrap_or(Err(ReadError::Unavailable))
+}
+
+async fn ask_holders(node: &Node, id: RecordId) -> Result<Record, ReadError> {
+    let mut first_answer = pin!(ask_one_holder(node, id));
+    let first_timeout = CACHED_HOLDER_TIMEOUT + get_saturation_margin(node);
+    match timeout(first_timeout, &mut first_answer).await {
+        Ok(Some(record)) => Ok(record),
+        Ok(None) => ask_all_holders(node, id).await,
+        // Holders that are only slow answer the earlier request first.
+        Err(_) => tokio::select! {
+            biased;
+            Some(record) = first_answer => Ok(record),
+            result = ask_all_holders(node, id) => result,
+        },
+    }
 }
 
 /// The other holders of `id`, those in the most advanced state first.
@@ -97,7 +111,6 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
     let holders = find_ranked_holders(node, id, Freshness::Fresh)
         .await
         .ok_or(ReadError::Unavailable)?;
-    // A saturated peer refuses most dials, so it does not ask every holder.
     let is_saturated = node.network.is_saturated();
     let mut tally = AbsenceTally::default();
     if node.slice.get_slice().range().contains(id.address()) {
@@ -116,10 +129,10 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
         tally.set_answer(holder.peer_id(), &holder.machine_id, None);
         requests.push(async move { (holder, ask_holder(node, holder, id).await) });
     }
-    let is_not_found = |tally: &AbsenceTally| {
+    let is_not_found = |tally: &AbsenceTally, unanswered_count: usize| {
         let neighborhood = node.membership.get_neighborhood();
-        !is_saturated
-            && !node.network.is_saturated()
+        // A saturated peer loses responses and refuses most dials, so silence proves nothing.
+        (unanswered_count == 0 || !(is_saturated || node.network.is_saturated()))
             && initial_neighborhood.is_known
             && neighborhood.is_known
             && neighborhood.epoch == initial_neighborhood.epoch
@@ -130,8 +143,9 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
             && tally.is_absence_proven()
     };
     let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT;
+    let mut unanswered_count = holders.len();
     loop {
-        let next = if is_not_found(&tally) {
+        let next = if is_not_found(&tally, unanswered_count) {
             timeout_at(silence_deadline, requests.next())
                 .await
                 .unwrap_or(None)
@@ -140,12 +154,12 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
         };
         match next {
             Some((_, Some(Ok(record)))) => return Ok(record),
-            Some((holder, answer)) => tally.set_answer(
-                holder.peer_id(),
-                &holder.machine_id,
-                answer.and_then(Result::err),
-            ),
-            None if is_not_found(&tally) => return Err(ReadError::NotFound),
+            Some((holder, Some(Err(absence)))) => {
+                unanswered_count -= 1;
+                tally.set_answer(holder.peer_id(), &holder.machine_id, Some(absence));
+            }
+            Some((_, None)) => {}
+            None if is_not_found(&tally, unanswered_count) => return Err(ReadError::NotFound),
             None => return Err(ReadError::Unavailable),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH, RecordId, VerifiedRecord};
 use lumen_peer::reads::{ListQuery, ReadError};
-use lumen_sim::{Direction, SimulatedPeer, run_simulation};
+use lumen_sim::{Direction, LinkProfile, SimulatedPeer, run_simulation};
 use tokio::time::{Instant, sleep};
 
 pub const UNKNOWN_ID: RecordId = RecordId([0x77; 32]);
@@ -253,5 +253,31 @@ fn listing_right_after_a_save_is_exact_or_names_the_range() {
                 .1
                 .is_empty()
         );
+    });
+}
+
+#[test]
+fn reads_are_answered_when_every_response_is_late() {
+    run_simulation(6, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(20).await;
+        sleep(Duration::from_secs(60)).await;
+        let (reader, records) = (peers[19].peer(), simulation.create_records(10, 100));
+        peers[0].save_records(&records).await;
+        let slow_link = LinkProfile {
+            latency: Duration::from_millis(700),
+            ..LinkProfile::HOME
+        };
+        (simulation.network()).set_link_profile(peers[19].machine(), slow_link);
+        for record in &records {
+            assert_eq!(
+                reader.read_record(UNKNOWN_ID).await,
+                Err(ReadError::NotFound)
+            );
+            assert_eq!(
+                reader.read_record(record.id()).await.unwrap().bytes(),
+                record.bytes()
+            );
+        }
     });
 }
