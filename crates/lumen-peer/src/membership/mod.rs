@@ -54,7 +54,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
-const MAX_CONCURRENT_SEARCHES: usize = 64;
+const MAX_CONCURRENT_SEARCHES: usize = 256;
 /// The contacts in a ticket other than the peer that creates it.
 const TICKET_CONTACT_COUNT: usize = 3;
 

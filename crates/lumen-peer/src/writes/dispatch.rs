@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::attempt::Attempt;
 use super::forwarding::can_acknowledge;
 use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
+use super::message::MAX_SHORT_BATCH_BYTES;
+use super::queue::TARGET_SAVE_LATENCY;
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders};
@@ -101,13 +103,13 @@ async fn save_group(node: &Arc<Node>, group: Group, started_at: Instant) -> Vec<
     let byte_count = records.iter().map(|record| record.byte_count).sum();
     records.retain(|record| !saved_ids.contains(&record.id));
     tracing::trace!(byte_count, unsaved_count = records.len(), latency = ?started_at.elapsed(), "attempt ended");
+    let (latency, is_saturated) = (started_at.elapsed(), node.network.is_saturated());
     node.writes.update_queue(|queue| {
-        queue.adjust_window(byte_count, started_at.elapsed(), records.is_empty());
-        queue.adjust_retry_budget(
-            saved_ids.len(),
-            started_at.elapsed(),
-            node.network.is_saturated(),
-        );
+        // Without saturation, a short batch is slow because of offline peers and not of the link.
+        if is_saturated || byte_count > MAX_SHORT_BATCH_BYTES || latency < TARGET_SAVE_LATENCY {
+            queue.adjust_window(byte_count, latency, records.is_empty());
+        }
+        queue.adjust_retry_budget(saved_ids.len(), latency, is_saturated);
     });
     records
 }

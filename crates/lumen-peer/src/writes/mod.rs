@@ -44,7 +44,7 @@ const TARGET_MACHINE_COUNT: usize = 7;
 /// The memory of all client requests in progress; further ones are refused as overloaded.
 const MAX_SUBMITTED_BYTES: usize = 128 << 20;
 /// The most attempts that wait for a quorum at once.
-const MAX_ATTEMPT_COUNT: usize = 96;
+const MAX_ATTEMPT_COUNT: usize = 512;
 
 /// The state of one write.
 #[derive(Clone, Debug, PartialEq, Eq)]

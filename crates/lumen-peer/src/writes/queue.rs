@@ -18,7 +18,7 @@ const MIN_WINDOW_BYTES: usize = 32 << 10;
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// The window grows after a save faster than this, and shrinks after one twice as slow.
-const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
+pub(super) const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 /// New requests are refused while more than this many windows are queued. With
 /// [`TARGET_SAVE_LATENCY`], that bounds the time to drain the queue.
 const MAX_QUEUED_WINDOW_COUNT: usize = 4;
@@ -244,6 +244,25 @@ mod tests {
         queue.release_record(&IdPrefix([3; 16]));
         assert_eq!(take_numbers(&mut queue), [1, 7]);
         assert_eq!(queue.queued.len(), 1);
+    }
+
+    #[test]
+    fn retry_budget_shrinks_after_slow_failures_and_grows_with_saves() {
+        let mut queue = SendQueue::default();
+        let count_admitted_retries = |queue: &mut SendQueue| {
+            for id in (0..100).map(|number| IdPrefix([number; 16])) {
+                queue.enqueue_retry(OutgoingRecord { id, byte_count: 1 });
+            }
+            queue.get_record_count()
+        };
+        for _ in 0..10 {
+            queue.adjust_retry_budget(0, 2 * TARGET_SAVE_LATENCY, false);
+        }
+        assert_eq!(count_admitted_retries(&mut queue), MIN_RETRY_BUDGET);
+        queue.adjust_retry_budget(2, Duration::ZERO, true);
+        assert_eq!(count_admitted_retries(&mut queue), MIN_RETRY_BUDGET);
+        queue.adjust_retry_budget(2, Duration::ZERO, false);
+        assert_eq!(count_admitted_retries(&mut queue), MIN_RETRY_BUDGET + 2);
     }
 
     #[test]
