@@ -65,6 +65,10 @@ impl Exchanges {
         address.peer_id != self.local_id && self.paths.lock().has_path(address)
     }
 
+    fn may_have_path(&self, address: &PeerAddress) -> bool {
+        address.peer_id != self.local_id && self.paths.lock().may_have_path(address)
+    }
+
     /// Whether a datagram of `peer_id` recently arrived.
     pub fn is_recent_sender(&self, peer_id: &PeerId) -> bool {
         self.paths.lock().get_source(peer_id).is_some()

@@ -145,8 +145,15 @@ impl PathTable {
             .map(|(peer_id, _)| *peer_id)
     }
 
-    /// A peer that advertises a relay may be behind a NAT, which only a connection traverses.
+    /// Whether datagrams to `address` are expected to arrive. They are not while every known path
+    /// is blocked.
     pub fn has_path(&self, address: &PeerAddress) -> bool {
+        self.may_have_path(address)
+            && (!self.is_blocking_likely() || self.iter_senders().next().is_some())
+    }
+
+    /// A peer that advertises a relay may be behind a NAT, which only a connection traverses.
+    pub fn may_have_path(&self, address: &PeerAddress) -> bool {
         address.relay_urls.is_empty()
             && match self.get_path(&address.peer_id) {
                 Some(path) => matches!(path, Path::Open { .. }),

@@ -72,7 +72,12 @@ impl<'a> Request<'a> {
     ) -> Option<Self> {
         let mut message = postcard::to_vec(&frame.len()).ok()?;
         let length = message.len() + frame.len();
-        if length > MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES || !network.exchanges.has_path(address) {
+        // A request can try a doubtful path, because it falls back to a stream.
+        let uses_datagrams = match expected_response_bytes {
+            Some(_) => network.exchanges.may_have_path(address),
+            None => network.exchanges.has_path(address),
+        };
+        if length > MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES || !uses_datagrams {
             return None;
         }
         let padded_length = expected_response_bytes

@@ -116,6 +116,17 @@ async fn blocked_datagram_port_delays_only_the_first_request() {
         assert_eq!(timeout(max_duration, request).await, Ok(Ok(())));
         assert!(!client.has_datagram_path(&address));
     }
+    let (third, request_count) = serve_bytes(switch.start_peer(4), Duration::ZERO);
+    let message = (0usize, create_bytes(10));
+    client
+        .send_notification(&third, Service::Write, &message)
+        .await
+        .unwrap();
+    assert_eq!(request_count.load(Ordering::Relaxed), 1);
+    switch.drop_datagrams(0..0);
+    let (fourth, _) = serve_bytes(switch.start_peer(5), Duration::ZERO);
+    request_bytes(&client, &fourth, [10, 0, 10]).await.unwrap();
+    assert!(client.has_datagram_path(&third));
 }
 
 #[tokio::test(start_paused = true)]
