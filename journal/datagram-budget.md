@@ -41,6 +41,8 @@ membership pushes longer.
 At 80 ms, a machine with 40 peers now sends 350 datagrams/s when idle, 880 at 3 writes/s and 1 read/s, and 1,050 while a peer
 joins it every 6 s. That is about 175 per write with its third of a read, and 5,000 per join.
 
+[exchanges.md](exchanges.md) has the next step, which removed the connections from short requests.
+
 ## What failed on 100 machines
 
 1. **All 4,000 peers joined through the founder.** Its machine saturated within 30 s, and retries kept it so. About a fifth had

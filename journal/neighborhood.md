@@ -25,6 +25,7 @@ Each test compares every view with the records that the peers currently sign.
 | A new peer's network time was wrong by a day when its neighborhood became known. | Its ticket listed one machine. | Discovery ends only after two clock samples. |
 | A 15 s clock step moved network time. | No heartbeat was due within 10 s, so the step counted as a suspend. | A jump triggers heartbeats. |
 | 12 peers cut off from 140 were still in separate rings after 3 minutes, with one seed of 12. | Few of the lost contacts that they probed were on their side. | A small group probes all contacts once. |
+| The same test later failed with 4 seeds of 11. | Neighbors that had joined since the last update of the contacts were forgotten, because a mass loss overflows the 24 lost contacts. | Each failure first copies the view to the contacts (233a7f5). All 11 pass. |
 
 On real machines with saturated CPUs, wrong suspicions made every peer start a merge epoch every 25 s, which added load. Within
 10 minutes of a merge, only separations of over 5 minutes now count. That change is tested only in the simulator.
@@ -38,5 +39,7 @@ last join instead of 0.95 s; a single join still takes 0.7 s.
 ## The busiest peer
 
 In a trace of 500 peers, one peer received a third of all queries, which fits the merge probes of the shared ticket contact.
-Making those 8 times rarer lowered the busiest of 2,000 peers only from 9.8 to 8.8 kB/s, so they were not the main cause. The
-next guess, untested: early peers are in most routing tables until the first refresh cycles replace them.
+Making those 8 times rarer lowered the busiest of 2,000 peers only from 9.8 to 8.8 kB/s, so they were not the main cause. A
+later dump of routing tables showed the same few peers in nearly all of them: among equally recent contacts, each table kept the
+last of a cell. With a random choice (1a8a206) and [exchanges](exchanges.md), measured only together, the busiest of 2,000 peers
+sends 1.7 times the mean instead of 8 times.

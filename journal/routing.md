@@ -61,3 +61,9 @@ of the table's routes do. The estimate before measuring was 3%. Not tried: recur
 On real processes, the arc connections were 192 of an idle peer's 518 datagrams per minute, to save about 2 handshakes at 4.5
 look-ups per minute. Commit 3f1c5a0 removed them, so the product is now the first row of the model's table. See
 [datagram-budget.md](datagram-budget.md).
+
+## Hops without handshakes
+
+With [exchanges](exchanges.md), an iterative hop takes one round trip and no connection. The model then gives 160 ms at p50 and
+720 ms at p99 for 40,000 peers, which is a lower median than recursive routing over 32 connections. Peers without a datagram path
+remain at the first row.
