@@ -8,7 +8,7 @@ symbol above about 2%. Peer CPU follows the datagram count, at 0.3 to 0.4 ms eac
 
 ## Each change by itself
 
-`scripts/count-datagrams LUMEN 96 5`: 96 real peers on loopback, on a host at a load average near 100. A temporary switch undid
+`scripts/count-datagrams LUMEN 96 5` of commit 3b1b30a: 96 real peers on loopback, on a host at a load average near 100. A temporary switch undid
 one change at a time. One run each. Request costs are differences from the idle rate; identical read paths gave 8 to 26, so
 differences under about 10 mean nothing.
 
