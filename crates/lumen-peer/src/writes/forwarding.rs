@@ -32,6 +32,7 @@ pub(super) struct Forward {
 pub(super) struct ForwardingInput<'a> {
     pub own_record: &'a PeerRecord,
     pub ids: &'a [IdPrefix],
+    /// In random order.
     pub targets: Vec<Arc<PeerRecord>>,
     /// The peers that the request reaches without a dial.
     pub connected: BTreeSet<PeerId>,
@@ -70,7 +71,8 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
     targets.sort_by_cached_key(|peer| {
         (
             !connected.contains(&peer.peer_id()),
-            get_ring_distance(own_position, peer.position()),
+            // Without push, a fixed order would repeat a choice of holders that refuse.
+            is_push_enabled.then(|| get_ring_distance(own_position, peer.position())),
         )
     });
     let mut quorum = DirectQuorum {

@@ -10,6 +10,7 @@ use futures::future::join3;
 use futures::stream::FuturesUnordered;
 use lumen_core::{ChunkState, IdPrefix, PeerId, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
+use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::attempt::ATTEMPT_TIMEOUT;
@@ -234,7 +235,8 @@ fn select_forwards(
         .neighbors
         .iter()
         .filter(|peer| is_target(peer.peer_id()));
-    let targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
+    let mut targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
+    node.environment.with_rng(|rng| targets.shuffle(rng));
     let mut connected = BTreeSet::from_iter(node.network.get_connected_peers());
     if batch.is_short() {
         let reachable =
