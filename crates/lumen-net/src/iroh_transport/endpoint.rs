@@ -16,9 +16,9 @@ use super::IrohOptions;
 use super::congestion::AdaptiveControllerFactory;
 use super::relay_table::RelayTable;
 use super::tls::{create_crypto_provider, create_relay_trust};
+use super::version::ALPN;
 use crate::{NetError, Traffic};
 
-pub(super) const ALPN: &[u8] = b"lumen/1";
 /// A lost handshake packet is sent again after three times this.
 pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 /// Many stream windows, so that blocked bulk streams do not block the connection's other streams.
@@ -53,7 +53,7 @@ pub(super) async fn bind_endpoint(
         probes.https_probes = true;
         let builder = Endpoint::builder(presets::Minimal)
             .secret_key(iroh::SecretKey::from_bytes(&options.peer_key.to_bytes()))
-            .alpns(vec![ALPN.to_vec()])
+            .alpns(vec![ALPN.into()])
             .crypto_provider(create_crypto_provider())
             .ca_tls_config(create_relay_trust(relays.clone()))
             .transport_config(configure_transport(options).build())

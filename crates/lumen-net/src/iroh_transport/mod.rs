@@ -10,6 +10,7 @@ mod relay_server;
 mod relay_table;
 mod supervisor;
 mod tls;
+mod version;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,10 +25,11 @@ use tokio::sync::{Mutex, Notify, mpsc, watch};
 use self::connection::IrohConnection;
 use self::datagram_socket::UdpDatagramSocket;
 pub use self::datagram_socket::toggle_datagram_port;
-use self::endpoint::{ALPN, bind_endpoint, create_direct_dial_config, read_traffic};
+use self::endpoint::{bind_endpoint, create_direct_dial_config, read_traffic};
 pub use self::relay_server::{RelayOptions, RelayServer};
 use self::relay_table::RelayTable;
 use self::supervisor::Supervisor;
+use self::version::{ALPN, VersionChecker};
 use crate::{Connection, DatagramSocket, NetError, PeerAddress, Traffic, Transport};
 
 /// How often port 0 picks another port because the matching datagram port is in use.
@@ -76,6 +78,7 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
         mode,
         relays: relays.clone(),
         rebind_request: Arc::default(),
+        version_checker: Arc::default(),
         incoming: incoming.into(),
     };
     let supervisor = Supervisor {
@@ -84,6 +87,7 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
         mode: mode_receiver,
         relays,
         rebind_request: transport.rebind_request.clone(),
+        version_checker: transport.version_checker.clone(),
         incoming: incoming_sender,
     };
     tokio::spawn(supervisor.run_endpoints(endpoint));
@@ -146,6 +150,7 @@ struct IrohTransport {
     mode: watch::Sender<Mode>,
     relays: Arc<RelayTable>,
     rebind_request: Arc<Notify>,
+    version_checker: Arc<VersionChecker>,
     incoming: Mutex<mpsc::Receiver<iroh::endpoint::Connection>>,
 }
 
@@ -195,7 +200,7 @@ impl Transport for IrohTransport {
                 options = options.with_transport_config(self.direct_dial_config.clone());
             }
             let connecting = endpoint
-                .connect_with_opts(destination, ALPN, options)
+                .connect_with_opts(destination, ALPN.as_bytes(), options)
                 .await?;
             Ok::<_, ConnectError>(connecting.await?)
         };
@@ -212,7 +217,12 @@ impl Transport for IrohTransport {
         };
         match endpoint.closed().run_until(dial).await {
             Some(Ok(connection)) => Ok(Arc::new(IrohConnection(connection))),
-            Some(Err(error)) => Err(NetError::Unreachable(format!("{error:#}"))),
+            Some(Err(error)) => {
+                if let ConnectError::Connecting { source, .. } = &error {
+                    self.version_checker.check_handshake_error(source)?;
+                }
+                Err(NetError::Unreachable(format!("{error:#}")))
+            }
             None => Err(NetError::Closed),
         }
     }

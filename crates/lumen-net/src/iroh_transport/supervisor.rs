@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::endpoint::bind_endpoint;
 use super::relay_table::RelayTable;
+use super::version::VersionChecker;
 use super::{Binding, CLOSE_TIMEOUT, IrohOptions, Mode};
 
 /// At this count a new handshake replaces the oldest.
@@ -29,6 +30,7 @@ pub(super) struct Supervisor {
     pub mode: watch::Receiver<Mode>,
     pub relays: Arc<RelayTable>,
     pub rebind_request: Arc<Notify>,
+    pub version_checker: Arc<VersionChecker>,
     pub incoming: mpsc::Sender<Connection>,
 }
 
@@ -74,10 +76,12 @@ impl Supervisor {
                     oldest.abort();
                 }
                 let sender = self.incoming.clone();
+                let version_checker = self.version_checker.clone();
                 handshakes.push_back(tasks.spawn(async move {
-                    if let Ok(connection) = incoming.await {
-                        sender.send(connection).await.ok();
-                    }
+                    match incoming.await {
+                        Ok(connection) => sender.send(connection).await.ok(),
+                        Err(error) => version_checker.check_handshake_error(&error).ok(),
+                    };
                 }));
             }
         }
