@@ -165,7 +165,7 @@ pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
     };
     // Each call into a shard takes up to 40 ms.
     let is_sharded = cluster.simulation.network().is_sharded();
-    let queries = futures::stream::iter(unresolved_writes).map(|write| query_write(write));
+    let queries = futures::stream::iter(unresolved_writes).map(query_write);
     let mut responses = queries.buffered(if is_sharded { usize::MAX } else { 1 });
     while let Some(response) = responses.next().await {
         let Some((id, peer_id, result)) = response else {

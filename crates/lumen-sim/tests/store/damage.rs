@@ -224,12 +224,12 @@ fn replay_resynchronizes_after_long_damage_among_the_largest_records() {
 #[test]
 fn payload_that_imitates_frames_is_never_parsed_as_frames() {
     const PAYLOAD_OFFSET_IN_FRAME: usize = 32 + 41;
-    let victim = create_records(0..1, 10);
+    let target_records = create_records(0..1, 10);
     let create_disk = |second_record: VerifiedRecord| {
         let disk = SimulatedDisk::new(0);
         let store = open_store(&disk, 1 << 20);
         store
-            .append_records(&[victim[0].clone(), second_record], Origin::Replica)
+            .append_records(&[target_records[0].clone(), second_record], Origin::Replica)
             .unwrap();
         (disk, store)
     };
@@ -239,7 +239,7 @@ fn payload_that_imitates_frames_is_never_parsed_as_frames() {
         let carrier_offset = frames[frames.len() - 2].offset as usize;
         if imitates_tombstone {
             template_store
-                .delete_records(&collect_ids(&victim))
+                .delete_records(&collect_ids(&target_records))
                 .unwrap();
         } else {
             template_store
@@ -257,7 +257,7 @@ fn payload_that_imitates_frames_is_never_parsed_as_frames() {
                 let disk = original.clone_image();
                 disk.flip_bits(FIRST_LOG_NAME, carrier_offset as u64, 1);
                 disk.flip_bits(FIRST_LOG_NAME, offset as u64, content[offset] ^ 0xf5);
-                assert_holds_exactly(&open_store(&disk, 1 << 20), &victim);
+                assert_holds_exactly(&open_store(&disk, 1 << 20), &target_records);
             }
         }
     }
