@@ -140,4 +140,12 @@ impl AddressRange {
         .into_iter()
         .filter(|part| !part.is_empty())
     }
+
+    /// The addresses as up to two intervals, clockwise from the start.
+    pub fn iter_intervals(self) -> impl Iterator<Item = std::ops::Range<u64>> {
+        self.split_at_zero().map(|part| {
+            let start = u64::from(part.start());
+            start..start + part.length()
+        })
+    }
 }

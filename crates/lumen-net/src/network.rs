@@ -173,6 +173,11 @@ impl Network {
             .map(|stream| *stream)
     }
 
+    /// Whether a stream to `peer_id` needs no dial.
+    pub fn is_connected(&self, peer_id: &PeerId) -> bool {
+        self.state.is_connected(peer_id)
+    }
+
     /// The peers to which a stream needs no dial, in ID order.
     pub fn get_connected_peers(&self) -> Vec<PeerId> {
         self.state.pool.lock().get_connected_peers()

@@ -12,6 +12,7 @@ mod ingest;
 pub mod membership;
 mod node;
 mod peer;
+mod ranges;
 pub mod reads;
 pub mod replication;
 pub mod slice;

@@ -2,20 +2,15 @@
 
 use std::time::Duration;
 
-use lumen_core::PeerId;
 use lumen_net::{NetError, PeerAddress, Service};
 
 use super::Membership;
 use super::message::{Contact, Request, Response};
 
 impl Membership {
-    pub(super) fn is_connected(&self, peer_id: PeerId) -> bool {
-        self.network.get_round_trip_time(&peer_id).is_some()
-    }
-
     /// Whether a request to `address` starts with a handshake.
     pub(super) fn needs_dial(&self, address: &PeerAddress) -> bool {
-        !self.network.has_datagram_path(address) && !self.is_connected(address.peer_id)
+        !self.network.has_datagram_path(address) && !self.network.is_connected(&address.peer_id)
     }
 
     /// Sends `request`. The response also yields a clock sample, a round-trip time and a route. A

@@ -1,4 +1,5 @@
-//! Pings neighbors when their relayed clocks give a median that the own samples do not support.
+//! Pings neighbors for clock samples: after discovery, and when their relayed clocks give a median
+//! that the own samples do not support.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,11 +10,14 @@ use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Membership;
 use super::message::Request;
+use super::state::State;
+use super::view::Member;
+use super::{Membership, PeerRecord};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const INITIAL_PING_COUNT: usize = 4;
 const PING_COUNT: usize = 8;
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,18 +41,42 @@ impl Membership {
             return;
         }
         *probed_at = Some(Instant::now());
+        let records = self.select_machines(|state, member| {
+            !state.time.has_matching_sample(member.machine, member.clock)
+        });
+        let records = (self.environment).with_rng(|rng| records.sample(rng, PING_COUNT));
+        let _ = timeout(PING_TIMEOUT, self.ping_peers_until(records, is_confirmed)).await;
+    }
+
+    /// Samples other machines until network time has a median.
+    pub(super) async fn sample_initial_clocks(&self) {
+        let records = self.select_machines(|_, _| true).take(INITIAL_PING_COUNT);
+        let has_median = || self.update_state(|state| state.time.has_median());
+        self.ping_peers_until(records.collect(), has_median).await;
+    }
+
+    /// For each other machine, one online member that satisfies `is_selected`.
+    fn select_machines(
+        &self,
+        is_selected: fn(&State, &Member) -> bool,
+    ) -> impl Iterator<Item = Arc<PeerRecord>> + use<> {
         let records: BTreeMap<_, _> = self.update_state(|state| {
             (state.view.iter_online())
-                .filter(|member| member.machine != state.own.machine)
-                .filter(|member| !state.time.has_matching_sample(member.machine, member.clock))
+                .filter(|member| member.machine != state.own.machine && is_selected(state, member))
                 .map(|member| (member.machine, member.signed.record.clone()))
                 .collect()
         });
-        let records = (self.environment).with_rng(|rng| records.values().sample(rng, PING_COUNT));
+        records.into_values()
+    }
+
+    async fn ping_peers_until(
+        &self,
+        records: Vec<Arc<PeerRecord>>,
+        is_finished: impl Fn() -> bool,
+    ) {
         let mut pings: FuturesUnordered<_> = (records.iter())
             .map(|record| self.send_request(&record.address, &Request::Ping, PING_TIMEOUT))
             .collect();
-        let sampling = async { while !is_confirmed() && pings.next().await.is_some() {} };
-        let _ = timeout(PING_TIMEOUT, sampling).await;
+        while !is_finished() && pings.next().await.is_some() {}
     }
 }

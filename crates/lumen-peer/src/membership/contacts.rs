@@ -17,7 +17,7 @@ const MAX_TICKET_CONTACTS: usize = 32;
 const MAX_PUBLIC_CONTACTS: usize = 8;
 const MAX_LOST_CONTACTS: usize = 24;
 const MAX_RELAYS: usize = 8;
-/// The nearest remembered neighbors are dialled first: they are the likely sources of a catch-up.
+/// The nearest remembered neighbors are dialed first: they are the likely sources of a catch-up.
 const FIRST_NEIGHBOR_SEEDS: usize = 26;
 const FIRST_TICKET_SEEDS: usize = 4;
 const FIRST_DISTANT_SEEDS: usize = 2;

@@ -1,7 +1,6 @@
 //! Learns the neighborhood at the start of an epoch, and extends the known range when it has too
 //! few machines.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,8 +22,6 @@ use super::search::{QUERY_TIMEOUT, Referrer, Search};
 use super::state::{Source, State};
 
 const SEED_BATCH_INTERVAL: Duration = Duration::from_secs(1);
-const CLOCK_PING_COUNT: usize = 4;
-const CLOCK_PING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUERY_COUNT: usize = 64;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -123,21 +120,7 @@ fn find_next_target(state: &mut State) -> Option<(Address, AddressRange)> {
 /// Reports the neighborhood as known once network time is available. The seeds usually have
 /// supplied it, but a ticket may list only one machine.
 async fn finish_discovery(membership: &Membership, generation: u64) {
-    let records: BTreeMap<_, _> = membership.update_state(|state| {
-        let others = state
-            .view
-            .iter_online()
-            .filter(|member| member.machine != state.own.machine);
-        others
-            .map(|member| (member.machine, member.signed.record.clone()))
-            .collect()
-    });
-    let mut pings: FuturesUnordered<_> = (records.values().take(CLOCK_PING_COUNT))
-        .map(|record| membership.send_request(&record.address, &Request::Ping, CLOCK_PING_TIMEOUT))
-        .collect();
-    while !membership.update_state(|state| state.time.has_median()) && pings.next().await.is_some()
-    {
-    }
+    membership.sample_initial_clocks().await;
     membership.update_state(|state| {
         if state.view_generation == generation {
             state.finish_discovery();

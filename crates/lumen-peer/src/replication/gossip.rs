@@ -9,10 +9,10 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
-use super::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 use super::{RoundKind, run_background_round};
 use crate::membership::PeerRecord;
 use crate::node::Node;
+use crate::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 
 /// The interval between cycles grows from the minimum, to which a repaired record resets it.
 const MIN_CYCLE_INTERVAL: Duration = Duration::from_secs(4);

@@ -9,8 +9,8 @@ pub mod frame;
 mod gossip;
 mod initiator;
 mod monitor;
-pub(crate) mod ranges;
 mod responder;
+mod rounds;
 mod session;
 mod statistics;
 
@@ -18,13 +18,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
-pub(crate) use initiator::{run_background_round, run_round, sync_with_peer};
 use lumen_core::{Chunk, ChunkState, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
 use lumen_store::StoreError;
 use lumen_sync::{RegionIndex, RoundError};
 use parking_lot::Mutex;
 pub(crate) use responder::handle_stream;
+pub(crate) use rounds::{run_background_round, run_round, sync_with_peer};
 use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::Notify;

@@ -122,7 +122,7 @@ async fn collect_confirmations(
 ) -> Vec<IdPrefix> {
     holders.retain(|peer| peer.peer_id() != node.identity.peer_key.peer_id());
     node.environment.with_rng(|rng| holders.shuffle(rng));
-    holders.sort_by_cached_key(|peer| node.network.get_round_trip_time(&peer.peer_id()).is_none());
+    holders.sort_by_cached_key(|peer| !node.network.is_connected(&peer.peer_id()));
     let mut confirming_machines: RingMap<BTreeSet<Arc<str>>> = RingMap::default();
     confirming_machines.insert(range, BTreeSet::new());
     let mut confirmed_ids = Vec::new();

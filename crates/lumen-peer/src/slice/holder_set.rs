@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, ChunkState, PeerId, Slice, Timestamp};
+use lumen_core::{Address, AddressRange, PeerId, Slice, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::ring_map::RingMap;
 use crate::membership::{Neighborhood, PeerRecord};
+use crate::ranges::iter_complete_ranges;
 
 /// How long a departed holder stays in the set, so that a network that shuts down peer by peer
 /// does not end with a set of one.
@@ -47,14 +48,6 @@ impl HolderSet {
     }
 }
 
-pub(super) fn iter_complete_ranges(slice: &Slice) -> impl Iterator<Item = AddressRange> {
-    slice
-        .chunks()
-        .iter()
-        .filter(|chunk| chunk.state == ChunkState::Complete)
-        .map(|chunk| chunk.range)
-}
-
 /// The neighbors that are or recently were complete somewhere.
 #[derive(Default)]
 pub(super) struct RecentHolders(BTreeMap<PeerId, (Arc<str>, RingMap<Instant>)>);
@@ -73,8 +66,8 @@ impl RecentHolders {
             .iter()
             .map(|record| (record, &record.slice));
         for (record, slice) in neighbors.chain([(own_record, own_slice)]) {
-            for range in
-                iter_complete_ranges(slice).filter(|range| range.overlaps(own_slice.range()))
+            for range in iter_complete_ranges(slice.chunks())
+                .filter(|range| range.overlaps(own_slice.range()))
             {
                 let (_, complete_at) = self
                     .0

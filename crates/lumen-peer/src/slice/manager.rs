@@ -11,12 +11,13 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::chunk_table::{ChunkTable, SliceVersion};
-use super::holder_set::{HolderHistory, HolderSet, RecentHolders, iter_complete_ranges};
+use super::holder_set::{HolderHistory, HolderSet, RecentHolders};
 use super::merge_progress::{MergeLevel, MergeProgress};
 use super::ring_map::RingMap;
 use super::sizing::{Sizer, round_outward};
 use crate::Environment;
 use crate::membership::Membership;
+use crate::ranges::iter_complete_ranges;
 use crate::replication::{RoundKind, RoundOutcome};
 
 const STATE_FILE: &str = "slice";
@@ -325,7 +326,7 @@ impl SliceManager {
             state.chunks.promote_chunk(chunk, version);
             state.reconciled_at.insert(chunk.range, reconciled_at);
         }
-        for range in iter_complete_ranges(&state.chunks.build_slice(state.range)) {
+        for range in iter_complete_ranges(state.chunks.build_slice(state.range).chunks()) {
             state.persisted.partial_seconds.remove(range);
         }
         if self.publish_slice(&state)
@@ -372,7 +373,7 @@ impl SliceManager {
             recorded_at: self.membership.get_network_time(),
             holders,
         });
-        for range in iter_complete_ranges(&slice) {
+        for range in iter_complete_ranges(slice.chunks()) {
             let current = state
                 .persisted
                 .history

@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lumen_core::{AddressRange, Chunk, ChunkState, PeerId};
+use lumen_core::{AddressRange, Chunk, PeerId};
 use tokio::time::Instant;
 
-use super::ring_map::{RingMap, split_at_boundaries};
+use super::ring_map::RingMap;
 use crate::membership::{Neighborhood, PeerRecord};
-use crate::replication::ranges::subtract_ranges;
+use crate::ranges::{iter_acknowledging_ranges, split_at_boundaries, subtract_ranges};
 
 /// The holders from the other ring with which each address is reconciled. The second one covers
 /// for a holder that missed a push, or that was only suspected wrongly.
@@ -110,14 +110,9 @@ impl MergeProgress {
     }
 }
 
-pub(super) fn iter_acknowledging_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
-    let chunks = chunks.iter();
-    chunks.filter_map(|chunk| (chunk.state >= ChunkState::Partial).then_some(chunk.range))
-}
-
 #[cfg(test)]
 mod tests {
-    use lumen_core::Slice;
+    use lumen_core::{ChunkState, Slice};
     use lumen_net::PeerAddress;
 
     use super::*;

@@ -9,10 +9,10 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::holder_set::iter_complete_ranges;
-use super::merge_progress::{MergeLevel, iter_acknowledging_ranges};
+use super::merge_progress::MergeLevel;
 use crate::membership::PeerRecord;
 use crate::node::Node;
+use crate::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 use crate::replication::{RoundKind, run_background_round};
 
 /// The pause before a pass. It doubles while rounds fail.
@@ -56,7 +56,7 @@ fn choose_round(
         return None;
     }
     let state = node.slice.lock_state();
-    let retained = iter_complete_ranges(&slice)
+    let retained = iter_complete_ranges(slice.chunks())
         .flat_map(|range| range.subtract(state.surplus_range))
         .map(|range| (range, MergeLevel::Reconciled));
     let surplus = iter_acknowledging_ranges(slice.chunks())

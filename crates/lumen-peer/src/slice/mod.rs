@@ -20,7 +20,6 @@ pub(crate) use handoff::leave_network;
 pub use manager::AbsenceAuthority;
 pub(crate) use manager::SliceManager;
 pub(crate) use protocol::handle_stream;
-pub(crate) use ring_map::split_at_boundaries;
 
 use crate::node::Node;
 

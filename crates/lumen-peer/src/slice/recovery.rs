@@ -9,12 +9,11 @@ use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId};
 use tokio::time::{Instant, sleep};
 
 use super::SliceVersion;
-use super::holder_set::{HolderHistory, iter_complete_ranges};
+use super::holder_set::HolderHistory;
 use super::protocol::request_history;
-use super::ring_map::split_at_boundaries;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
-use crate::replication::ranges::subtract_ranges;
+use crate::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
 use crate::replication::{RoundKind, run_round};
 
 /// How often an incomplete slice is checked for ranges without a complete holder.
@@ -89,7 +88,7 @@ pub(super) async fn run_recovery_loop(node: Arc<Node>) {
             .chain([&slice]);
         let ranges = subtract_ranges(
             slice.range().split_at_zero().collect(),
-            slices.flat_map(iter_complete_ranges),
+            slices.flat_map(|slice| iter_complete_ranges(slice.chunks())),
         );
         if neighborhood.is_merging {
             retry_interval = POLL_INTERVAL;

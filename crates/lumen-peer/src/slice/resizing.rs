@@ -11,17 +11,16 @@ use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::HANDOFF_MACHINE_COUNT;
-use super::holder_set::iter_complete_ranges;
 use super::manager::SliceState;
-use super::merge_progress::{MergeLevel, iter_acknowledging_ranges};
+use super::merge_progress::MergeLevel;
 use super::protocol::request_density;
-use super::ring_map::split_at_boundaries;
 use super::sizing::{
     MIN_WRITABLE_MACHINE_COUNT, SizingInput, Successor, compute_chunk_length, compute_grace_period,
     compute_reach, compute_required_length, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use crate::node::Node;
+use crate::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
 
 /// Coalesces bursts of neighborhood changes.
 const MIN_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,7 +93,7 @@ pub(super) async fn fetch_initial_density(node: Arc<Node>) {
         .watch_slice()
         .wait_for(|slice| !slice.range().is_empty())
         .await;
-    while iter_complete_ranges(&node.slice.get_slice())
+    while iter_complete_ranges(node.slice.get_slice().chunks())
         .next()
         .is_none()
     {
@@ -102,10 +101,9 @@ pub(super) async fn fetch_initial_density(node: Arc<Node>) {
         let complete = neighborhood
             .neighbors
             .iter()
-            .filter(|peer| iter_complete_ranges(&peer.slice).next().is_some());
+            .filter(|peer| iter_complete_ranges(peer.slice.chunks()).next().is_some());
         let mut sources: Vec<_> = complete.collect();
-        sources
-            .sort_by_cached_key(|peer| node.network.get_round_trip_time(&peer.peer_id()).is_none());
+        sources.sort_by_cached_key(|peer| !node.network.is_connected(&peer.peer_id()));
         let requests: Vec<_> = sources
             .iter()
             .take(DENSITY_SOURCE_COUNT)
@@ -354,7 +352,7 @@ fn can_withdraw(
     state.persisted.history.iter_range(range).all(|(held, _)| {
         let complete_ranges = others
             .iter()
-            .flat_map(|peer| iter_complete_ranges(&peer.slice));
+            .flat_map(|peer| iter_complete_ranges(peer.slice.chunks()));
         state.reach_reduced_at.elapsed() >= REACH_PROPAGATION_DELAY
             && split_at_boundaries(held, complete_ranges)
                 .into_iter()

@@ -10,6 +10,7 @@ use lumen_core::{Address, ChunkState, IdPrefix, PeerId};
 
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::membership::PeerRecord;
+use crate::membership::routing::get_ring_distance;
 
 /// With push enabled, the coordinator reaches this many machines beyond the quorum directly, so
 /// that one slow or offline holder does not delay the save.
@@ -52,10 +53,6 @@ pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec
     (0..ids.len())
         .filter(|&index| range.contains(ids[index].address()))
         .collect()
-}
-
-fn get_ring_distance(first: Address, second: Address) -> u32 {
-    first.wrapping_sub(second).min(second.wrapping_sub(first))
 }
 
 pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {

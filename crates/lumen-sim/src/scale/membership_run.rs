@@ -167,7 +167,7 @@ async fn measure_lookups(simulation: &Simulation, ring: &MembershipRing) {
             records.retain(|record| record.slice.range().contains(address));
             let is_connected = records
                 .iter()
-                .any(|record| network.get_round_trip_time(&record.peer_id()).is_some());
+                .any(|record| network.is_connected(&record.peer_id()));
             Some((address, records, start.elapsed(), is_connected))
         })
     });

@@ -39,7 +39,7 @@ impl Leaf {
     }
 
     /// Reads every cache line. The cache misses of consecutive calls overlap, unlike those of searches.
-    pub(super) fn prefetch_entries(&self) {
+    pub(crate) fn prefetch_entries(&self) {
         let entries = self.iter().step_by(ENTRIES_PER_CACHE_LINE);
         std::hint::black_box(entries.fold(0, |bits, entry| bits ^ entry.location));
     }

@@ -14,12 +14,11 @@ use self::accumulator::{Accumulator, Fingerprints};
 pub(crate) use self::leaf::Leaf;
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
 use self::node::{Content, Insertion, Node, to_sort_key};
-pub(crate) use self::query::to_intervals;
 use self::query::{LeafPart, Subtree};
 use crate::lthash::LtHash;
 
 /// This many leaves fit the first-level cache.
-const PREFETCHED_LEAF_COUNT: usize = 16;
+pub(crate) const PREFETCHED_LEAF_COUNT: usize = 16;
 
 /// One record in the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,14 +133,16 @@ impl RegionIndex {
 
     /// Counts the entries in `range` without a scan.
     pub fn count_range(&self, range: AddressRange) -> usize {
-        to_intervals(range)
+        range
+            .iter_intervals()
             .map(|interval| self.count_interval(&interval, Timestamp::MAX))
             .sum()
     }
 
     /// Iterates over `range` in ID order, clockwise from its start.
     pub fn iter_range(&self, range: AddressRange) -> impl Iterator<Item = IndexEntry> + '_ {
-        to_intervals(range)
+        range
+            .iter_intervals()
             .flat_map(|interval| self.iter_interval(interval))
             .copied()
     }
@@ -155,7 +156,7 @@ impl RegionIndex {
         salt: u64,
     ) -> [u8; 16] {
         let mut hash = LtHash::EMPTY;
-        for interval in to_intervals(range) {
+        for interval in range.iter_intervals() {
             self.accumulate_entries(&interval, time_bound, &mut hash);
         }
         hash.compute_digest(salt)
@@ -164,7 +165,7 @@ impl RegionIndex {
     /// A snapshot with every entry of `range` and at most a few thousand others. Unlike a clone, it
     /// retains no memory when the index changes elsewhere.
     pub fn clone_range(&self, range: AddressRange) -> Self {
-        let intervals: Vec<_> = to_intervals(range).collect();
+        let intervals: Vec<_> = range.iter_intervals().collect();
         Self {
             root: self
                 .subtree()

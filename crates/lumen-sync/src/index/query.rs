@@ -2,20 +2,12 @@
 
 use std::ops::Range;
 
-use lumen_core::{AddressRange, RING_LENGTH, Timestamp};
+use lumen_core::{RING_LENGTH, Timestamp};
 
 use super::IndexEntry;
 use super::accumulator::{Accumulator, Operation};
 use super::leaf::Leaf;
 use super::node::{Branch, Content, Node};
-
-/// The addresses of `range` as up to two intervals, clockwise from its start.
-pub(crate) fn to_intervals(range: AddressRange) -> impl Iterator<Item = Range<u64>> {
-    range.split_at_zero().map(|part| {
-        let start = u64::from(part.start());
-        start..start + part.length()
-    })
-}
 
 /// A leaf with the indexes of its selected entries.
 pub(crate) type LeafPart<'a> = (&'a Leaf, Range<usize>);

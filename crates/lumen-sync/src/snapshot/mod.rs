@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
-use crate::index::{Leaf, MAX_LEAF_ENTRIES, to_intervals};
+use crate::index::{Leaf, MAX_LEAF_ENTRIES, PREFETCHED_LEAF_COUNT};
 use crate::lthash::LtHash;
 use crate::region::{Members, Region, TimeSpan, to_quantum};
 use crate::sketch::{merge_sketch, toggle_tags};
@@ -16,7 +16,6 @@ use crate::{IndexEntry, RegionIndex};
 pub(crate) const FINGERPRINT_BITS: u32 = 24;
 const RECORDS_PER_TIME_SAMPLE: usize = 256;
 const MIN_TIME_SAMPLE_COUNT: usize = 1024;
-const PREFETCHED_LEAF_COUNT: usize = 16;
 const TAG_BUFFER_LENGTH: usize = 1024;
 
 /// The first 8 bytes of `id`, by which a recent arrival is excluded.
@@ -91,7 +90,12 @@ impl Snapshot {
 
     pub fn compute_hash(&self) -> LtHash {
         let mut hash = LtHash::EMPTY;
-        for interval in self.ranges.iter().copied().flat_map(to_intervals) {
+        for interval in self
+            .ranges
+            .iter()
+            .copied()
+            .flat_map(AddressRange::iter_intervals)
+        {
             self.index
                 .accumulate_entries(&interval, self.time_bound, &mut hash);
         }
@@ -135,7 +139,7 @@ impl Snapshot {
                 .saturating_sub(offsets.start);
             offsets = offsets.start.saturating_sub(range.length())
                 ..offsets.end.saturating_sub(range.length());
-            to_intervals(AddressRange::new(start, length))
+            AddressRange::new(start, length).iter_intervals()
         })
     }
 
@@ -262,8 +266,7 @@ fn prefetch_leaves<'a>(
 ) -> impl Iterator<Item = (&'a Leaf, Range<usize>)> {
     let read_group = move || {
         let group: Vec<_> = leaves.by_ref().take(PREFETCHED_LEAF_COUNT).collect();
-        let entries = group.iter().flat_map(|(leaf, _)| leaf.iter().step_by(2));
-        std::hint::black_box(entries.fold(0, |sum, entry| sum ^ entry.location));
+        group.iter().for_each(|(leaf, _)| leaf.prefetch_entries());
         (!group.is_empty()).then_some(group)
     };
     std::iter::from_fn(read_group).flatten()

@@ -20,10 +20,10 @@ use super::sources::{MAX_SOURCE_COUNT, Sources, connect_peer, get_median_round_t
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
 use crate::node::Node;
+use crate::ranges::{clip_chunks, merge_ranges};
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
-use crate::replication::ranges::{clip_chunks, merge_ranges};
 use crate::replication::{Refusal, SyncError};
 
 /// This many holders can be skipped without missing a saved write.
@@ -167,9 +167,7 @@ impl CrossCheck<'_> {
         dial_started_at: Option<Instant>,
     ) -> Result<Verdict, StoreError> {
         let network = &self.node.network;
-        if network.get_round_trip_time(&holder.peer_id()).is_some()
-            || !network.has_datagram_path(&holder.address)
-        {
+        if network.is_connected(&holder.peer_id()) || !network.has_datagram_path(&holder.address) {
             return self
                 .reconcile_with_holder(holder, range, dial_started_at)
                 .await;

@@ -17,8 +17,8 @@ use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use self::sources::Sources;
-use super::ranges::{get_incomplete_ranges, merge_ranges};
 use crate::node::Node;
+use crate::ranges::{get_incomplete_ranges, merge_ranges};
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);

@@ -16,8 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
-use crate::replication::ranges::{clip_chunks, get_complete_ranges};
-use crate::slice::split_at_boundaries;
+use crate::ranges::{clip_chunks, iter_complete_ranges, split_at_boundaries};
 
 /// No holder is dialed while this many are connected or being dialed.
 pub(super) const MAX_SOURCE_COUNT: usize = 64;
@@ -62,11 +61,11 @@ fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]
     let covered = Vec::from_iter(
         usable
             .iter()
-            .flat_map(|other| get_complete_ranges(other.peer.slice.chunks())),
+            .flat_map(|other| iter_complete_ranges(other.peer.slice.chunks())),
     );
     let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
     usable.len() < TARGET_SOURCE_COUNT
-        || get_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
+        || iter_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
             .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
             .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
 }
@@ -121,7 +120,7 @@ impl Sources {
         let now = Instant::now();
         self.listed_at = now;
         let is_useful = |peer: &&Arc<PeerRecord>| {
-            get_complete_ranges(peer.slice.chunks())
+            iter_complete_ranges(peer.slice.chunks())
                 .any(|complete| ranges.iter().any(|range| range.overlaps(complete)))
         };
         let holders: BTreeMap<PeerId, &Arc<PeerRecord>> = neighborhood

@@ -21,10 +21,10 @@ use super::PROGRESS_CHECK_INTERVAL;
 use super::sources::{Link, Source, Sources, get_median_round_trip_time};
 use super::work_units::UnitBoundaries;
 use crate::node::Node;
+use crate::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
-use crate::replication::ranges::{get_complete_ranges, get_incomplete_ranges, subtract_ranges};
 use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
 use crate::replication::{RoundOutcome, SyncError};
 use crate::slice::SliceVersion;
@@ -151,7 +151,7 @@ impl Transfer<'_> {
         let available = sources
             .iter()
             .filter(|source| !source.is_backing_off)
-            .flat_map(|source| get_complete_ranges(source.peer.slice.chunks()));
+            .flat_map(|source| iter_complete_ranges(source.peer.slice.chunks()));
         let unavailable = subtract_ranges(unassigned.clone(), available);
         unassigned = subtract_ranges(unassigned, unavailable);
         let max_dial_wait = 2 * get_median_round_trip_time(sources) + DIAL_WAIT_MARGIN;
@@ -328,7 +328,7 @@ impl Transfer<'_> {
         };
         match result {
             Ok(Ok(outcome))
-                if subtract_ranges(vec![range], get_complete_ranges(&outcome.remote_chunks))
+                if subtract_ranges(vec![range], iter_complete_ranges(&outcome.remote_chunks))
                     .is_empty() =>
             {
                 self.longest_unit_duration =
@@ -397,7 +397,7 @@ fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<It
 
 /// The prefix of `unit` in which its candidate `source` is complete.
 fn clip_unit(unit: AddressRange, source: &Source) -> AddressRange {
-    get_complete_ranges(source.peer.slice.chunks())
+    iter_complete_ranges(source.peer.slice.chunks())
         .flat_map(|range| unit.intersect(range))
         .find(|part| part.start() == unit.start())
         .unwrap_or(unit)

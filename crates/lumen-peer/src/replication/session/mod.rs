@@ -23,8 +23,8 @@ use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
 use super::SyncError;
 use super::frame::{Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
-use super::ranges::clip_chunks;
 use crate::node::Node;
+use crate::ranges::clip_chunks;
 use crate::slice::SliceVersion;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.

@@ -18,13 +18,36 @@ pub(crate) fn subtract_ranges(
 }
 
 /// The union of `ranges` as the fewest ranges.
-pub(super) fn merge_ranges(ranges: impl IntoIterator<Item = AddressRange>) -> Vec<AddressRange> {
+pub(crate) fn merge_ranges(ranges: impl IntoIterator<Item = AddressRange>) -> Vec<AddressRange> {
     let gaps = subtract_ranges(vec![AddressRange::FULL], ranges);
     subtract_ranges(vec![AddressRange::FULL], gaps)
 }
 
+/// Splits `range` so that each part lies wholly inside or outside each of `others`.
+pub(crate) fn split_at_boundaries(
+    range: AddressRange,
+    others: impl IntoIterator<Item = AddressRange>,
+) -> Vec<AddressRange> {
+    let mut offsets: Vec<u64> = others
+        .into_iter()
+        .flat_map(|other| [other.start(), other.end()])
+        .map(|boundary| u64::from(boundary.wrapping_sub(range.start())))
+        .filter(|&offset| offset < range.length())
+        .chain([0, range.length()])
+        .collect();
+    offsets.sort_unstable();
+    offsets.dedup();
+    let to_part = |pair: &[u64]| {
+        AddressRange::new(
+            range.start().wrapping_add(pair[0] as u32),
+            pair[1] - pair[0],
+        )
+    };
+    offsets.windows(2).map(to_part).collect()
+}
+
 /// The parts of `chunks` that lie in `ranges`.
-pub(super) fn clip_chunks(chunks: &[Chunk], ranges: &[AddressRange]) -> Vec<Chunk> {
+pub(crate) fn clip_chunks(chunks: &[Chunk], ranges: &[AddressRange]) -> Vec<Chunk> {
     let mut clipped = Vec::new();
     for chunk in chunks.iter().take(MAX_CHUNK_COUNT) {
         let parts = ranges.iter().flat_map(|range| range.intersect(chunk.range));
@@ -33,16 +56,27 @@ pub(super) fn clip_chunks(chunks: &[Chunk], ranges: &[AddressRange]) -> Vec<Chun
     clipped
 }
 
-/// The ranges of the complete chunks.
-pub(super) fn get_complete_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> + '_ {
+pub(crate) fn iter_complete_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
+    iter_ranges_from_state(chunks, ChunkState::Complete)
+}
+
+/// The ranges in which the holder of `chunks` acknowledges writes.
+pub(crate) fn iter_acknowledging_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
+    iter_ranges_from_state(chunks, ChunkState::Partial)
+}
+
+fn iter_ranges_from_state(
+    chunks: &[Chunk],
+    min_state: ChunkState,
+) -> impl Iterator<Item = AddressRange> {
     chunks
         .iter()
-        .filter(|chunk| chunk.state == ChunkState::Complete)
+        .filter(move |chunk| chunk.state >= min_state)
         .map(|chunk| chunk.range)
 }
 
 /// The parts of `slice` that are below `Complete`.
-pub(super) fn get_incomplete_ranges(slice: &Slice) -> Vec<AddressRange> {
+pub(crate) fn get_incomplete_ranges(slice: &Slice) -> Vec<AddressRange> {
     let incomplete = slice
         .chunks()
         .iter()

@@ -1,0 +1,112 @@
+//! Starts the rounds outside catch-up, and reports their outcomes to the slice manager.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId};
+use rand::seq::IteratorRandom;
+use tokio::time::sleep;
+
+use super::frame::Purpose;
+use super::initiator::Initiator;
+use super::monitor::RoundMonitor;
+use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
+use crate::membership::PeerRecord;
+use crate::node::Node;
+
+/// A background round is canceled after this long without a frame, plus
+/// [`STALL_QUEUING_DELAY_FACTOR`] queuing delays.
+const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
+/// A longer background round would delay the other ranges. The next one resumes its transfer.
+const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
+
+/// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
+/// success to `SliceManager::record_round`.
+pub(crate) async fn run_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: RoundKind,
+) -> Result<RoundOutcome, SyncError> {
+    run_monitored_round(node, peer, range, kind, &RoundMonitor::new(), false).await
+}
+
+/// Like [`run_round`], with short timeouts, for callers that can turn to another holder. A probe
+/// comes first, so that agreement needs no connection.
+pub(crate) async fn run_background_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: RoundKind,
+) -> Option<RoundOutcome> {
+    let monitor = RoundMonitor::new();
+    let starts_with_probe =
+        !matches!(kind, RoundKind::Handoff(_)) && node.network.has_datagram_path(&peer.address);
+    let stall_timeout =
+        BACKGROUND_STALL_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay();
+    tokio::select! {
+        biased;
+        result = run_monitored_round(node, peer, range, kind, &monitor, starts_with_probe) => result.ok(),
+        () = monitor.wait_for_stall(stall_timeout) => {
+            node.membership.report_unreachable(peer.peer_id());
+            None
+        }
+        () = sleep(MAX_BACKGROUND_ROUND_DURATION) => None,
+    }
+}
+
+async fn run_monitored_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: RoundKind,
+    monitor: &Arc<RoundMonitor>,
+    starts_with_probe: bool,
+) -> Result<RoundOutcome, SyncError> {
+    let version = node.slice.get_version();
+    let (purpose, handoff_snapshot) = match &kind {
+        RoundKind::Gossip => (Purpose::Gossip, None),
+        RoundKind::Full => (Purpose::Full, None),
+        RoundKind::Handoff(snapshot) => (Purpose::Handoff, Some(snapshot)),
+    };
+    let initiator = Initiator {
+        node,
+        peer,
+        range,
+        purpose,
+        monitor,
+    };
+    let outcome = if starts_with_probe && let Some(outcome) = initiator.probe_agreement().await? {
+        outcome
+    } else {
+        initiator.run_round(handoff_snapshot).await?
+    };
+    node.slice
+        .record_round(version, peer.peer_id(), &kind, &outcome);
+    Ok(outcome)
+}
+
+/// Runs a `Full` round over the slice with `peer_id`, or else a random overlapping neighbor.
+pub(crate) async fn sync_with_peer(
+    node: &Arc<Node>,
+    peer_id: Option<PeerId>,
+) -> Result<SyncReport, SyncError> {
+    let range = node.slice.get_slice().range();
+    let peer = match peer_id {
+        Some(peer_id) if peer_id == node.identity.peer_key.peer_id() => None,
+        Some(peer_id) => node.membership.find_peer(peer_id).await,
+        None => {
+            let neighborhood = node.membership.get_neighborhood();
+            let overlapping = neighborhood
+                .neighbors
+                .iter()
+                .filter(|peer| peer.slice.range().overlaps(range));
+            node.environment
+                .with_rng(|rng| overlapping.choose(rng))
+                .cloned()
+        }
+    };
+    let peer = peer.ok_or(SyncError::UnknownPeer)?;
+    Ok(run_round(node, &peer, range, RoundKind::Full).await?.report)
+}
