@@ -1,7 +1,6 @@
 //! A large network under continuous load, with churn, clock skew, returns and one partition.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,12 +13,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cluster::Cluster;
 use super::load_test_metrics::{Latencies, Metrics};
+use super::load_test_summary::{print_missed_reads, print_unsaved_writes};
 use super::{FOUNDING_PEER_COUNT, Fault, Scenario, convergence, workload};
-use crate::checker::{
-    CONVERGENCE_DEADLINE, Event, Observation, ReadOutcome, Report, WriteOutcome, check_history,
-};
+use crate::checker::{CONVERGENCE_DEADLINE, Report, check_history};
 use crate::runtime::run_sharded_simulation;
-use crate::{Direction, LinkProfile, START_TIME, SimulatedPeer, Simulation, run_simulation};
+use crate::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 
 const MAX_CLOCK_OFFSET_US: i64 = 240_000_000;
 /// 3,000 writes per second over 40,000 peers.
@@ -127,61 +125,6 @@ impl LoadTest {
         summary.violations.truncate(MAX_PRINTED_VIOLATION_COUNT);
         println!("# {} violations: {summary:?}", report.violations.len());
         report
-    }
-}
-
-/// Tells a problem of one busy author from one of the whole network.
-fn print_unsaved_writes(history: &[Event]) {
-    for expected in [WriteOutcome::Pending, WriteOutcome::Failed] {
-        let mut counts = BTreeMap::new();
-        for event in history {
-            if let Observation::Write {
-                peer_id, outcome, ..
-            } = &event.observation
-                && *outcome == expected
-            {
-                *counts.entry(peer_id).or_insert(0_u64) += 1;
-            }
-        }
-        println!(
-            "# {expected:?} writes: {} at {} authors, at most {} at one",
-            counts.values().sum::<u64>(),
-            counts.len(),
-            counts.values().max().unwrap_or(&0)
-        );
-    }
-}
-
-/// The checker allows `not_found` for 10 minutes after a save, which is longer than most runs.
-fn print_missed_reads(history: &[Event]) {
-    let (mut save_times, mut miss_times) = (BTreeMap::new(), Vec::new());
-    for Event { time, observation } in history {
-        match observation {
-            Observation::Write {
-                record,
-                outcome: WriteOutcome::Saved(_),
-                ..
-            } => {
-                save_times.insert(RecordId::from_record_bytes(record), time);
-            }
-            Observation::Read {
-                id,
-                started_at,
-                outcome: ReadOutcome::NotFound,
-                ..
-            } if save_times
-                .get(id)
-                .is_some_and(|saved_at| *saved_at <= started_at) =>
-            {
-                miss_times.push(time.saturating_duration_since(START_TIME));
-            }
-            _ => {}
-        }
-    }
-    print!("# not_found for saved records: {}", miss_times.len());
-    match miss_times.first().zip(miss_times.last()) {
-        Some((first, last)) => println!(", from {first:.0?} to {last:.0?}"),
-        None => println!(),
     }
 }
 

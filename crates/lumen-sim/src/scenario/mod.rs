@@ -10,6 +10,7 @@ mod fault;
 mod final_heal;
 mod load_test;
 mod load_test_metrics;
+mod load_test_summary;
 mod network_faults;
 mod observer;
 mod process_faults;
