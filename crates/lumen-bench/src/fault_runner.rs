@@ -2,6 +2,7 @@
 //! `machine` process per emulated machine takes them over.
 
 use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -11,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 use lumen::client::Client;
 use lumen::cluster::{compute_clock_offset_ms, poll_until};
 use lumen::runtime::listen_for_termination;
+use lumen_net::toggle_datagram_port;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -247,7 +249,9 @@ impl Runner<'_> {
         let start = get_true_time();
         let ports = self
             .iter_peer_indexes(indexes)
-            .map(|index| (FIRST_PORT + index).to_string());
+            .map(|index| SocketAddr::from((Ipv4Addr::LOCALHOST, (FIRST_PORT + index) as u16)))
+            .flat_map(|address| [address, toggle_datagram_port(address)])
+            .map(|address| address.port().to_string());
         let set = format!("{{ {} }}", ports.collect::<Vec<_>>().join(", "));
         let rule = "add rule ip faults input";
         run_nft_command(&format!("{rule} udp sport {set} udp dport != {set} drop"))?;
