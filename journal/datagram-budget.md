@@ -61,5 +61,6 @@ joins it every 6 s. That is about 175 per write with its third of a read, and 5,
 - **The merge.** It costs each simulated peer 22 handshakes and 1,700 frames, and all peers pay at once. Later
   [redesigned](ring-merge.md).
 - **Membership pushes** are flooded over every link. By arithmetic, a forwarding tree would need about a third as many. Not built.
-- **Overload spread over many authors** is never refused, and retries of the backlog compete with new writes.
-- **An absent read** still dials every holder.
+- **Overload spread over many authors** is never refused, and retries of the backlog compete with new writes. Later
+  [controlled](overload.md).
+- **An absent read** still dials every holder. Later [sent in datagrams](direct-writes.md).

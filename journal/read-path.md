@@ -15,7 +15,8 @@ over a third of them are silent or any suspects a partition. Simulated, 400 peer
 | Absent record | 410 ms | 490 ms | 19.6 | 256 |
 
 An absent record costs about 25 times the bytes of an existing one. That is accepted because IDs are hashes, so clients
-rarely ask for one that does not exist. If that changes, one holder could forward the question, as for a write.
+rarely ask for one that does not exist. If that changes, one holder could forward the question, as for a write. Reads later moved to
+[datagrams](direct-writes.md), which made an absent one 8 times cheaper.
 
 Six simulated partitions of 15 minutes (12 to 100 peers) each had 2,000 reads of both sides' records around the heal. The
 five with a smaller side of at least 40% gave no `not_found`, and no `unavailable` later than 10 s after the heal. With 8 of 60

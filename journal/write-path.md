@@ -2,7 +2,7 @@
 
 A write must reach about 20 holders, and a handshake costs 11 kB and 2 ms per side. At 3,000 writes/s over 40,000
 peers, each peer writes only once in 13 s, so handshakes dominate. An import is the opposite case: one peer sends
-megabytes per second, and duplicates dominate.
+megabytes per second, and duplicates dominate. Small writes later moved to [datagrams](direct-writes.md).
 
 Simulated figures come from `cargo run --release -p lumen-sim --example request_cost` (home links, 80 ms round trip,
 0.075 requests per peer-second, one seed). Real ones come from the `write_throughput` example at 43fbcdb, which `lumen-bench import-export` replaced: 32 processes

@@ -1,0 +1,49 @@
+# Overload control
+
+## Problem
+
+A write was refused only if its own author had a long queue. Overload that is spread over all authors builds no such queue. With 80
+real peers on one core (3b1b30a), 30 s at 12 times the saturation rate left 6,091 of 9,000 writes pending and refused none.
+80 s later the core was still saturated, at a quarter of the saturation rate.
+
+Two facts rule out the usual designs. A peer's share of the capacity is about one write per second, so even one request in progress
+per peer saturates the network: a concurrency limit is not enough. And a congested network looks like a partition until responses
+arrive, but a partition must not cause refusals.
+
+## Attempts
+
+The simulation test in `overload.rs`: 30 machines with a capacity of about 30 writes/s get 18,000 writes in a minute, and then 3 per
+second. One seed, or the range of 8. Each row includes the earlier ones.
+
+| Design | Saved | Pending | Later than 30 s afterward |
+|---|---|---|---|
+| 1. A token bucket paced by the queuing delay, and 2 concurrent requests. After 3 s without a measured delay, all are admitted (6a78beb) | 79 | 15,502 | Nothing saved in 290 s |
+| 2. One concurrent request at first. All are admitted only after a timely response or 12 s without a late one. A retry budget, later hedges and retransmissions (0cebd83) | 1,144 | 0 | Normal |
+| 3. An idle author is not paced after a timely response (a021dda) | 448 | 584 | 26 refused, up to 18 s |
+| 4. Pushes follow the quorum. Under saturation, hedges stop at the quorum and attempts pause. Rule 3 needs a pause of 1 s (4184972) | 1,235 to 1,357 | 0 | Normal |
+| 5. One FIFO queue with a wait of 15 s, or 3 s after a refusal. Rule 3 removed (9101cfe) | 1,239 to 1,524 | 0 | Normal |
+| 6. Refusals need sustained demand (583508b) | 1,403 | 0 | Normal |
+
+Rows 2 and 4 each hold several changes that were not measured separately. Row 4 also has round-trip samples from every exchange.
+
+- **1** probably failed because the first round trips of the surge took longer than its 3 s. It admitted nearly everything.
+- **3** was a small change, and showed that 2 was close to collapse. In the trace, each peer had at most one request in progress, yet
+  the network stayed saturated: a failing attempt pushed to all holders, hedged to all of them and retransmitted to each.
+  Admission cannot fix that; a failure must cost fewer datagrams than a success.
+- **5 and 6** fix false refusals. Design 1 failed 28 of 3,000 seeds of the fault campaign, at about 1 write/s. Jitter and the
+  fallback from a blocked port look like a queuing delay. The wrong guess was that a delay signal alone could justify a refusal.
+  Design 5 still refused part of a single burst of concurrent writes. All of those seeds have since passed.
+
+## Result
+
+[requests.md](../docs/performance/requests.md#overload) has the run on real processes. In `lumen-sim load` with 300 peers on 100
+machines of unequal speed, 2,700 offered writes/s saved 237 per second, as many as 360 offered did. Latency was normal in the third
+10 s period afterward. The holders needed 191 s after the end of the load to converge, probably because saturated machines drop pushes.
+
+## Known costs
+
+- The concurrency limit starts at one request and doubles per round trip. An author that goes from idle to 196 writes/s therefore
+  queues for seconds. In a simulation of 40,000 peers with design 4, about 900 writes failed in the first 30 s of the load and none
+  later. That author is the likely cause. Design 6 was not run at that size.
+- At an offline peer, a write that arrives while another is pending can wait 12 s, or its timeout, before it is stored.
+- Requests of 256 KiB or more bypass admission, so many simultaneous imports are limited only by their send windows.
