@@ -110,4 +110,5 @@ These follow from the code; only the first was measured.
 - Three holders that each send new, valid records at over 3 kB/s can hold a catch-up for a round's 30 minutes. Three that send one
   frame very slowly hold it for 40 s.
 - The quotas do not count QUIC's receive buffers, up to 16 MiB per connection, and the floods ran only on the simulated transport.
+  [cryptography-review.md](cryptography-review.md) later measured and bounded those buffers.
 - Identities and machine IDs are free, so one ticket holder can pose as a whole write quorum.

@@ -17,6 +17,9 @@ const PROOF_CONTEXT: &[u8] = b"lumen-network-proof-v1";
 pub(crate) type Proof = blake3::Hash;
 pub(crate) const PROOF_BYTES: usize = blake3::OUT_LEN;
 
+/// The first half of a [`Proof`], which starts every datagram's payload.
+pub(crate) type ShortProof = [u8; PROOF_BYTES / 2];
+
 /// The secret that admits a peer to a network.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkSecret(pub [u8; 32]);
@@ -35,6 +38,26 @@ impl NetworkSecret {
             &self.0,
             &[PROOF_CONTEXT, &sender_id.0, &receiver_id.0].concat(),
         )
+    }
+
+    pub(crate) fn compute_short_proof(
+        &self,
+        sender_id: &PeerId,
+        receiver_id: &PeerId,
+    ) -> ShortProof {
+        let proof = self.compute_proof(sender_id, receiver_id);
+        std::array::from_fn(|index| proof.as_bytes()[index])
+    }
+
+    pub(crate) fn verify_short_proof(
+        &self,
+        sender_id: &PeerId,
+        receiver_id: &PeerId,
+        proof: ShortProof,
+    ) -> bool {
+        // Integers are compared in constant time.
+        let expected = self.compute_short_proof(sender_id, receiver_id);
+        u128::from_le_bytes(proof) == u128::from_le_bytes(expected)
     }
 }
 

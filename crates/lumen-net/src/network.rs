@@ -110,7 +110,7 @@ impl Network {
     /// it, and otherwise on a stream. The handler may run more than once.
     ///
     /// The request is padded to a third of `expected_response_bytes`. A response that is larger than
-    /// expected, or than 7,680 bytes, takes one more round trip.
+    /// expected, or than 6,768 bytes, takes one more round trip.
     pub async fn send_short_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
         address: &PeerAddress,
@@ -129,7 +129,7 @@ impl Network {
     }
 
     /// Sends a message that has no response and may be lost. Without a datagram path, or beyond
-    /// 10 kB, it uses a stream and waits up to 10 s for the handler to end.
+    /// 9 kB, it uses a stream and waits up to 10 s for the handler to end.
     pub async fn send_notification<Message: Serialize + Sync>(
         &self,
         address: &PeerAddress,
@@ -294,6 +294,9 @@ impl NetworkState {
     ) -> Result<Stream, NetError> {
         let opening = async {
             let (lease, meter) = self.lease_connection(address).await?;
+            if service == Service::Sync {
+                lease.connection.transport.expand_receive_window();
+            }
             let halves = lease.open_stream(StreamKind::Service(service)).await?;
             Ok(Stream::new(
                 address.peer_id,

@@ -9,7 +9,7 @@ use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::NetError;
+use crate::{NetError, NetworkSecret};
 
 /// Everything needed to dial a peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub struct Datagram {
     pub remote_id: PeerId,
     /// The source or the destination, in the form of [`PeerAddress::socket_addresses`].
     pub remote_address: SocketAddr,
-    /// At most 1,400 bytes.
+    /// At most 1,171 bytes. The first 16 prove the network secret, and are not confidential.
     pub payload: Vec<u8>,
 }
 
@@ -94,6 +94,8 @@ pub struct Datagram {
 pub trait DatagramSocket: Send + Sync + 'static {
     /// A key that no other peer and no other process of this peer knows.
     fn generate_random_key(&self) -> [u8; 32];
+    /// Lets the socket drop a datagram that does not prove `secret` before it derives a key for it.
+    fn set_network_secret(&self, _secret: NetworkSecret) {}
     /// Sends or drops `datagram`, without blocking.
     fn send_datagram(&self, datagram: Datagram);
     /// Waits for a datagram; `None` after [`Transport::close`].
@@ -110,6 +112,7 @@ pub trait Connection: Send + Sync + 'static {
     /// Waits for a stream from the remote side; fails once the connection is closed or timed out.
     async fn accept_stream(&self) -> Result<ByteStream, NetError>;
     /// Lifts the small bound on buffered bytes that applies while the remote side is unknown.
+    /// A later call can raise it further, once other connections have closed.
     fn expand_receive_window(&self) {}
     /// The traffic of this connection.
     fn get_traffic(&self) -> Traffic;

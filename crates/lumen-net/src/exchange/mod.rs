@@ -48,12 +48,16 @@ struct ExchangeKey {
 
 impl Exchanges {
     pub fn new(socket: Arc<dyn DatagramSocket>, secret: NetworkSecret, local_id: PeerId) -> Self {
+        socket.set_network_secret(secret);
+        let token_key = socket.generate_random_key();
+        // With a random origin, a reply to an earlier process yields no plausible round-trip time.
+        let origin_ms = u32::from_le_bytes(blake3::hash(&token_key).as_bytes().as_chunks().0[0]);
         Self {
-            token_key: socket.generate_random_key(),
+            token_key,
             socket,
             secret,
             local_id,
-            clock: RequesterClock::from_reading(0),
+            clock: RequesterClock::from_reading(origin_ms),
             token_count: AtomicU64::new(0),
             paths: Mutex::default(),
             outgoing: Mutex::default(),
@@ -103,9 +107,7 @@ impl Exchanges {
         let Ok(packet) = postcard::from_bytes_exact::<Packet>(&datagram.payload) else {
             return;
         };
-        // Integers are compared in constant time.
-        let expected_proof = self.compute_proof(&remote_id, &self.local_id);
-        if u128::from_le_bytes(packet.proof) != u128::from_le_bytes(expected_proof) {
+        if !(self.secret).verify_short_proof(&remote_id, &self.local_id, packet.proof) {
             return;
         }
         let is_reply = matches!(packet.body, Body::Reply(_));
@@ -138,7 +140,12 @@ impl Exchanges {
 
     fn record_round_trip(&self, network: &NetworkState, remote_id: &PeerId, echoed_ms: u32) {
         let time = Duration::from_millis(self.clock.get_time_ms().wrapping_sub(echoed_ms).into());
-        if time <= MAX_ROUND_TRIP_TIME && self.paths.lock().record_round_trip(remote_id, time) {
+        if time <= MAX_ROUND_TRIP_TIME
+            && self
+                .paths
+                .lock()
+                .record_round_trip(remote_id, time, echoed_ms)
+        {
             network.queuing_delay.lock().add_sample(time);
         }
     }
@@ -151,7 +158,9 @@ impl Exchanges {
         body: Body,
     ) {
         let packet = Packet {
-            proof: self.compute_proof(&self.local_id, &key.remote_id),
+            proof: self
+                .secret
+                .compute_short_proof(&self.local_id, &key.remote_id),
             exchange_id: key.exchange_id,
             body,
             clock_ms: clock.get_time_ms(),
@@ -161,11 +170,6 @@ impl Exchanges {
             remote_address: destination,
             payload: postcard::to_vec(&packet).expect("a packet is serializable"),
         });
-    }
-
-    fn compute_proof(&self, sender_id: &PeerId, receiver_id: &PeerId) -> [u8; 16] {
-        let proof = self.secret.compute_proof(sender_id, receiver_id);
-        std::array::from_fn(|index| proof.as_bytes()[index])
     }
 
     fn generate_token(&self) -> Token {

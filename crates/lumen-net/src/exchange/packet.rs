@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Service;
+use crate::header::ShortProof;
 
-/// With [`PACKET_OVERHEAD_BYTES`], a fragment fits a WireGuard or PPPoE path.
-pub(super) const FRAGMENT_BYTES: usize = 1280;
+/// With [`PACKET_OVERHEAD_BYTES`], a fragment fits the minimum MTU of IPv6, 1,280 bytes.
+pub(super) const FRAGMENT_BYTES: usize = 1128;
 /// An upper bound on what encryption and [`Packet`] add to a fragment.
 pub(super) const PACKET_OVERHEAD_BYTES: usize = 104;
 pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
@@ -24,8 +25,7 @@ pub(super) type FragmentSet = u32;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Packet {
-    /// The first half of the sender's proof of the network secret.
-    pub proof: [u8; 16],
+    pub proof: ShortProof,
     /// Chosen by the requester.
     pub exchange_id: Token,
     pub body: Body,

@@ -29,6 +29,8 @@ enum Path {
         source: SocketAddr,
         /// The latest sample, or zero.
         round_trip_time: Duration,
+        /// The requester's clock in the reply that gave `round_trip_time`.
+        latest_echo_ms: Option<u32>,
         next_sample_at: Instant,
     },
     Blocked,
@@ -72,17 +74,25 @@ impl PathTable {
         let path = Path::Open {
             source,
             round_trip_time: Duration::ZERO,
+            latest_echo_ms: None,
             next_sample_at: Instant::now(),
         };
         self.insert_path(peer_id, path, SOURCE_LIFETIME);
     }
 
     /// Returns whether `sample` counts toward the queuing delay, which a burst of replies from one
-    /// slow peer must not dominate.
-    pub fn record_round_trip(&mut self, peer_id: &PeerId, sample: Duration) -> bool {
+    /// slow peer must not dominate. Ignores a reply whose `echoed_ms` is older than an earlier one,
+    /// or equal to it, because it may be replayed.
+    pub fn record_round_trip(
+        &mut self,
+        peer_id: &PeerId,
+        sample: Duration,
+        echoed_ms: u32,
+    ) -> bool {
         let Some((
             Path::Open {
                 round_trip_time,
+                latest_echo_ms,
                 next_sample_at,
                 ..
             },
@@ -91,7 +101,10 @@ impl PathTable {
         else {
             return false;
         };
-        *round_trip_time = sample;
+        if latest_echo_ms.is_some_and(|latest| echoed_ms.wrapping_sub(latest).cast_signed() <= 0) {
+            return false;
+        }
+        (*round_trip_time, *latest_echo_ms) = (sample, Some(echoed_ms));
         let is_due = Instant::now() >= *next_sample_at;
         if is_due {
             *next_sample_at = Instant::now() + MIN_SAMPLE_INTERVAL;

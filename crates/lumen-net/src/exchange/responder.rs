@@ -27,6 +27,8 @@ const EXCHANGE_LIFETIME: Duration = Duration::from_secs(10);
 /// Beyond either bound, the oldest exchanges are evicted.
 const MAX_STORED_EXCHANGES: usize = 4096;
 const MAX_STORED_BYTES: usize = 4 << 20;
+/// The upload limit delays only the first transmission of a response, so repetitions need a bound.
+const MAX_TRANSMISSION_COUNT: usize = 3;
 const MAX_HANDLERS: usize = 1024;
 /// A peer's handlers are limited to this fraction of the unused ones, so that a peer with many is
 /// refused long before one with few.
@@ -42,6 +44,26 @@ pub(super) struct Origin {
 struct Response {
     token: Token,
     message: Bytes,
+    sent_bytes: usize,
+}
+
+impl Response {
+    /// The packets with `fragments`, unless the response was already sent too often.
+    fn create_replies(&mut self, fragments: Vec<Fragment>, initial_count: usize) -> Vec<Reply> {
+        self.sent_bytes += fragments
+            .iter()
+            .map(|fragment| fragment.data.len())
+            .sum::<usize>();
+        if self.sent_bytes > MAX_TRANSMISSION_COUNT * self.message.len().max(FRAGMENT_BYTES) {
+            return vec![Reply::StreamRequired];
+        }
+        let create_reply = |fragment| Reply::Response {
+            token: self.token,
+            initial_count: initial_count as u8,
+            fragment,
+        };
+        fragments.into_iter().map(create_reply).collect()
+    }
 }
 
 enum Phase {
@@ -70,27 +92,22 @@ impl Exchange {
 
     /// The packets that answer the request, which use up the allowance.
     fn take_replies(&mut self) -> Vec<Reply> {
-        let Response { token, message } = match &self.phase {
+        let response = match &mut self.phase {
             Phase::Receiving(_) => return Vec::new(),
             Phase::Replying(reply) => return vec![reply.clone()],
             Phase::Responding(response) => response,
         };
         let allowance_bytes = std::mem::take(&mut self.allowance_bytes);
-        let mut fragments: Vec<_> = split_message(message).collect();
+        let mut fragments: Vec<_> = split_message(&response.message).collect();
         let mut initial_count = fragments.len();
-        if compute_wire_bytes(message.len()) > allowance_bytes {
+        if compute_wire_bytes(response.message.len()) > allowance_bytes {
             initial_count = allowance_bytes / compute_wire_bytes(FRAGMENT_BYTES);
             fragments.truncate(initial_count.max(1));
             if initial_count == 0 {
                 fragments[0].data.clear();
             }
         }
-        let create_reply = |fragment| Reply::Response {
-            token: *token,
-            initial_count: initial_count as u8,
-            fragment,
-        };
-        fragments.into_iter().map(create_reply).collect()
+        response.create_replies(fragments, initial_count)
     }
 }
 
@@ -216,6 +233,7 @@ impl AsyncWrite for ResponseWriter {
                 let response = Response {
                     token: self.permit.exchanges.generate_token(),
                     message: std::mem::take(&mut self.message).into(),
+                    sent_bytes: 0,
                 };
                 self.finish_exchange(Phase::Responding(response));
             }
@@ -316,20 +334,16 @@ impl Exchanges {
         token: Token,
         missing: FragmentSet,
     ) {
-        let replies = match self.incoming.lock().exchanges.get(&key) {
+        let replies = match self.incoming.lock().exchanges.get_mut(&key) {
             Some(Exchange {
                 phase: Phase::Responding(response),
                 source: request_source,
                 ..
             }) if response.token == token && *request_source == origin.source => {
-                split_message(&response.message)
+                let fragments = split_message(&response.message)
                     .filter(|fragment| missing >> fragment.index & 1 == 1)
-                    .map(|fragment| Reply::Response {
-                        token,
-                        initial_count: 0,
-                        fragment,
-                    })
-                    .collect()
+                    .collect();
+                response.create_replies(fragments, 0)
             }
             _ => vec![Reply::StreamRequired],
         };

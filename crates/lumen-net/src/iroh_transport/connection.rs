@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -9,15 +10,27 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use iroh::endpoint::{ConnectionError, RecvStream, SendStream, VarInt};
 use lumen_core::PeerId;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 
-use super::endpoint::{CONNECTION_WINDOW_BYTES, INITIAL_ROUND_TRIP_TIME};
+use super::endpoint::INITIAL_ROUND_TRIP_TIME;
+use super::receive_window::{WindowBudget, WindowShare};
 use crate::{ByteStream, Connection, NetError, StreamWriter, Traffic};
 
 /// The default priority is 0.
 const LOW_PRIORITY: i32 = -1;
 
-pub(super) struct IrohConnection(pub iroh::endpoint::Connection);
+pub(super) struct IrohConnection {
+    quic: iroh::endpoint::Connection,
+    window_share: Mutex<WindowShare>,
+}
+
+impl IrohConnection {
+    pub fn new(quic: iroh::endpoint::Connection, budget: &WindowBudget) -> Arc<Self> {
+        let window_share = WindowShare::new(budget).into();
+        Arc::new(Self { quic, window_share })
+    }
+}
 
 impl StreamWriter for SendStream {
     fn lower_priority(&mut self) {
@@ -56,23 +69,24 @@ fn box_stream(
 #[async_trait]
 impl Connection for IrohConnection {
     fn remote_id(&self) -> PeerId {
-        PeerId(*self.0.remote_id().as_bytes())
+        PeerId(*self.quic.remote_id().as_bytes())
     }
 
     async fn open_stream(&self) -> Result<ByteStream, NetError> {
-        box_stream(self.0.open_bi().await)
+        box_stream(self.quic.open_bi().await)
     }
 
     async fn accept_stream(&self) -> Result<ByteStream, NetError> {
-        box_stream(self.0.accept_bi().await)
+        box_stream(self.quic.accept_bi().await)
     }
 
     fn expand_receive_window(&self) {
-        self.0.set_receive_window(CONNECTION_WINDOW_BYTES.into());
+        let mut share = self.window_share.lock();
+        self.quic.set_receive_window(share.expand_window().into());
     }
 
     fn get_traffic(&self) -> Traffic {
-        let statistics = self.0.stats();
+        let statistics = self.quic.stats();
         Traffic {
             bytes_sent: statistics.udp_tx.bytes,
             bytes_received: statistics.udp_rx.bytes,
@@ -80,12 +94,12 @@ impl Connection for IrohConnection {
     }
 
     fn get_round_trip_time(&self) -> Duration {
-        let paths = self.0.paths();
+        let paths = self.quic.paths();
         let path = paths.iter().max_by_key(|path| path.is_selected());
         path.map_or(INITIAL_ROUND_TRIP_TIME, |path| path.rtt())
     }
 
     fn close(&self) {
-        self.0.close(VarInt::from_u32(0), b"");
+        self.quic.close(VarInt::from_u32(0), b"");
     }
 }

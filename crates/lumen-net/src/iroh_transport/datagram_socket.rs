@@ -5,7 +5,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use ed25519_dalek::{SigningKey, VerifyingKey};
@@ -13,13 +13,16 @@ use lru::LruCache;
 use lumen_core::{PeerId, SecretKey};
 use parking_lot::Mutex;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
 
-use crate::{Datagram, DatagramSocket, Traffic};
+use crate::header::ShortProof;
+use crate::{Datagram, DatagramSocket, NetworkSecret, Traffic};
 
 const WIRE_VERSION: u8 = 1;
+/// The unencrypted version, sender ID, nonce and proof.
+const HEADER_BYTES: usize = 1 + size_of::<PeerId>() + NONCE_LEN + size_of::<ShortProof>();
 const KEY_CONTEXT: &str = "lumen datagram key v1";
 /// The datagram port is the listen port with this bit flipped. Consecutive listen ports then do
 /// not collide, and a port below the ephemeral range maps to another such port.
@@ -48,18 +51,28 @@ pub(super) struct UdpDatagramSocket {
     socket: watch::Sender<Option<Arc<UdpSocket>>>,
     local_id: PeerId,
     secret_scalar: [u8; 32],
+    /// Until it is set, every incoming datagram is dropped.
+    network_secret: OnceLock<NetworkSecret>,
     keys: Mutex<LruCache<PeerId, [u8; 32]>>,
     traffic: Mutex<Traffic>,
 }
 
 impl UdpDatagramSocket {
-    pub async fn bind(address: SocketAddr, peer_key: &SecretKey) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address).await?;
-        (SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)).ok();
+    pub fn bind(address: SocketAddr, peer_key: &SecretKey) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            // As for the listen port, an IPv6 wildcard must not open the port on IPv4.
+            socket.set_only_v6(true)?;
+        }
+        socket.set_nonblocking(true)?;
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES).ok();
+        socket.bind(&address.into())?;
+        let socket = UdpSocket::from_std(socket.into())?;
         Ok(Self {
             socket: watch::Sender::new(Some(Arc::new(socket))),
             local_id: peer_key.peer_id(),
             secret_scalar: SigningKey::from_bytes(&peer_key.to_bytes()).to_scalar_bytes(),
+            network_secret: OnceLock::new(),
             keys: Mutex::new(LruCache::new(MAX_CACHED_KEYS)),
             traffic: Mutex::default(),
         })
@@ -95,30 +108,31 @@ impl UdpDatagramSocket {
     fn encrypt_payload(&self, remote_id: PeerId, mut payload: Vec<u8>) -> Option<Vec<u8>> {
         let nonce_bytes: [u8; NONCE_LEN] = rand::random();
         let nonce = Nonce::assume_unique_for_key(nonce_bytes);
-        self.get_key(remote_id)?
-            .seal_in_place_append_tag(nonce, Aad::from(self.local_id.0), &mut payload)
-            .ok()?;
-        Some(
-            [
-                &[WIRE_VERSION],
-                &self.local_id.0[..],
-                &nonce_bytes,
-                &payload,
-            ]
-            .concat(),
-        )
+        let (proof, plaintext) = payload.split_at_mut_checked(size_of::<ShortProof>())?;
+        let header = [&[WIRE_VERSION], &self.local_id.0[..], &nonce_bytes, proof].concat();
+        let key = self.get_key(remote_id)?;
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(&header), plaintext);
+        Some([&header[..], plaintext, tag.ok()?.as_ref()].concat())
     }
 
     fn decrypt_payload(&self, bytes: &mut [u8]) -> Option<(PeerId, Vec<u8>)> {
-        let [WIRE_VERSION, rest @ ..] = bytes else {
+        let (header, ciphertext) = bytes.split_first_chunk_mut::<HEADER_BYTES>()?;
+        let (WIRE_VERSION, sender_bytes, nonce_bytes, proof) =
+            postcard::from_bytes_exact(header).ok()?
+        else {
             return None;
         };
-        let (&mut sender_id, rest) = rest.split_first_chunk_mut()?;
-        let (&mut nonce_bytes, ciphertext) = rest.split_first_chunk_mut()?;
+        let sender_id = PeerId(sender_bytes);
+        // A host without the secret costs one hash, and evicts no key from the cache.
+        if !(self.network_secret.get()?).verify_short_proof(&sender_id, &self.local_id, proof) {
+            return None;
+        }
         let nonce = Nonce::assume_unique_for_key(nonce_bytes);
-        let key = self.get_key(PeerId(sender_id))?;
-        let payload = key.open_in_place(nonce, Aad::from(sender_id), ciphertext);
-        Some((PeerId(sender_id), payload.ok()?.to_vec()))
+        let key = self.get_key(sender_id)?;
+        let plaintext = key
+            .open_in_place(nonce, Aad::from(header), ciphertext)
+            .ok()?;
+        Some((sender_id, [&proof[..], plaintext].concat()))
     }
 
     async fn receive_valid_datagram(&self, socket: &UdpSocket) -> Datagram {
@@ -144,6 +158,10 @@ impl UdpDatagramSocket {
 impl DatagramSocket for UdpDatagramSocket {
     fn generate_random_key(&self) -> [u8; 32] {
         rand::random()
+    }
+
+    fn set_network_secret(&self, secret: NetworkSecret) {
+        self.network_secret.set(secret).ok();
     }
 
     fn send_datagram(&self, datagram: Datagram) {
@@ -176,4 +194,29 @@ fn ports_form_pairs_of_equal_privilege() {
         assert_eq!(address.port() < 1024, port < 1024);
         assert_eq!(toggle_datagram_port(address).port(), port);
     }
+}
+
+#[tokio::test]
+async fn sender_without_the_secret_causes_no_key_derivation() {
+    let [receiver, outsider, member] = [(1, 7), (2, 8), (3, 7)].map(|(key_byte, secret_byte)| {
+        let key = SecretKey::from_bytes([key_byte; 32]);
+        let socket = UdpDatagramSocket::bind(([127, 0, 0, 1], 0).into(), &key).unwrap();
+        socket.set_network_secret(NetworkSecret([secret_byte; 32]));
+        socket
+    });
+    for (sender, is_member) in [(outsider, false), (member, true)] {
+        let secret = sender.network_secret.get().unwrap();
+        let proof = secret.compute_short_proof(&sender.local_id, &receiver.local_id);
+        let mut bytes = sender
+            .encrypt_payload(receiver.local_id, proof.into())
+            .unwrap();
+        assert_eq!(receiver.decrypt_payload(&mut bytes).is_some(), is_member);
+        assert_eq!(receiver.keys.lock().contains(&sender.local_id), is_member);
+    }
+}
+
+#[tokio::test]
+async fn ipv6_socket_excludes_ipv4() {
+    let address = (std::net::Ipv4Addr::LOCALHOST.to_ipv6_mapped(), 0).into();
+    assert!(UdpDatagramSocket::bind(address, &SecretKey::from_bytes([1; 32])).is_err());
 }

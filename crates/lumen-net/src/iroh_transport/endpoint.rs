@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::IrohOptions;
 use super::congestion::AdaptiveControllerFactory;
+use super::receive_window::UNAUTHENTICATED_WINDOW_BYTES;
 use super::relay_table::RelayTable;
 use super::tls::{create_crypto_provider, create_relay_trust};
 use super::version::ALPN;
@@ -22,9 +23,7 @@ use crate::{NetError, Traffic};
 /// A lost handshake packet is sent again after three times this.
 pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 /// Many stream windows, so that blocked bulk streams do not block the connection's other streams.
-pub(super) const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// The connection window until the remote side has proved the network secret.
-const UNAUTHENTICATED_WINDOW_BYTES: u32 = 64 << 10;
+const SEND_WINDOW_BYTES: u64 = 16 << 20;
 /// Carries 52 Mbit/s at 80 ms, over twice a home uplink. A catch-up that is limited by its CPU or
 /// disk buffers one window for each of its 16 streams.
 const STREAM_WINDOW_BYTES: u32 = 512 << 10;
@@ -112,7 +111,7 @@ fn configure_transport(options: &IrohOptions) -> QuicTransportConfigBuilder {
         .datagram_receive_buffer_size(None)
         .stream_receive_window(stream_window.into())
         .receive_window(UNAUTHENTICATED_WINDOW_BYTES.into())
-        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .send_window(SEND_WINDOW_BYTES)
 }
 
 /// The QUIC datagram bytes of `endpoint`, direct and relayed.

@@ -5,6 +5,7 @@ mod connection;
 mod datagram_socket;
 mod delay_limit;
 mod endpoint;
+mod receive_window;
 mod relay_address;
 mod relay_server;
 mod relay_table;
@@ -26,6 +27,7 @@ use self::connection::IrohConnection;
 use self::datagram_socket::UdpDatagramSocket;
 pub use self::datagram_socket::toggle_datagram_port;
 use self::endpoint::{bind_endpoint, create_direct_dial_config, read_traffic};
+use self::receive_window::WindowBudget;
 pub use self::relay_server::{RelayOptions, RelayServer};
 use self::relay_table::RelayTable;
 use self::supervisor::Supervisor;
@@ -74,6 +76,8 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
         last_address: describe_address(&endpoint, &relays).into(),
         direct_dial_config: create_direct_dial_config(&options),
         datagram_socket: Arc::new(datagram_socket),
+        dialed_windows: WindowBudget::default(),
+        accepted_windows: WindowBudget::default(),
         binding,
         mode,
         relays: relays.clone(),
@@ -104,7 +108,7 @@ async fn bind_sockets(
         let endpoint = bind_endpoint(options, relays).await?;
         let bound_address = endpoint.bound_sockets().first().copied();
         let mut address = toggle_datagram_port(bound_address.unwrap_or(options.listen_address));
-        let result = match UdpDatagramSocket::bind(address, &options.peer_key).await {
+        let result = match UdpDatagramSocket::bind(address, &options.peer_key) {
             Err(_) if options.listen_address.port() == 0 && retries.next().is_some() => {
                 endpoint.close().await;
                 continue;
@@ -112,7 +116,7 @@ async fn bind_sockets(
             Err(error) => {
                 tracing::warn!(%address, %error, "cannot bind the datagram port: first requests of other peers will be slower");
                 address.set_port(0);
-                UdpDatagramSocket::bind(address, &options.peer_key).await
+                UdpDatagramSocket::bind(address, &options.peer_key)
             }
             result => result,
         };
@@ -145,6 +149,9 @@ impl Binding {
 struct IrohTransport {
     datagram_socket: Arc<UdpDatagramSocket>,
     direct_dial_config: QuicTransportConfig,
+    /// Separate from `accepted_windows`, so that incoming connections cannot slow a catch-up.
+    dialed_windows: WindowBudget,
+    accepted_windows: WindowBudget,
     binding: watch::Receiver<Binding>,
     last_address: parking_lot::Mutex<PeerAddress>,
     mode: watch::Sender<Mode>,
@@ -216,7 +223,7 @@ impl Transport for IrohTransport {
             }
         };
         match endpoint.closed().run_until(dial).await {
-            Some(Ok(connection)) => Ok(Arc::new(IrohConnection(connection))),
+            Some(Ok(connection)) => Ok(IrohConnection::new(connection, &self.dialed_windows)),
             Some(Err(error)) => {
                 if let ConnectError::Connecting { source, .. } = &error {
                     self.version_checker.check_handshake_error(source)?;
@@ -228,9 +235,8 @@ impl Transport for IrohTransport {
     }
 
     async fn accept(&self) -> Option<Arc<dyn Connection>> {
-        Some(Arc::new(IrohConnection(
-            self.incoming.lock().await.recv().await?,
-        )))
+        let connection = self.incoming.lock().await.recv().await?;
+        Some(IrohConnection::new(connection, &self.accepted_windows))
     }
 
     fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket> {

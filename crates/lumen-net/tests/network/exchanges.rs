@@ -53,11 +53,11 @@ pub async fn request_bytes(
 async fn cost_depends_on_the_message_sizes() {
     for (sizes, datagram_count, round_trip_count) in [
         ([10, 0, 100], 2, 1),
-        ([10, 3800, 3790], 4, 1),
-        ([10, 7600, 7590], 8, 1),
-        ([10_000, 0, 10], 9, 1),
+        ([10, 3380, 3370], 4, 1),
+        ([10, 6760, 6750], 8, 1),
+        ([9000, 0, 10], 9, 1),
         ([10, 0, 1000], 4, 2),
-        ([10, 0, 40_000], 35, 2),
+        ([10, 0, 36_000], 35, 2),
     ] {
         let switch = Switch::new();
         let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
@@ -133,7 +133,7 @@ async fn blocked_datagram_port_delays_only_the_first_request() {
 async fn notification_takes_one_datagram() {
     let switch = Switch::new();
     let (address, request_count) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-    let (client, message) = (switch.start_peer(2), (10usize, create_bytes(1200)));
+    let (client, message) = (switch.start_peer(2), (10usize, create_bytes(1100)));
     client
         .send_notification(&address, Service::Write, &message)
         .await
@@ -178,7 +178,7 @@ async fn wrong_secret_and_paused_network_reach_no_handler() {
 async fn unvalidated_source_receives_at_most_three_times_its_bytes() {
     let switch = Switch::new();
     let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-    request_bytes(&switch.start_peer(2), &address, [500, 0, 40_000])
+    request_bytes(&switch.start_peer(2), &address, [500, 0, 36_000])
         .await
         .unwrap();
     let mut recorded = switch.list_datagrams();
@@ -231,4 +231,67 @@ async fn mutated_packets_and_stalled_handlers_do_not_block_other_peers() {
         .await
         .unwrap();
     assert_eq!(switch.count_handshakes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn datagrams_fit_the_minimum_ipv6_mtu() {
+    const IP_UDP_AND_ENCRYPTION_BYTES: usize = 40 + 8 + 61;
+    let switch = Switch::new();
+    let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
+    request_bytes(&switch.start_peer(2), &address, [5000, 0, 5000])
+        .await
+        .unwrap();
+    let datagrams = switch.list_datagrams();
+    let lengths = datagrams.iter().map(|datagram| datagram.payload.len());
+    assert_eq!(lengths.max(), Some(1280 - IP_UDP_AND_ENCRYPTION_BYTES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_packets_do_not_multiply_a_response() {
+    for sizes @ [_, _, response_bytes] in [[10, 0, 30_000], [8000, 0, 20_000]] {
+        let switch = Switch::new();
+        let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
+        let client = switch.start_peer(2);
+        request_bytes(&client, &address, sizes).await.unwrap();
+        let mut recorded = switch.list_datagrams();
+        recorded.retain(|datagram| datagram.remote_id == address.peer_id);
+        for datagram in recorded.iter().cycle().take(400) {
+            (client.transport().get_datagram_socket()).send_datagram(datagram.clone());
+        }
+        sleep(TIMEOUT).await;
+        let traffic = client.transport().get_traffic();
+        assert!(
+            traffic.bytes_received < 4 * response_bytes as u64,
+            "{traffic:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replayed_replies_neither_answer_a_request_nor_indicate_saturation() {
+    for is_restarted in [false, true] {
+        let switch = Switch::new();
+        let server = switch.start_peer(1);
+        let (address, _) = serve_bytes(server.clone(), Duration::ZERO);
+        let mut client = switch.start_peer(2);
+        for _ in 0..20 {
+            request_bytes(&client, &address, [10, 0, 10]).await.unwrap();
+        }
+        let mut replies = switch.list_datagrams();
+        replies.retain(|datagram| datagram.remote_id != address.peer_id);
+        server.set_paused(true);
+        if is_restarted {
+            client = switch.start_peer(2);
+        }
+        let replay = async {
+            for mut reply in replies {
+                sleep(Duration::from_millis(600)).await;
+                reply.remote_address = get_address(&client).socket_addresses[0];
+                (server.transport().get_datagram_socket()).send_datagram(reply);
+                assert!(!client.is_saturated(), "is_restarted = {is_restarted}");
+            }
+        };
+        let (result, ()) = tokio::join!(request_bytes(&client, &address, [10, 0, 10]), replay);
+        assert!(result.is_err());
+    }
 }

@@ -2,14 +2,17 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use lumen_core::SecretKey;
 use lumen_net::{
     IrohOptions, MAX_FRAME_BYTES, NetError, Network, PeerAddress, RelayOptions, RelayServer,
     Service, bind_iroh_transport, toggle_datagram_port,
 };
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::exchanges::{request_bytes, serve_bytes};
-use crate::support::{get_address, request_echo, serve_echo, start_network, wait_until};
+use crate::support::{SECRET, get_address, request_echo, serve_echo, start_network, wait_until};
 
 fn create_options(key_byte: u8) -> IrohOptions {
     IrohOptions {
@@ -33,6 +36,15 @@ async fn start_relay(seed_byte: u8) -> RelayServer {
         peer_bytes_per_second: None,
     };
     RelayServer::start(options).await.unwrap()
+}
+
+fn compute_proof(sender: &PeerAddress, receiver: &PeerAddress) -> [u8; 32] {
+    let message = [
+        &b"lumen-network-proof-v1"[..],
+        &sender.peer_id.0,
+        &receiver.peer_id.0,
+    ];
+    blake3::keyed_hash(&SECRET.0, &message.concat()).into()
 }
 
 fn create_relayed_address(network: &Network, relay_url: &str) -> PeerAddress {
@@ -84,6 +96,7 @@ async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
     let mut peers = Vec::new();
     for key_byte in 1..=3 {
         let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        transport.get_datagram_socket().set_network_secret(SECRET);
         peers.push((
             transport.get_datagram_socket(),
             transport.get_local_address(),
@@ -94,10 +107,11 @@ async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
         .await
         .unwrap();
     let capture_datagram = async |sender: usize, receiver: usize, payload: &[u8]| {
+        let proof = compute_proof(&peers[sender].1, &peers[receiver].1);
         peers[sender].0.send_datagram(lumen_net::Datagram {
             remote_id: peers[receiver].1.peer_id,
             remote_address: toggle_datagram_port(proxy.local_addr().unwrap()),
-            payload: payload.to_vec(),
+            payload: [&proof[..16], payload].concat(),
         });
         let mut bytes = Vec::with_capacity(1500);
         proxy.recv_buf(&mut bytes).await.unwrap();
@@ -118,7 +132,7 @@ async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
         proxy.send_to(&valid, destination).await.unwrap();
         let datagram = socket.receive_datagram().await.unwrap();
         assert_eq!(datagram.remote_id, peers[sender].1.peer_id);
-        assert_eq!(datagram.payload, b"second payload");
+        assert_eq!(&datagram.payload[16..], b"second payload");
     }
 }
 
@@ -284,5 +298,74 @@ async fn configured_relay_url_without_a_key_is_refused() {
         };
         let error = bind_iroh_transport(options).await.err().unwrap();
         assert!(error.to_string().contains("lumen relay"), "{error}");
+    }
+}
+
+/// Writes to `writer` until flow control blocks it, and returns the number of bytes.
+async fn fill_window(writer: &mut (impl AsyncWrite + Unpin)) -> usize {
+    let mut byte_count = 0;
+    while let Ok(result) = timeout(Duration::from_secs(2), writer.write(&[0; 1 << 16])).await {
+        byte_count += result.unwrap();
+    }
+    byte_count
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn connections_share_a_bound_on_unread_bytes() {
+    const CLIENT_COUNT: u8 = 100;
+    let transport = bind_iroh_transport(create_options(0)).await.unwrap();
+    let server = start_network(transport, Default::default());
+    let address = get_address(&server);
+    let (mut clients, mut writers, mut unread_streams) = (Vec::new(), Vec::new(), Vec::new());
+    for key_byte in 1..=CLIENT_COUNT {
+        let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        let connection = client.connect(&address).await.unwrap();
+        let header = [
+            &[1, 0x81],
+            &compute_proof(&client.get_local_address(), &address)[..],
+        ]
+        .concat();
+        for _ in 0..32 {
+            let (mut writer, _) = connection.open_stream().await.unwrap();
+            writer.write_all(&header).await.unwrap();
+            writers.push(writer);
+            unread_streams.push(server.accept_stream().await.unwrap());
+        }
+        clients.push(client);
+    }
+    let byte_counts = join_all(writers.iter_mut().map(fill_window)).await;
+    let unread_mib = byte_counts.iter().sum::<usize>() >> 20;
+    let max_mib = 256 + usize::from(CLIENT_COUNT) / 8;
+    assert!(
+        (1..=max_mib).contains(&unread_mib),
+        "unread_mib = {unread_mib}"
+    );
+    serve_echo(server);
+    request_echo(&*start_peer(CLIENT_COUNT + 1).await, &address)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn peer_whose_datagram_port_is_taken_sends_and_serves_requests() {
+    let (_socket, transport) = loop {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let options = IrohOptions {
+            listen_address: toggle_datagram_port(socket.local_addr().unwrap()),
+            ..create_options(1)
+        };
+        match bind_iroh_transport(options).await {
+            Err(error) if error.to_string().contains("in use") => {}
+            result => break (socket, result.unwrap()),
+        }
+    };
+    let other_transport = bind_iroh_transport(create_options(2)).await.unwrap();
+    let peers =
+        [other_transport, transport].map(|transport| start_network(transport, Default::default()));
+    for (client, server) in [(0, 1), (1, 0)] {
+        let (address, _) = serve_bytes(peers[server].clone(), Duration::ZERO);
+        request_bytes(&peers[client], &address, [10, 0, 5000])
+            .await
+            .unwrap();
     }
 }

@@ -21,7 +21,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(2);
 const COALESCING_DELAY: Duration = Duration::from_millis(50);
 /// A heartbeat and its response, and during a burst of changes also a comparison.
 const DATAGRAMS_PER_HEARTBEAT: usize = 4;
-const ENTRIES_PER_DATAGRAM: usize = 8;
+const ENTRIES_PER_DATAGRAM: usize = 7;
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Bounds how long a stalled link delays the comparisons with the others.
 const COMPARISON_WAIT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -14,7 +14,7 @@ pub(super) const MAX_REQUEST_BYTES: usize = 256 << 10;
 /// Typical upper bounds on responses, when peers have one IPv4 address.
 const REFERRAL_BYTES: usize = 900;
 const DIFFERENCE_BYTES: usize = 2400;
-const PEER_LIST_BYTES: usize = 3840;
+const PEER_LIST_BYTES: usize = 3384;
 const VIEW_BYTES: usize = 20_000;
 /// The most entries in one push. That many records of maximal size fit in a request.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;

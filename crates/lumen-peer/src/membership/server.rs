@@ -17,7 +17,7 @@ use super::state::{Source, State};
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
 /// The range is shortened if the reply then has at most this many records, which fit in 3 datagrams.
-const MAX_PREFERRED_HOLDERS: usize = 44;
+const MAX_PREFERRED_HOLDERS: usize = 38;
 
 /// Applies `request` and returns its reply, if it has one.
 pub(super) fn handle_request(

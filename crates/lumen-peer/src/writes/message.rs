@@ -29,7 +29,7 @@ const MAX_RESPONSE_BYTES: usize = SHORT_RESPONSE_BYTES + MAX_REQUEST_RECORD_COUN
 pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size costs less than a handshake.
 const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
-/// A batch up to this size fits in 2 datagrams.
+/// A batch up to this size fits in 3 datagrams.
 pub(super) const MAX_SHORT_BATCH_BYTES: usize = 2400;
 /// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
 const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
