@@ -114,7 +114,7 @@ The open gaps of [the first check](independent-check.md) remain. In addition:
 |---|---|
 | P2 restarts for a peer that starts, or a range that joins its slice | Such a peer or range is judged only after 10 minutes, so never in the real runs, which end 220 s after the load. |
 | P2: no peer is still `syncing` | Judged only at 10 minutes, so likewise never in the real runs |
-| P2 has no assumption about addresses in the requirements | The documentation adds one, without which no protocol could reconnect two groups. |
+| P2 was first stated without an assumption about addresses | The documentation adds one, without which no protocol could reconnect two groups. |
 | P3: `not_found` where absence can be established | `unavailable` for an absent record always passes. |
 | P4 on every ingest path | Probes enter only through clients. Directed tests cover sync and reads. |
 | P5 at any write rate | Rounds are probed only after the load. |
