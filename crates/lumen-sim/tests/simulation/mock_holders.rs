@@ -117,7 +117,8 @@ fn forged_acknowledgements_do_not_complete_a_quorum() {
         let peers = simulation.add_peers(3).await;
         let (_, request_count) = start_mock_holder(&simulation, Behavior::Forge).await;
         assert_writes_stay_pending(&peers[0], &simulation.create_records(1, 100)).await;
-        assert!(request_count.load(Ordering::Relaxed) > 0);
+        // Each request delivers only one of the 3 forgeries.
+        assert!(request_count.load(Ordering::Relaxed) >= 3);
     });
 }
 
@@ -208,5 +209,29 @@ fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
         tokio::time::timeout(Duration::from_secs(5), peers[0].save_records(&records))
             .await
             .unwrap();
+    });
+}
+
+#[test]
+fn single_frame_writes_store_no_forged_or_future_record() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let (network, _) = start_mock_holder(&simulation, Behavior::Stall).await;
+        let address = peers[1].peer().create_ticket().contacts.remove(0);
+        let key = simulation.create_key();
+        let future = VerifiedRecord::sign(&key, Timestamp::MAX, b"").unwrap();
+        let valid = simulation.create_records(2, 100);
+        for (needs_acknowledgement, valid) in [true, false].into_iter().zip(&valid) {
+            for record in [&create_forged_record(&key), &*future, &**valid] {
+                let body = encode_batch([record]);
+                let targets = (RECEIVER_ONLY_TAG, needs_acknowledgement, body);
+                let request = (0u8, [0u8; 16], 1000u64, targets);
+                let result = network.send_notification(&address, Service::Write, &request);
+                result.await.unwrap();
+            }
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(peers[1].count_missing_records(&valid), 0);
+        assert_eq!(peers[1].peer().get_status().record_count, 2);
     });
 }
