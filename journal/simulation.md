@@ -11,8 +11,12 @@ one combination in many minutes and cannot be replayed.
 system and clock. A test runs all 27 faults at once twice and compares the histories event by event; it passed on its first run. The
 price is that a job is atomic and takes no CPU time, so races inside the store and overload need other tests.
 
-**Frames instead of packets.** One event per write, and no event for a keep-alive: an idle timer exists only while a fault silences
+**Frames instead of packets.** One event per write, and no frame for a keep-alive: an idle timer exists only while a fault silences
 a connection. Running a real QUIC stack was not tried.
+
+**Keep-alives are charged when they occur.** The capacity model first added them to the connection's next frame, to save a timer. A
+connection that was drained after 65 idle seconds then put 26 datagrams into the queue at once. At 75 datagrams/s that gave delays of
+292 to 372 ms a minute after 11 of 12 heals, above the saturation threshold, on machines that were 3% busy.
 
 **Disks are inspected through recovery.** The checker opens the store on a copy of the fsynced sectors, then hashes and verifies what
 it reads. Scanning files for record bytes would be independent of the store, but would count deleted records and records that

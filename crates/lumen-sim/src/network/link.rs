@@ -12,8 +12,7 @@ use rand::RngExt;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::endpoint::{Endpoint, HANDSHAKE_BYTES_PER_SIDE, HANDSHAKE_COMPLETION_DATAGRAM_COUNT};
-use super::processor::TRANSPORT_CLASS;
+use super::endpoint::{Endpoint, HANDSHAKE_BYTES_PER_SIDE};
 use super::stream::{StreamFrame, StreamId, StreamState};
 use super::{IDLE_TIMEOUT, LinkProfile, PACKET_BYTES, SimulatedNetwork};
 use crate::executor::RunState;
@@ -26,7 +25,6 @@ pub(super) const SERVER: Side = 1;
 const PACKET_OVERHEAD_BYTES: u64 = 30;
 const FRAME_OVERHEAD_BYTES: u64 = 5;
 const ACK_PACKET_BYTES: u64 = 35;
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Frames up to this size use link capacity without waiting behind bulk data, which approximates
 /// fair scheduling between streams.
 const MAX_UNQUEUED_FRAME_BYTES: u64 = 4 * PACKET_BYTES;
@@ -48,6 +46,9 @@ pub(super) enum LinkEvent {
     Retransmission {
         receiver: Side,
     },
+    KeepAlive {
+        side: Side,
+    },
     IdleTimeout {
         side: Side,
     },
@@ -67,7 +68,7 @@ pub(super) struct Link {
 pub(super) struct LinkState {
     pub sides: [SideState; 2],
     pub streams: BTreeMap<StreamId, Box<StreamState>>,
-    has_carried_stream: bool,
+    pub has_carried_stream: bool,
 }
 
 #[derive(Default)]
@@ -85,7 +86,7 @@ pub(super) struct SideState {
     /// Frames that wait for a retransmission toward this side.
     lost_frames: Vec<Frame>,
     /// When the latest packet leaves the machine's queue. Until then, further frames can share it.
-    last_sent_at: Option<Instant>,
+    pub last_sent_at: Option<Instant>,
     last_packet_bytes: u64,
 }
 
@@ -125,6 +126,7 @@ impl Link {
             for side in [CLIENT, SERVER] {
                 link.endpoints[side].state.lock().insert_link(&link, side);
                 link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE);
+                link.schedule_keep_alive(side, Instant::now());
             }
             link.send_frame(state, CLIENT, Frame::HandshakeDone, None);
         }
@@ -153,10 +155,6 @@ impl Link {
             }
             _ => 0,
         };
-        let last_sent_at = state.sides[CLIENT]
-            .last_sent_at
-            .max(state.sides[SERVER].last_sent_at);
-        let idle_time = now - last_sent_at.unwrap_or(now);
         let packet_count = state.sides[sender].count_new_packets(now, payload_bytes);
         let frame_bytes =
             payload_bytes + FRAME_OVERHEAD_BYTES + packet_count * PACKET_OVERHEAD_BYTES;
@@ -176,7 +174,7 @@ impl Link {
             let free_at = &mut self.endpoints[receiver].state.lock().download_free_at;
             departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
         }
-        let datagram_count = self.count_datagrams(state, sender, &frame, packet_count, idle_time);
+        let datagram_count = self.count_datagrams(state, sender, &frame, packet_count);
         let queuing_delay = self.endpoints[sender]
             .processor
             .lock()
@@ -196,41 +194,6 @@ impl Link {
             },
         );
         arrival
-    }
-
-    /// Counts and returns the datagrams of `frame` in both directions. The keep-alives of the
-    /// preceding `idle_time` are included, so that they need no timer.
-    fn count_datagrams(
-        &self,
-        state: &mut LinkState,
-        sender: Side,
-        frame: &Frame,
-        packet_count: u64,
-        idle_time: Duration,
-    ) -> u64 {
-        let counts = &mut self.endpoints[sender].shard.message_counts.lock();
-        let mut class = TRANSPORT_CLASS;
-        if let Frame::Stream(stream_id, frame) = frame
-            && let Some(stream) = state.streams.get_mut(stream_id)
-        {
-            if let (None, StreamFrame::Data(header)) = (stream.traffic_class, frame) {
-                stream.traffic_class = header
-                    .get(1)
-                    .map(|code| usize::from(code & 0x7f).min(TRANSPORT_CLASS));
-            }
-            class = stream.traffic_class.unwrap_or(TRANSPORT_CLASS);
-            counts[class].handshake_count +=
-                u64::from(!std::mem::replace(&mut state.has_carried_stream, true));
-        }
-        let mut transport_count = 2 * (idle_time.as_secs() / KEEP_ALIVE_INTERVAL.as_secs());
-        if matches!(frame, Frame::HandshakeDone) {
-            transport_count += HANDSHAKE_COMPLETION_DATAGRAM_COUNT;
-        }
-        let datagram_count = packet_count + packet_count.div_ceil(2);
-        counts[class].frame_count += 1;
-        counts[class].datagram_count += datagram_count;
-        counts[TRANSPORT_CLASS].datagram_count += transport_count;
-        datagram_count + transport_count
     }
 
     /// The sum of the queuing delays of both machines.
@@ -295,6 +258,7 @@ impl Link {
                     }
                 }
             }
+            LinkEvent::KeepAlive { side } => self.handle_keep_alive(state, side),
             LinkEvent::IdleTimeout { side } => {
                 if state.sides[side]
                     .silent_since
@@ -320,16 +284,17 @@ impl Link {
     }
 
     /// Starts or cancels the idle timers after a change to a partition or an endpoint. Keep-alives
-    /// are implied, so an undisturbed connection has no timer.
+    /// are not delivered as frames, so an undisturbed connection has no idle timer.
     pub fn refresh_reachability(self: &Arc<Self>) {
         let state = &mut *self.state.lock();
         self.refresh_side(state, CLIENT);
         self.refresh_side(state, SERVER);
     }
 
-    fn schedule_event(self: &Arc<Self>, due_at: Instant, event: LinkEvent) {
+    pub fn schedule_event(self: &Arc<Self>, due_at: Instant, event: LinkEvent) {
         let (LinkEvent::Arrival { receiver: side, .. }
         | LinkEvent::Retransmission { receiver: side }
+        | LinkEvent::KeepAlive { side }
         | LinkEvent::IdleTimeout { side }) = event;
         let link = self.clone();
         self.endpoints[side]

@@ -8,6 +8,7 @@ mod connection;
 mod datagram;
 mod endpoint;
 mod link;
+mod link_costs;
 mod processor;
 mod shard;
 mod stream;
