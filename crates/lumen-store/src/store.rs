@@ -174,6 +174,26 @@ impl Store {
             .collect())
     }
 
+    /// Blocks for a scan of all receipts. The last `max_count` own records saved within `period`.
+    pub fn list_latest_saved_writes(
+        &self,
+        period: std::ops::Range<Timestamp>,
+        max_count: usize,
+    ) -> Vec<IdPrefix> {
+        let receipts = self.catalog.read().receipts.clone();
+        let mut latest = std::collections::BTreeSet::new();
+        for (id, receipt) in receipts.iter_after(None) {
+            if period.contains(&receipt.saved_at) {
+                // The last byte spreads the records of one batch over the ring.
+                latest.insert((receipt.saved_at, id.0[15], id));
+            }
+            if latest.len() > max_count {
+                latest.pop_first();
+            }
+        }
+        latest.into_iter().map(|(.., id)| id).collect()
+    }
+
     /// Returns and clears the addresses at which records were lost to damage, at `open` or later.
     /// Damage at unknown addresses gives the whole ring. Damage is listed no later than the
     /// record leaves the index.

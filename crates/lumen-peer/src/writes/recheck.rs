@@ -39,6 +39,8 @@ const CHECKPOINT_MARGIN: Duration = Duration::from_secs(600);
 const MIN_CHECKPOINT_ADVANCE: Duration = Duration::from_secs(300);
 /// The most IDs kept in memory between passes, and the most that a pass groups at once.
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
+/// The record that [`is_older_save_missing`] checks is one of this many latest saves.
+const SAMPLE_CANDIDATE_COUNT: usize = 32;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
 /// A check costs about as much as a write, and after a partition or an overload all authors check
 /// at once. So the pauses between the neighborhoods of a pass add up to this.
@@ -52,7 +54,8 @@ const PACING_QUEUING_DELAY_FACTOR: u32 = 10;
 pub(super) struct RecheckSchedule {
     /// The work of the next pass.
     due: IdSet,
-    /// Records that every holder has. They become due when further holders may be reachable.
+    /// Records that every holder has, or that were saved in a suspected partition. They become due
+    /// when further holders may be reachable.
     deferred: IdSet,
 }
 
@@ -92,7 +95,8 @@ pub(super) async fn schedule_rechecks(node: Arc<Node>, holders: Arc<Holders>, at
 fn schedule_underreplicated(node: &Node, holders: &Holders, mut counts: Vec<(IdPrefix, usize)>) {
     let is_partition_suspected = node.membership.get_neighborhood().is_partition_suspected;
     let min_count = QUORUM_MACHINE_COUNT + usize::from(is_partition_suspected);
-    counts.retain(|(_, count)| *count < TARGET_MACHINE_COUNT);
+    // The author may later leave a partition in which all other copies remain.
+    counts.retain(|(_, count)| is_partition_suspected || *count < TARGET_MACHINE_COUNT);
     let mut schedule = node.writes.recheck_schedule.lock();
     for (id, count) in counts {
         if count
@@ -113,6 +117,7 @@ fn schedule_underreplicated(node: &Node, holders: &Holders, mut counts: Vec<(IdP
 pub(super) async fn run_recheck_loop(node: Arc<Node>) {
     let mut neighborhood_changes = node.membership.watch_neighborhood();
     let mut connectivity = None;
+    let mut unchanged_until = Instant::now();
     sleep(INITIAL_DELAY).await;
     let mut checkpoint = read_checkpoint(&node).await;
     (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
@@ -125,15 +130,20 @@ pub(super) async fn run_recheck_loop(node: Arc<Node>) {
             sleep(SATURATION_POLL_INTERVAL).await;
         }
         let current = get_connectivity(&node);
-        let work = (node.writes.recheck_schedule.lock())
-            .take_due_ids(connectivity.replace(current) != Some(current));
+        let changed_after = std::mem::replace(&mut unchanged_until, Instant::now());
+        let has_connectivity_changed = connectivity.replace(current) != Some(current);
+        let mut work = (node.writes.recheck_schedule.lock()).take_due_ids(has_connectivity_changed);
+        if has_connectivity_changed && Box::pin(is_older_save_missing(&node, changed_after)).await {
+            set_checkpoint(&node, &mut checkpoint, Timestamp::MIN).await;
+            work.includes_recent_saves = true;
+        }
         let started_at = node.membership.get_network_time();
         if let Err(error) = Box::pin(run_pass(&node, &work, checkpoint)).await {
             tracing::warn!(%error, "saved writes could not be listed for the recheck");
             (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
         }
         if node.writes.recheck_schedule.lock().has_finished_work(&work) {
-            advance_checkpoint(&node, &mut checkpoint, started_at).await;
+            set_checkpoint(&node, &mut checkpoint, started_at).await;
         }
         sleep(PASS_INTERVAL).await;
     }
@@ -169,6 +179,36 @@ fn get_connectivity(node: &Node) -> (u64, u64, bool) {
     )
 }
 
+/// Checks one record saved before `end`. If its holders lack it, the author may have come from a
+/// partition that it did not suspect, and one check avoids rechecking a whole day otherwise.
+async fn is_older_save_missing(node: &Arc<Node>, end: Instant) -> bool {
+    let now = node.membership.get_network_time();
+    let period = now.saturating_sub(MAX_RENEWAL_AGE)..now.saturating_sub(end.elapsed());
+    let ids = node
+        .run_store_job(move |store| store.list_latest_saved_writes(period, SAMPLE_CANDIDATE_COUNT))
+        .await;
+    // Sync delivers the records in the own slice, so the farthest one is the likeliest to be missing.
+    let slice_start = node.slice.get_slice().range().start();
+    let Some(id) = ids
+        .into_iter()
+        .max_by_key(|id| id.address().wrapping_sub(slice_start))
+    else {
+        return false;
+    };
+    let Ok(holders) = node
+        .membership
+        .find_holders(id.address(), Freshness::Fresh)
+        .await
+    else {
+        return true;
+    };
+    let check = Attempt::start(node, &holders, Batch::from_ids(vec![id]));
+    let counts = check.collect_machine_counts(ATTEMPT_TIMEOUT).await;
+    counts
+        .iter()
+        .any(|(_, count)| *count < QUORUM_MACHINE_COUNT)
+}
+
 async fn read_checkpoint(node: &Node) -> Timestamp {
     let files = StateFiles::new(node.environment.file_system.clone());
     let read_file = move || files.read_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION);
@@ -178,8 +218,9 @@ async fn read_checkpoint(node: &Node) -> Timestamp {
         .unwrap_or(Timestamp::MIN)
 }
 
+/// `Timestamp::MIN` resets the checkpoint.
 /// Call it when no record that was scheduled before `pass_started_at` needs a recheck.
-async fn advance_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at: Timestamp) {
+async fn set_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at: Timestamp) {
     let time = pass_started_at.saturating_sub(CHECKPOINT_MARGIN);
     if (*checkpoint..checkpoint.saturating_add(MIN_CHECKPOINT_ADVANCE)).contains(&time) {
         return;

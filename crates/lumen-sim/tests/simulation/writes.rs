@@ -488,3 +488,49 @@ fn author_restores_a_lost_quorum_with_push_disabled() {
             .await;
     });
 }
+
+/// The author saves records in a group of 18 that stays cut off, and then joins the others alone.
+fn check_author_leaving_a_partition(partition_age_at_save: Duration, restarts: bool) {
+    run_simulation(14, async |simulation| {
+        simulation.set_replication(9);
+        let peers = simulation.add_peers(60).await;
+        let (main_ring, group, author) = (&peers[..42], &peers[42..], &peers[42]);
+        let cut_off = |peers: &[SimulatedPeer]| {
+            simulation.network().heal_partitions();
+            (simulation.network())
+                .partition_machines(peers.iter().map(SimulatedPeer::machine), Direction::Both);
+        };
+        sleep(Duration::from_secs(60)).await;
+        cut_off(group);
+        sleep(partition_age_at_save).await;
+        let records = simulation.create_records(40, 100);
+        author.save_records(&records).await;
+        sleep(Duration::from_secs(1200)).await;
+        cut_off(&group[1..]);
+        if restarts {
+            author.start().await;
+        }
+        let has_converged = || {
+            main_ring
+                .iter()
+                .all(|peer| peer.count_missing_records(&records) == 0)
+        };
+        simulation
+            .wait_until(
+                "the main ring has every record",
+                Duration::from_secs(600),
+                has_converged,
+            )
+            .await;
+    });
+}
+
+#[test]
+fn author_delivers_its_saves_after_leaving_a_suspected_partition() {
+    check_author_leaving_a_partition(Duration::from_secs(700), false);
+}
+
+#[test]
+fn author_delivers_its_saves_after_leaving_an_unsuspected_partition() {
+    check_author_leaving_a_partition(Duration::from_secs(3800), true);
+}
