@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use crate::header::StreamKind;
-use crate::network::NetworkState;
+use crate::network_state::NetworkState;
 use crate::pooled_connection::{PooledConnection, StreamLease, StreamRole};
 use crate::{ByteStream, FrameReceiver, FrameSender, NetError, Stream, TrafficMeter};
 

@@ -13,6 +13,7 @@ mod fair_quota;
 mod frame;
 mod header;
 mod network;
+mod network_state;
 mod pool;
 mod pooled_connection;
 mod queuing_delay;

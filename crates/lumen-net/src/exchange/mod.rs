@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use self::packet::{Body, Packet, Reply, RequesterClock, Token};
 use self::paths::PathTable;
 use self::responder::{IncomingExchanges, Origin};
-use crate::network::NetworkState;
+use crate::network_state::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 
 /// A longer round trip means that one side was suspended.

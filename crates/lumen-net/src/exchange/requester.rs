@@ -14,7 +14,7 @@ use super::packet::{
     MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, split_message,
 };
 use super::{ExchangeKey, Exchanges};
-use crate::network::NetworkState;
+use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service};
 

@@ -19,7 +19,7 @@ use super::packet::{
     split_message,
 };
 use super::{ExchangeKey, Exchanges};
-use crate::network::NetworkState;
+use crate::network_state::NetworkState;
 use crate::{FrameReceiver, FrameSender, Service, Stream, StreamWriter, TrafficMeter};
 
 /// How long an exchange is stored, so that a retransmission does not run its handler again.

@@ -9,8 +9,9 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::attempt::BatchSender;
+use super::client::{request_all_acknowledgements, send_request};
 use super::forwarding::can_acknowledge;
-use super::message::{Response, Targets, request_all_acknowledgements, send_request};
+use super::message::{Response, Targets};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 
 /// The most coordinators that one record is sent to in one attempt.

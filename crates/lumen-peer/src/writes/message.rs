@@ -2,17 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{IdPrefix, PeerId, Record, SecretKey, Signature};
-use lumen_net::{NetError, Service, Stream, encode_batch};
+use lumen_net::encode_batch;
 use lumen_store::Replica;
 use serde::{Deserialize, Serialize};
 
-use super::TARGET_MACHINE_COUNT;
-use crate::membership::PeerRecord;
 use crate::node::Node;
 
 /// The most records or IDs in one request.
@@ -22,17 +19,12 @@ pub(super) const MAX_TARGET_COUNT: usize = 1024;
 /// The most acknowledgements in the response to `Targets::AllCollected`.
 pub(super) const MAX_COLLECTED_COUNT: usize = 64;
 pub(super) const MAX_HEADER_BYTES: usize = 256 + MAX_TARGET_COUNT * size_of::<PeerId>();
-/// An acknowledgement of a short batch fits in this size.
-const SHORT_RESPONSE_BYTES: usize = 256;
-const MAX_RESPONSE_BYTES: usize = SHORT_RESPONSE_BYTES + MAX_REQUEST_RECORD_COUNT / 8;
 /// Larger bodies are compressed and decompressed on a compute thread.
 pub(super) const MAX_INLINE_BODY_BYTES: usize = 16 << 10;
 /// A body up to this size costs less than a handshake.
 const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
 /// A batch up to this size fits in 3 datagrams.
 pub(super) const MAX_SHORT_BATCH_BYTES: usize = 2400;
-/// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
-const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v1";
 
 /// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
@@ -168,8 +160,8 @@ pub(super) struct Batch {
 /// An encoded part of a [`Batch`].
 #[derive(Clone)]
 pub(super) struct Body {
-    kind: RequestKind,
-    content_bytes: usize,
+    pub kind: RequestKind,
+    pub content_bytes: usize,
     pub frame: Bytes,
 }
 
@@ -180,7 +172,7 @@ impl Body {
         self.frame.len() > MAX_SMALL_BODY_BYTES
     }
 
-    fn into_single_frame(
+    pub fn into_single_frame(
         self,
         nonce: Nonce,
         create_targets: impl FnOnce(Bytes) -> Targets,
@@ -257,124 +249,6 @@ impl Batch {
             frame,
         }
     }
-}
-
-/// Sends `body` to `peer` alone, and returns its unverified acknowledgement.
-pub(super) async fn request_acknowledgement(
-    node: &Node,
-    peer: &PeerRecord,
-    nonce: Nonce,
-    body: Body,
-) -> Result<Acknowledgement, NetError> {
-    let request = body.into_single_frame(nonce, |body| Targets::ReceiverOnly {
-        needs_acknowledgement: true,
-        body,
-    });
-    let response = node.network.send_short_request(
-        &peer.address,
-        Service::Write,
-        &request,
-        SHORT_RESPONSE_BYTES,
-        SHORT_REQUEST_TIMEOUT,
-    );
-    match response.await? {
-        Response::Acknowledged(acknowledgement) => Ok(acknowledgement),
-        Response::Accepted => Err(NetError::Protocol(
-            "a single-frame request was answered with Accepted".into(),
-        )),
-    }
-}
-
-/// Sends `body` to `coordinator` in a single frame, and returns the unverified acknowledgements.
-pub(super) async fn request_all_acknowledgements(
-    node: &Node,
-    coordinator: &PeerRecord,
-    nonce: Nonce,
-    body: Body,
-) -> Result<Vec<Acknowledgement>, NetError> {
-    let request = body.into_single_frame(nonce, |body| Targets::AllCollected {
-        author_machine_id: node.config.machine_id.clone(),
-        body,
-    });
-    let response = node.network.send_short_request(
-        &coordinator.address,
-        Service::Write,
-        &request,
-        TARGET_MACHINE_COUNT * SHORT_RESPONSE_BYTES,
-        SHORT_REQUEST_TIMEOUT,
-    );
-    let mut acknowledgements: Vec<Acknowledgement> = response.await?;
-    acknowledgements.truncate(MAX_COLLECTED_COUNT);
-    Ok(acknowledgements)
-}
-
-/// Sends `body` to `peer` alone, without a response or a retransmission. A check is not sent.
-pub(super) async fn push_body(node: &Node, peer: &PeerRecord, body: Body) -> Result<(), NetError> {
-    if body.kind == RequestKind::Check {
-        return Ok(());
-    }
-    let request = body.into_single_frame(Nonce::default(), |body| Targets::ReceiverOnly {
-        needs_acknowledgement: false,
-        body,
-    });
-    (node.network)
-        .send_notification(&peer.address, Service::Write, &request)
-        .await
-}
-
-/// Sends one request and passes on its responses until the stream ends. The caller applies the
-/// timeout.
-pub(super) async fn send_request(
-    node: &Node,
-    peer: &PeerRecord,
-    nonce: Nonce,
-    targets: Targets,
-    body: Body,
-    mut handle_response: impl FnMut(Response),
-) -> Result<(), NetError> {
-    // `Accepted`, the receiver's acknowledgement and one for each target.
-    let max_response_count = 2 + match &targets {
-        Targets::All { .. } => MAX_TARGET_COUNT,
-        Targets::Delegated(peer_ids) => peer_ids.len(),
-        Targets::ReceiverOnly { .. } | Targets::AllCollected { .. } => 0,
-    };
-    let waits_for_acceptance = body.is_large() && matches!(targets, Targets::All { .. });
-    let Body {
-        kind,
-        content_bytes,
-        frame,
-    } = body;
-    let header = RequestHeader {
-        kind,
-        nonce,
-        content_bytes,
-        targets,
-    };
-    let Stream {
-        mut sender,
-        mut receiver,
-        ..
-    } = node
-        .network
-        .open_stream(&peer.address, Service::Write)
-        .await?;
-    sender.send_message(&header).await?;
-    if waits_for_acceptance {
-        handle_response(receiver.receive_message(MAX_RESPONSE_BYTES).await?);
-    }
-    let sending = async move { sender.send_frame(&frame).await };
-    let receiving = async {
-        for _ in 0..max_response_count {
-            match receiver.receive_message(MAX_RESPONSE_BYTES).await {
-                Err(NetError::Closed) => break,
-                response => handle_response(response?),
-            }
-        }
-        Ok(())
-    };
-    futures::future::try_join(sending, receiving)
-        .await
-        .map(drop)
 }
 
 #[cfg(test)]

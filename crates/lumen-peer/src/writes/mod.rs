@@ -7,6 +7,7 @@
 
 mod admission;
 mod attempt;
+mod client;
 mod collection;
 mod coordinated;
 mod direct;

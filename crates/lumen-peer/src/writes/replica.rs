@@ -14,12 +14,13 @@ use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::attempt::ATTEMPT_TIMEOUT;
+use super::client::{push_body, request_acknowledgement, send_request};
 use super::collection::collect_acknowledgements;
 use super::forwarding::{Forward, ForwardingInput, plan_forwards};
 use super::message::{
     Acknowledgement, Batch, Body, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
     MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce, RequestHeader, RequestKind, Response,
-    Targets, push_body, request_acknowledgement, send_request,
+    Targets,
 };
 use crate::holder_selection::report_failure;
 use crate::ingest::{IngestSource, admit_records, verify_records};
