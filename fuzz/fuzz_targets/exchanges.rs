@@ -1,7 +1,7 @@
 //! Exchange packets, received by a network that serves requests and awaits one response.
 //!
-//! Each part of the input is: flags, exchange number, packet body. The harness adds the proof and
-//! the exchange ID, and replaces [`TOKEN_PLACEHOLDER`] by the latest token of a response.
+//! Each part of the input is: flags, exchange number, packet body, clock. The harness adds the proof
+//! and the exchange ID, and replaces [`TOKEN_PLACEHOLDER`] by the latest token of a response.
 #![no_main]
 
 use std::sync::{Arc, Mutex};
@@ -138,10 +138,13 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
 
 /// Each seed is checked against the target, so that a change of the format is noticed.
 fn create_seeds() -> Vec<Vec<u8>> {
+    let append_clock = |part: Vec<u8>| [&part[..], &0u32.to_le_bytes()].concat();
     let encode_request =
         |index, byte| vec![1, 1, REQUEST_TAG, Service::Read as u8, 1, index, 2, 1, byte];
     let resume = [&[2, 1, RESUME_TAG][..], &TOKEN_PLACEHOLDER, &[0x7f]].concat();
-    let request_seed = [encode_request(0, 1), encode_request(1, 20), resume].join(SEPARATOR);
+    let request_seed = [encode_request(0, 1), encode_request(1, 20), resume]
+        .map(append_clock)
+        .join(SEPARATOR);
     let encode_response = |index, data: [u8; 2]| {
         [
             &[1, OUTGOING_EXCHANGE, REPLY_TAG, 0][..],
@@ -151,7 +154,9 @@ fn create_seeds() -> Vec<Vec<u8>> {
         ]
         .concat()
     };
-    let response_seed = [encode_response(0, [3, 2]), encode_response(1, *b"ok")].join(SEPARATOR);
+    let response_seed = [encode_response(0, [3, 2]), encode_response(1, *b"ok")]
+        .map(append_clock)
+        .join(SEPARATOR);
     let run_seed =
         |seed| run_simulation(0, async |simulation| send_packets(&simulation, seed).await);
     assert!(run_seed(&request_seed).reply_body_bytes > 20 << 8);
