@@ -22,7 +22,7 @@ impl AbsenceTally {
 
     /// Besides the confirmations, at most a third of the holders may be silent: they could be the
     /// side of a partition on which the record was saved. None may suspect a partition, because the
-    /// others may have joined its side later and taken their records from it.
+    /// others may have joined its side later and taken their records from it. None may expect a handoff.
     pub fn is_absence_proven(&self) -> bool {
         let mut confirming_machines = BTreeSet::new();
         let mut recorded_machine_count = 1;
@@ -35,7 +35,7 @@ impl AbsenceTally {
                         authority.recorded_machine_count.max(recorded_machine_count);
                 }
                 Some(Absence::Unconfirmed) => {}
-                Some(Absence::PartitionSuspected) => return false,
+                Some(Absence::PartitionSuspected | Absence::HandoffPending) => return false,
                 None => inconclusive_count += 1,
             }
         }

@@ -52,6 +52,8 @@ pub(super) enum Absence {
     /// The holder is not complete or not recently reconciled at the address.
     Unconfirmed,
     PartitionSuspected,
+    /// A peer that is no holder has announced replicas around the address.
+    HandoffPending,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -57,6 +57,12 @@ pub(super) async fn scan_local_records(
             &node.slice.get_slice(),
             first_address,
         )?);
+        if node.slice.is_handoff_pending(get_inclusive_range(
+            first_address,
+            request.last_id.address(),
+        )) {
+            return None;
+        }
     }
     let result = node
         .run_store_job(move |store| scan_store(store, &request))

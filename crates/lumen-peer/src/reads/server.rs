@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lumen_core::{Record, RecordId};
+use lumen_core::{AddressRange, Record, RecordId};
 use lumen_net::{NetError, Stream, encode_batch};
 use tokio::time::timeout;
 
@@ -57,6 +57,9 @@ pub(super) async fn read_local_record(
     id: RecordId,
 ) -> Option<Result<Record, Absence>> {
     let version = node.slice.get_version();
+    let is_handoff_pending = node
+        .slice
+        .is_handoff_pending(AddressRange::new(id.address(), 1));
     if node.store.contains_record(&id.prefix()) {
         let result = node
             .run_store_job(move |store| store.read_record(&id))
@@ -70,6 +73,7 @@ pub(super) async fn read_local_record(
     }
     Some(Err(
         match node.slice.get_absence_authority(id.address(), version) {
+            _ if is_handoff_pending => Absence::HandoffPending,
             Some(authority) => Absence::Confirmed(authority),
             None if node.membership.get_neighborhood().is_partition_suspected => {
                 Absence::PartitionSuspected

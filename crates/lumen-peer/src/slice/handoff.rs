@@ -126,6 +126,7 @@ async fn collect_confirmations(
     let mut confirming_machines: RingMap<BTreeSet<Arc<str>>> = RingMap::default();
     confirming_machines.insert(range, BTreeSet::new());
     let mut confirmed_ids = Vec::new();
+    let mut delivered_ranges = Vec::new();
     for peer in holders {
         let peer_range = peer.slice.range();
         let offered: Vec<_> = entries
@@ -145,6 +146,7 @@ async fn collect_confirmations(
             chunk.state == ChunkState::Complete && peer.machine_id != node.config.machine_id
         });
         for confirmed_range in counted.flat_map(|chunk| chunk.range.intersect(peer_range)) {
+            delivered_ranges.extend(confirmed_range.intersect(range));
             confirming_machines.update_range(confirmed_range, |machines| {
                 machines.insert(peer.machine_id.clone());
             });
@@ -155,6 +157,10 @@ async fn collect_confirmations(
                 .is_some_and(|machines| machines.len() >= HANDOFF_MACHINE_COUNT)
         };
         confirmed_ids.extend(entries.extract_if(.., is_confirmed).map(|entry| entry.id));
+    }
+    let undelivered_ranges = &mut node.slice.lock_state().undelivered_ranges;
+    for delivered_range in delivered_ranges {
+        undelivered_ranges.remove(delivered_range);
     }
     confirmed_ids
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use super::announcements::Announcements;
 use super::chunk_table::{ChunkTable, SliceVersion};
 use super::holder_set::{HolderHistory, HolderSet, RecentHolders};
 use super::merge_progress::{MergeLevel, MergeProgress};
@@ -29,6 +30,9 @@ const MAX_RECONCILIATION_AGE: Duration = Duration::from_secs(300);
 const MAX_TIME_BOUND_LAG: Duration = Duration::from_secs(210);
 /// With fewer neighbors than this, peers cannot agree on network time.
 const MIN_NEIGHBORS_FOR_NETWORK_TIME: usize = 3;
+/// How long after a restart, epoch or merge the store may have records that no other holder has:
+/// the 10 minutes for which a merge can delay a withdrawal, and 10 minutes for convergence.
+const DIVERGENCE_DURATION: Duration = Duration::from_secs(1200);
 
 /// This peer's authority to confirm that it lacks a record.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,6 +75,11 @@ pub(super) struct SliceState {
     /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
     pub surplus_range: AddressRange,
     pub merge_progress: MergeProgress,
+    /// The ranges outside the slice whose replicas may be on no holder.
+    pub undelivered_ranges: RingMap<()>,
+    /// The time of the last restart, epoch or merge at which the store had records.
+    reconnected_at: Option<Instant>,
+    merge_count: u64,
     epoch: u64,
     /// When the latest successful round over each address started.
     reconciled_at: RingMap<Instant>,
@@ -84,6 +93,8 @@ pub(crate) struct SliceManager {
     membership: Arc<Membership>,
     state: Mutex<SliceState>,
     slice: watch::Sender<Slice>,
+    pub(super) announcements: Mutex<Announcements>,
+    pub(super) announcement_request: Notify,
     pub(super) persistence_request: Notify,
     persistence_lock: tokio::sync::Mutex<()>,
 }
@@ -123,6 +134,9 @@ impl SliceManager {
             has_possible_loss: false,
             surplus_range: AddressRange::EMPTY,
             merge_progress: MergeProgress::default(),
+            undelivered_ranges: RingMap::default(),
+            reconnected_at: (!store.get_index().is_empty()).then(Instant::now),
+            merge_count: membership.get_neighborhood().merge_count,
             epoch: membership.get_neighborhood().epoch,
             reconciled_at: RingMap::default(),
             partition_suspected_at: None,
@@ -133,6 +147,8 @@ impl SliceManager {
             membership,
             state: Mutex::new(state),
             slice: watch::Sender::default(),
+            announcements: Mutex::default(),
+            announcement_request: Notify::new(),
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),
         };
@@ -280,6 +296,14 @@ impl SliceManager {
             && progress.has_reached_level(&neighborhood, range, MergeLevel::Reconciled)
     }
 
+    /// Whether another peer has announced replicas in `range` that no holder may have yet. Call it
+    /// before the look-up.
+    pub fn is_handoff_pending(&self, range: AddressRange) -> bool {
+        self.announcements
+            .lock()
+            .overlaps_range(range, Instant::now())
+    }
+
     /// Returns the chunks in which the store lost records to `syncing`.
     pub fn apply_store_damage(&self) {
         drop(self.lock_state());
@@ -297,6 +321,12 @@ impl SliceManager {
             state.partition_suspected_at = Some(Instant::now());
         }
         state.merge_progress.apply_neighborhood(&neighborhood);
+        let is_reconnecting = !neighborhood.is_known
+            || (state.epoch, state.merge_count) != (neighborhood.epoch, neighborhood.merge_count);
+        if is_reconnecting && !self.store.get_index().is_empty() {
+            state.reconnected_at = Some(Instant::now());
+        }
+        state.merge_count = neighborhood.merge_count;
         let mut stale_ranges = self.store.take_damaged_ranges();
         if std::mem::replace(&mut state.epoch, neighborhood.epoch) != neighborhood.epoch {
             stale_ranges.push(AddressRange::FULL);
@@ -339,6 +369,22 @@ impl SliceManager {
     /// Resizes the slice. The caller publishes it.
     pub(super) fn set_length(&self, state: &mut SliceState, length: u64) {
         let range = round_outward(self.membership.get_own_record().position(), length);
+        // An earlier process can have left replicas anywhere.
+        let previous_range = if state.is_sized {
+            state.range
+        } else {
+            AddressRange::FULL
+        };
+        if state
+            .reconnected_at
+            .is_some_and(|time| time.elapsed() < DIVERGENCE_DURATION)
+        {
+            for withdrawn_range in previous_range.subtract(range) {
+                state.undelivered_ranges.insert(withdrawn_range, ());
+                self.announcement_request.notify_one();
+            }
+        }
+        state.undelivered_ranges.remove(range);
         state.is_sized = true;
         state.persisted.length = length;
         if range != state.range {

@@ -1,5 +1,7 @@
 //! The size of this peer's slice, the states of its chunks, and handoff.
 
+mod announcements;
+mod announcer;
 mod chunk_table;
 mod handoff;
 mod holder_set;
@@ -39,4 +41,6 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
         .spawn_detached(merge_rounds::run_merge_round_loop(node.clone()));
     node.executor()
         .spawn_detached(handoff::run_handoff_loop(node.clone()));
+    node.executor()
+        .spawn_detached(announcer::run_announcement_loop(node.clone()));
 }

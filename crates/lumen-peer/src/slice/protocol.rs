@@ -6,6 +6,7 @@ use std::time::Duration;
 use lumen_core::AddressRange;
 use lumen_net::{NetError, Service, Stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::holder_set::{HolderHistory, HolderSet};
 use super::resizing::estimate_density;
@@ -23,6 +24,9 @@ enum Request {
     Density,
     /// Answered with a [`HistoryResponse`].
     History,
+    /// The sender has replicas pending handoff in this range. It replaces the sender's previous
+    /// range. Answered with `true`.
+    PendingHandoff(AddressRange),
 }
 
 type HistoryResponse = Vec<(AddressRange, Arc<HolderSet>)>;
@@ -76,6 +80,22 @@ pub(super) async fn request_history(
     Ok(history)
 }
 
+pub(super) async fn announce_pending_range(
+    node: &Node,
+    peer: &PeerRecord,
+    range: AddressRange,
+) -> Result<bool, NetError> {
+    node.network
+        .send_short_request(
+            &peer.address,
+            Service::Slice,
+            &Request::PendingHandoff(range),
+            size_of::<bool>(),
+            REQUEST_TIMEOUT,
+        )
+        .await
+}
+
 pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
     let request = tokio::time::timeout(
         REQUEST_TIMEOUT,
@@ -85,6 +105,10 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
         Request::Density => {
             let density = estimate_density(node, &node.slice.lock_state());
             stream.sender.send_message(&density).await
+        }
+        Request::PendingHandoff(range) => {
+            (node.slice.announcements.lock()).set_range(stream.remote_id, range, Instant::now());
+            stream.sender.send_message(&true).await
         }
         Request::History => {
             let history = node.slice.lock_state().persisted.history.clone();

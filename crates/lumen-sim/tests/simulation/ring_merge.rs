@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lumen_core::{ChunkState, RING_LENGTH};
+use futures::future::{join, join_all};
+use lumen_core::{ChunkState, IdPrefix, RING_LENGTH};
+use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
@@ -143,6 +145,84 @@ fn merge_small_groups(group_count: usize) {
                 has_withdrawn,
             )
             .await;
+    });
+}
+
+#[test]
+fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
+    run_simulation(2, async |simulation| {
+        simulation.set_replication(5);
+        let peers = create_network(&simulation, 50).await;
+        let (readers, group) = peers.split_at(45);
+        let network = simulation.network();
+        network.partition_machines(45..50, Direction::Both);
+        sleep(Duration::from_secs(120)).await;
+        let mut records = simulation.create_records(620, 2000);
+        let unsaved_records = records.split_off(600);
+        group[0].save_records(&records).await;
+        sleep(Duration::from_secs(620)).await;
+        group.iter().for_each(SimulatedPeer::kill);
+        network.heal_partitions();
+        for peer in group {
+            let profile = LinkProfile {
+                upload_bytes_per_second: Some(30_000),
+                ..LinkProfile::HOME
+            };
+            network.set_link_profile(peer.machine(), profile);
+            peer.start().await;
+        }
+
+        sleep(Duration::from_secs(3)).await;
+        let reads = records.iter().enumerate().map(async |(index, record)| {
+            sleep(Duration::from_millis(50 * index as u64)).await;
+            let result = readers[index % 45].peer().read_record(record.id()).await;
+            assert_ne!(result, Err(ReadError::NotFound), "index is {index}");
+        });
+        let listing = async {
+            sleep(Duration::from_secs(5)).await;
+            let mut omitted_records = records.clone();
+            let mut next_cursor = Some(IdPrefix([0; 16]));
+            while let Some(cursor) = next_cursor {
+                let query = ListQuery {
+                    since: None,
+                    until: None,
+                    author: None,
+                    cursor,
+                    last_address: u32::MAX,
+                    max_record_count: 1000,
+                };
+                let page = readers[0].peer().list_records(query).await.unwrap();
+                omitted_records.retain(|record| {
+                    page.records.iter().all(|listed| listed.id() != record.id())
+                        && !page
+                            .uncovered_ranges
+                            .iter()
+                            .any(|range| range.contains(record.address()))
+                });
+                next_cursor = page.next_cursor;
+            }
+            assert_eq!(omitted_records.len(), 0);
+        };
+        join(join_all(reads), listing).await;
+
+        let is_handed_off = |peer: &SimulatedPeer| {
+            let slice = peer.peer().get_status().slice;
+            records
+                .iter()
+                .all(|record| slice.contains(record.address()) || !peer.has_record(record.id()))
+        };
+        simulation
+            .wait_until(
+                "the replicas are handed off",
+                Duration::from_secs(300),
+                || group[1..].iter().all(is_handed_off),
+            )
+            .await;
+        sleep(Duration::from_secs(3)).await;
+        for record in &unsaved_records {
+            let result = readers[0].peer().read_record(record.id()).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
     });
 }
 

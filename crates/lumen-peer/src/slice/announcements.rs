@@ -1,0 +1,95 @@
+//! The ranges in which other peers have announced replicas that they have yet to hand off. No I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId};
+use tokio::time::Instant;
+
+/// An announcement expires unless it is renewed within this time.
+pub(super) const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(180);
+/// The total time for which one sender's announcements apply in each `BUDGET_PERIOD`.
+const SENDER_BUDGET: Duration = Duration::from_secs(3600);
+const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);
+/// A further sender replaces the one that has been silent longest.
+const MAX_SENDER_COUNT: usize = 256;
+
+struct Announcement {
+    range: AddressRange,
+    received_at: Instant,
+    period_started_at: Instant,
+    /// The part of `SENDER_BUDGET` that was left at `received_at`.
+    remaining_budget: Duration,
+}
+
+/// The latest announcement of each sender.
+#[derive(Default)]
+pub(super) struct Announcements(BTreeMap<PeerId, Announcement>);
+
+impl Announcements {
+    /// Replaces the range of `sender_id`. An empty `range` cancels its announcement.
+    pub fn set_range(&mut self, sender_id: PeerId, range: AddressRange, now: Instant) {
+        let mut announcement = Announcement {
+            range,
+            received_at: now,
+            period_started_at: now,
+            remaining_budget: SENDER_BUDGET,
+        };
+        if let Some(previous) = self.0.remove(&sender_id)
+            && now - previous.period_started_at < BUDGET_PERIOD
+        {
+            let applied_duration = if previous.range.is_empty() {
+                Duration::ZERO
+            } else {
+                ANNOUNCEMENT_LIFETIME.min(now - previous.received_at)
+            };
+            announcement.period_started_at = previous.period_started_at;
+            announcement.remaining_budget =
+                previous.remaining_budget.saturating_sub(applied_duration);
+        }
+        if self.0.len() == MAX_SENDER_COUNT
+            && let Some((&oldest_id, _)) = self.0.iter().min_by_key(|(_, other)| other.received_at)
+        {
+            self.0.remove(&oldest_id);
+        }
+        self.0.insert(sender_id, announcement);
+    }
+
+    /// Whether an announcement that applies at `now` overlaps `range`.
+    pub fn overlaps_range(&self, range: AddressRange, now: Instant) -> bool {
+        self.0.values().any(|announcement| {
+            let lifetime = ANNOUNCEMENT_LIFETIME.min(announcement.remaining_budget);
+            announcement.range.overlaps(range) && now - announcement.received_at < lifetime
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SENDER_ID: PeerId = PeerId([1; 32]);
+
+    #[test]
+    fn announcement_applies_to_its_range_until_it_expires_or_is_canceled() {
+        let (mut announcements, now) = (Announcements::default(), Instant::now());
+        let range = AddressRange::new(10, 5);
+        announcements.set_range(SENDER_ID, range, now);
+        assert!(announcements.overlaps_range(range, now));
+        assert!(!announcements.overlaps_range(range.complement(), now));
+        assert!(!announcements.overlaps_range(range, now + ANNOUNCEMENT_LIFETIME));
+        announcements.set_range(SENDER_ID, AddressRange::EMPTY, now);
+        assert!(!announcements.overlaps_range(AddressRange::FULL, now));
+    }
+
+    #[test]
+    fn sender_that_renews_forever_applies_for_one_hour_a_day() {
+        let (mut announcements, start) = (Announcements::default(), Instant::now());
+        let applied_minutes = (0..2 * 24 * 60).filter(|minute| {
+            let now = start + Duration::from_secs(60 * minute);
+            announcements.set_range(SENDER_ID, AddressRange::FULL, now);
+            announcements.overlaps_range(AddressRange::FULL, now)
+        });
+        assert_eq!(applied_minutes.count(), 2 * 60);
+    }
+}
