@@ -48,6 +48,7 @@ pub(super) async fn run_slot(
         eprintln!("{message}");
         machine.record_observation(Observation::PeerFailed { message })?;
         slot.peer.kill_process().await?;
+        slot.peer.inspect_disk().await?;
     }
     Ok(slot.peer)
 }
