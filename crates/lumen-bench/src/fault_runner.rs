@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use lumen::client::Client;
 use lumen::cluster::{compute_clock_offset_ms, poll_until};
-use lumen::runtime::listen_for_termination;
+use lumen::runtime::{build_runtime, listen_for_termination};
 use lumen_net::toggle_datagram_port;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -95,7 +95,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         processes: (0..arguments.machine_count).map(|_| None).collect(),
         faults: ExternalFaults::default(),
     };
-    let result = lumen::runtime::build_runtime()?.block_on(async {
+    let result = build_runtime(1)?.block_on(async {
         let termination = listen_for_termination()?;
         tokio::select! {
             result = runner.run_machines() => result,

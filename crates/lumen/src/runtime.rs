@@ -16,10 +16,12 @@ use tokio::signal::unix::{SignalKind, signal};
 const MAX_TASK_THREADS: usize = 4;
 /// The most disk jobs that run at once. Further jobs wait in a queue.
 const MAX_DISK_THREADS: usize = 64;
+const MAX_DISK_THREADS_PER_CORE: usize = 16;
 /// Idle threads take jobs in turn, so a longer timeout lets rare periodic jobs keep several alive.
 const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
-fn get_core_count() -> usize {
+/// The number of cores on which this process may run.
+pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
@@ -37,10 +39,10 @@ pub fn limit_allocator_arenas() {
 }
 
 /// Builds the runtime that runs tasks and disk jobs.
-pub fn build_runtime() -> io::Result<Runtime> {
+pub fn build_runtime(core_count: usize) -> io::Result<Runtime> {
     Builder::new_multi_thread()
-        .worker_threads(get_core_count().min(MAX_TASK_THREADS))
-        .max_blocking_threads(MAX_DISK_THREADS)
+        .worker_threads(core_count.min(MAX_TASK_THREADS))
+        .max_blocking_threads(MAX_DISK_THREADS.min(core_count * MAX_DISK_THREADS_PER_CORE))
         .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()
@@ -57,8 +59,7 @@ pub struct ThreadPoolExecutor {
 
 impl ThreadPoolExecutor {
     /// Creates the executor. Must be called within a runtime.
-    pub fn new() -> io::Result<Self> {
-        let compute_thread_count = get_core_count();
+    pub fn new(compute_thread_count: usize) -> io::Result<Self> {
         let compute_pool = Builder::new_current_thread()
             .max_blocking_threads(compute_thread_count)
             .thread_name("compute")

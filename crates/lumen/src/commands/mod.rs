@@ -33,7 +33,9 @@ use tracing_subscriber::filter::{Targets, filter_fn};
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
-use crate::runtime::{build_runtime, limit_allocator_arenas, listen_for_termination};
+use crate::runtime::{
+    build_runtime, get_core_count, limit_allocator_arenas, listen_for_termination,
+};
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 /// Its only error, that a channel is closed, is part of every shutdown.
@@ -179,16 +181,20 @@ pub fn run_command_line() -> ExitCode {
     ExitCode::from(outcome as u8)
 }
 
-fn execute_command(command_line: CommandLine) -> anyhow::Result<Outcome> {
+fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     exit_on_panic();
     initialize_logging()?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    if let Command::Run(arguments) = &command_line.command {
+    let mut core_count = get_core_count();
+    if let Command::Run(arguments) = &mut command_line.command {
         arguments.move_secrets_to_environment()?;
+        let directory = command_line.context.get_data_directory()?;
+        *arguments = std::mem::take(arguments).merge_config_file(&directory)?;
+        core_count = arguments.get_core_count();
         limit_allocator_arenas();
     }
-    let runtime = build_runtime()?;
+    let runtime = build_runtime(core_count)?;
     let result = runtime.block_on(command_line.command.dispatch(&command_line.context));
     runtime.shutdown_background();
     result

@@ -7,8 +7,12 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterSpec;
+use crate::runtime::get_core_count;
 
 const FILE_NAME: &str = "cluster.json";
+/// The peers together size their thread pools for this many times the host's cores. With full
+/// pools, 1,000 peers exceed a limit of 32,768 threads.
+const OVERSUBSCRIPTION_FACTOR: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -56,6 +60,8 @@ impl Manifest {
     }
 
     pub fn build_spec(&self, directory: &Path) -> std::io::Result<ClusterSpec> {
+        let core_count =
+            (OVERSUBSCRIPTION_FACTOR * get_core_count() / self.peer_count.max(1)).max(1);
         Ok(ClusterSpec {
             binary: std::env::current_exe()?,
             directory: directory.into(),
@@ -63,7 +69,7 @@ impl Manifest {
             machine_count: self.machine_count.map_or(usize::MAX, usize::from),
             max_clock_offset_ms: self.max_clock_offset_ms,
             first_port: self.first_port,
-            extra_arguments: self.run_options.clone(),
+            extra_arguments: [&[format!("--cores={core_count}")], &self.run_options[..]].concat(),
             is_detached: true,
         })
     }

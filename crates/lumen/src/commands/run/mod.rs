@@ -28,7 +28,6 @@ pub(super) async fn run_command(
     arguments: Arguments,
 ) -> anyhow::Result<Outcome> {
     let directory = context.get_data_directory()?;
-    let arguments = arguments.merge_config_file(&directory)?;
     let config = arguments.build_peer_config()?;
     let shutdown = watch_for_shutdown(arguments.exit_on_stdin_close)?;
 
@@ -46,7 +45,7 @@ pub(super) async fn run_command(
         .with_context(|| format!("cannot bind --api {api_address}"))?;
     let api_address = replace_wildcard_with_loopback(listener.local_addr()?);
 
-    let executor = Arc::new(ThreadPoolExecutor::new()?);
+    let executor = Arc::new(ThreadPoolExecutor::new(arguments.get_core_count())?);
     let clock = SystemClock {
         offset_us: arguments.clock_offset_ms.unwrap_or(0).saturating_mul(1000),
     };

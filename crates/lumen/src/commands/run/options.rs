@@ -1,6 +1,7 @@
 //! The options of `lumen run`. A flag overrides its variable, which overrides `config.toml`.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -11,7 +12,7 @@ use clap::builder::BoolishValueParser;
 use lumen_peer::{NetworkChoice, PeerConfig};
 use serde::Deserialize;
 
-use crate::runtime::derive_machine_id;
+use crate::runtime::{derive_machine_id, get_core_count};
 
 const CONFIG_FILE: &str = "config.toml";
 /// Smaller values are refused: they usually lack a unit, and no peer could work with them.
@@ -60,6 +61,9 @@ pub(in crate::commands) struct Arguments {
     #[arg(long, env = "LUMEN_DOWNLOAD_LIMIT", value_name = "RATE")]
     #[serde(alias = "download-limit")]
     download_limit: Option<ByteSize>,
+    /// Size the thread pools for at most this many cores [default: all]
+    #[arg(long, env = "LUMEN_CORES", value_name = "N")]
+    cores: Option<NonZeroUsize>,
     /// A relay for connections through NAT; may be repeated
     #[arg(
         long,
@@ -119,6 +123,10 @@ impl Arguments {
         Err(command.exec()).context("cannot restart without --join and --relay in the arguments")
     }
 
+    pub fn get_core_count(&self) -> usize {
+        get_core_count().min(self.cores.map_or(usize::MAX, usize::from))
+    }
+
     /// Takes the options that are still unset from `config.toml` in `directory`, if it exists.
     pub fn merge_config_file(self, directory: &Path) -> anyhow::Result<Self> {
         let path = directory.join(CONFIG_FILE);
@@ -148,6 +156,7 @@ impl Arguments {
             } else {
                 self.relay
             },
+            cores: self.cores.or(file.cores),
             clock_offset_ms: self.clock_offset_ms.or(file.clock_offset_ms),
             disable_push: self.disable_push,
             exit_on_stdin_close: self.exit_on_stdin_close,
