@@ -34,6 +34,18 @@ The first predicate took all peers on one side of a partition for reachable. Two
 823569, new peers with tickets for the other side formed a third ring. In 301042, a peer restarted at the heal and joined the
 other side's ring first. Around a partition, a replica therefore counts only if the peer lists it as a neighbor.
 
+## Returns while machines die
+
+```sh
+lumen-sim load --peers 300 --machines 100 --join-seconds 20 --idle-seconds 60 --load-seconds 25 \
+    --failure-seconds 30 --partition-seconds 0 --returns 60 --seed 1
+```
+
+The median return takes 0.8 s and the slowest 11.1 s. Each of the 4 passes over 3 s had found a record in its cross-check, and
+waited for 3 to 7 silent holders. We tried counting silent machines per address, instead of holders per slice, and giving up on
+them after 8 round trips if no address has 3. In a directed test with 4 dead peers on 2 machines, the return then took under 3 s.
+In seeds 1 to 3 of the command, all 6 slow passes took exactly as long as before, so the change was dropped.
+
 ## Connections
 
 Catch-up dialed every complete holder. It now dials 10 sources and compares root digests with the other holders by probes, which
