@@ -47,6 +47,8 @@ const RESTART_MARGIN: Duration = Duration::from_millis(200);
 
 /// With two round trips, how far a unit may exceed 1.25 times the longest finished unit.
 const STRAGGLER_MARGIN: Duration = Duration::from_millis(50);
+/// A source is slow if a unit has this many times its age left when another source becomes idle.
+const SLOW_SOURCE_FACTOR: u32 = 3;
 /// The download limiter delays reads for up to this long after a burst.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
@@ -79,6 +81,8 @@ struct Transfer<'a> {
     rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
     finished: Vec<FinishedUnit>,
     longest_unit_duration: Duration,
+    /// They get work only if no other source can take it, and never cause a preemption for speed.
+    slow_sources: BTreeSet<PeerId>,
     bytes_received: u64,
     /// When the bytes received so far would have arrived at half of the download limit.
     throttled_until: Instant,
@@ -97,6 +101,7 @@ pub(super) async fn transfer_ranges(
         rounds: FuturesUnordered::new(),
         finished: Vec::new(),
         longest_unit_duration: Duration::ZERO,
+        slow_sources: BTreeSet::new(),
         bytes_received: node.network.transport().get_traffic().bytes_received,
         throttled_until: Instant::now(),
     };
@@ -180,6 +185,7 @@ impl Transfer<'_> {
                 .min_by_key(|source| {
                     let round_count = self.count_rounds(source);
                     (
+                        self.is_slow(source),
                         round_count + source.penalty as usize,
                         round_count,
                         clip_unit(unit, source) != unit,
@@ -262,6 +268,9 @@ impl Transfer<'_> {
             let idle_count = self
                 .filter_free_sources(sources, self.running[index].range, 1)
                 .count();
+            let has_fast_idle_source = self
+                .filter_free_sources(sources, self.running[index].range, 1)
+                .any(|source| !self.is_slow(source));
             let unit = &mut self.running[index];
             if idle_count == 0 || unit.abort_handle.is_aborted() {
                 unit.has_idle_source_since = None;
@@ -289,7 +298,7 @@ impl Transfer<'_> {
             {
                 self.sources.record_failure(unit.peer_id);
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
-            } else if remaining_wait > 2 * threshold {
+            } else if remaining_wait > 2 * threshold && has_fast_idle_source {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
         }
@@ -297,11 +306,17 @@ impl Transfer<'_> {
             .running
             .iter()
             .any(|unit| unit.abort_handle.is_aborted());
-        if let Some((_, index, idle_count)) = slowest
+        if let Some((remaining_wait, index, idle_count)) = slowest
             && !is_preempting
             && self.count_active_sources() < SATURATING_SOURCE_COUNT
         {
-            self.preempt_unit(index, idle_count.max(2));
+            let unit = &self.running[index];
+            if remaining_wait > SLOW_SOURCE_FACTOR * unit.started_at.elapsed() {
+                self.slow_sources.insert(unit.peer_id);
+                self.preempt_unit(index, SATURATING_SOURCE_COUNT);
+            } else {
+                self.preempt_unit(index, idle_count.max(2));
+            }
         }
     }
 
@@ -358,6 +373,10 @@ impl Transfer<'_> {
             matches!(source.link, Link::Connected { .. })
                 && self.count_rounds(source) < max_round_count
         })
+    }
+
+    fn is_slow(&self, source: &Source) -> bool {
+        self.slow_sources.contains(&source.peer.peer_id())
     }
 
     fn count_rounds(&self, source: &Source) -> usize {
