@@ -6,7 +6,10 @@
 use parking_lot::{MutexGuard, RwLockWriteGuard};
 
 use crate::Store;
-use crate::writer::{LogWriter, MAX_FRAMES_PER_LOCK};
+use crate::writer::LogWriter;
+
+/// The next commit reads the catalog twice before it writes, and waits for this many records each time.
+const MAX_RECORDS_PER_LOCK: usize = 256;
 
 impl Store {
     /// Locks the writer, with every durable record indexed.
@@ -21,11 +24,12 @@ impl Store {
         let catalog = self.catalog.read();
         let target_count = catalog.applied_id_count + catalog.staged_count() as u64;
         drop(catalog);
+        let mut indexer = None;
         while self.catalog.read().applied_id_count < target_count {
-            let _indexer = self.indexer.lock();
+            indexer.get_or_insert_with(|| self.indexer.lock());
             let mut catalog = self.catalog.write();
             if catalog.applied_id_count < target_count {
-                catalog.index_staged_suffix(MAX_FRAMES_PER_LOCK);
+                catalog.index_staged_suffix(MAX_RECORDS_PER_LOCK);
             }
             RwLockWriteGuard::unlock_fair(catalog);
         }

@@ -18,7 +18,7 @@ pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) const MAX_TRAILER_BYTES: u64 = 20;
 
 /// Readers of the catalog wait for at most this many frames to be applied.
-pub(crate) const MAX_FRAMES_PER_LOCK: usize = 1024;
+const MAX_FRAMES_PER_LOCK: usize = 1024;
 
 /// The log file that takes appends.
 pub(crate) struct ActiveFile {
