@@ -27,7 +27,7 @@ pub fn get_core_count() -> usize {
 
 /// Makes all threads share one heap. Call it before any thread starts.
 ///
-/// Index leaves are reallocated on every insert, by whichever disk thread commits. With glibc's
+/// Index leaves are reallocated as they grow, by whichever disk thread commits. With glibc's
 /// default of one arena per thread, the freed leaves of one arena cannot serve another, and a
 /// catch-up holds three times the memory that it uses. See journal/catch-up-memory.md.
 pub fn limit_allocator_arenas() {
