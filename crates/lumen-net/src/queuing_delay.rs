@@ -14,8 +14,9 @@ const SAMPLE_COUNT: usize = 9;
 const MIN_QUEUING_DELAY: Duration = Duration::from_millis(250);
 /// High enough that a satellite link does not start as saturated.
 const INITIAL_BASELINE: Duration = Duration::from_millis(500);
-/// Lets the baseline follow a move to a slower link.
-const BASELINE_GROWTH_PER_SAMPLE: Duration = Duration::from_micros(500);
+/// Lets the baseline follow a move to a slower link. Growth per sample would hide a long
+/// overload, which has many samples.
+const BASELINE_GROWTH_PER_SECOND: Duration = Duration::from_micros(500);
 const ESTIMATE_LIFETIME: Duration = Duration::from_secs(15);
 
 pub(crate) struct QueuingDelayEstimator {
@@ -44,7 +45,12 @@ impl QueuingDelayEstimator {
         if self.samples.len() == SAMPLE_COUNT {
             let mut samples = Vec::from(self.samples.clone());
             let median = *samples.select_nth_unstable(SAMPLE_COUNT / 2).1;
-            self.baseline = median.min(self.baseline + BASELINE_GROWTH_PER_SAMPLE);
+            let seconds = self
+                .updated_at
+                .elapsed()
+                .min(ESTIMATE_LIFETIME)
+                .as_secs_f64();
+            self.baseline = median.min(self.baseline + BASELINE_GROWTH_PER_SECOND.mul_f64(seconds));
             self.excess = median - self.baseline;
         }
         self.updated_at = Instant::now();
@@ -68,25 +74,28 @@ impl QueuingDelayEstimator {
 mod tests {
     use super::*;
 
-    /// Each step is a response time in milliseconds and its number of samples.
-    fn estimate_delay_ms(steps: &[(u64, usize)]) -> u128 {
+    /// Each step is a response time in milliseconds and its number of samples, one per second.
+    async fn estimate_delay_ms(steps: &[(u64, usize)]) -> u128 {
         let mut estimator = QueuingDelayEstimator::default();
         for &(time_ms, sample_count) in steps {
-            (0..sample_count).for_each(|_| estimator.add_sample(Duration::from_millis(time_ms)));
+            for _ in 0..sample_count {
+                tokio::time::advance(Duration::from_secs(1)).await;
+                estimator.add_sample(Duration::from_millis(time_ms));
+            }
         }
         estimator.get_queuing_delay().as_millis()
     }
 
-    #[test]
-    fn delay_follows_the_majority_of_responses() {
-        assert_eq!(estimate_delay_ms(&[(80, 9), (3000, 4)]), 0);
-        assert_eq!(estimate_delay_ms(&[(80, 9), (1081, 5)]), 1000);
-        assert_eq!(estimate_delay_ms(&[(80, 9), (1081, 50), (80, 5)]), 0);
+    #[tokio::test(start_paused = true)]
+    async fn delay_follows_the_majority_of_responses() {
+        assert_eq!(estimate_delay_ms(&[(80, 9), (3000, 4)]).await, 0);
+        assert_eq!(estimate_delay_ms(&[(80, 9), (1081, 5)]).await, 1000);
+        assert_eq!(estimate_delay_ms(&[(80, 9), (1081, 50), (80, 5)]).await, 0);
     }
 
-    #[test]
-    fn constant_high_latency_is_not_saturation() {
-        assert_eq!(estimate_delay_ms(&[(700, 9)]), 0);
-        assert_eq!(estimate_delay_ms(&[(20, 9), (700, 1000)]), 0);
+    #[tokio::test(start_paused = true)]
+    async fn constant_high_latency_is_not_saturation() {
+        assert_eq!(estimate_delay_ms(&[(700, 9)]).await, 0);
+        assert_eq!(estimate_delay_ms(&[(20, 9), (700, 1000)]).await, 0);
     }
 }
