@@ -17,19 +17,25 @@ use tokio::time::{Instant, timeout};
 
 use super::WriteError;
 
-/// Demand is sustained once this many bursts have arrived since the queue was last empty, or this
-/// many requests wait. Requests within [`BURST_INTERVAL`] are one burst.
+/// Demand is sustained once this many bursts have arrived since the queue was last empty, or the
+/// requests in progress have this many records beyond the bucket size. Requests within
+/// [`BURST_INTERVAL`] are one burst.
 const SUSTAINED_BURST_COUNT: usize = 8;
-const SUSTAINED_WAITING_COUNT: usize = 256;
+const SUSTAINED_RECORD_COUNT: f64 = 48.0;
 const BURST_INTERVAL: Duration = Duration::from_millis(100);
 /// Without sustained demand, congestion delays a request by at most this time.
 const MAX_BURST_DELAY: Duration = Duration::from_secs(5);
 /// With it, a request is refused after this wait, or if this many are already waiting.
-const REFUSAL_DELAY: Duration = Duration::from_secs(15);
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 const MAX_WAITING_COUNT: f64 = 8.0;
-/// For this long after a refusal, the wait is limited to the same time. Admitted requests then have
-/// a low latency, and no queue remains when the overload ends.
+/// No request waits longer.
+const MAX_DELAY: Duration = Duration::from_secs(15);
+/// An author sheds load for this long after a refusal, and while the queuing delay exceeds what
+/// jitter causes. It then keeps almost no queue.
 const SHEDDING_DURATION: Duration = Duration::from_secs(3);
+const MIN_SHEDDING_QUEUING_SECONDS: f64 = 0.75;
+/// While shedding, a request may have this many records beyond the bucket size.
+const MAX_SHEDDING_RECORD_COUNT: f64 = 4.0;
 /// With at most this many waiting requests and no refusal, a paced author may exceed its bucket size
 /// and its concurrency limit by as many. Jitter or a short saturation then delays no write.
 const LOW_DEMAND_COUNT: usize = 3;
@@ -87,6 +93,8 @@ struct State {
     used_token_count: f64,
     refused_at: Option<Instant>,
     waiting_count: usize,
+    /// The records of the waiting and admitted requests, other than bulk ones.
+    record_count: usize,
     /// The bursts since the queue was last empty, and the start of the latest.
     burst_count: usize,
     burst_started_at: Option<Instant>,
@@ -133,7 +141,8 @@ impl State {
         MIN_BUCKET_SIZE + BUCKET_SECONDS * self.usual_save_count.get_rate()
     }
 
-    fn add_waiting_request(&mut self) {
+    fn add_waiting_request(&mut self, record_count: usize) {
+        self.record_count += record_count;
         if self.waiting_count == 0 {
             self.burst_count = 0;
         }
@@ -152,12 +161,13 @@ impl State {
         self.is_congested()
             && (self.is_shedding()
                 || self.burst_count >= SUSTAINED_BURST_COUNT
-                || self.waiting_count >= SUSTAINED_WAITING_COUNT)
+                || self.record_count as f64 >= SUSTAINED_RECORD_COUNT + self.get_bucket_size())
     }
 
     fn is_shedding(&self) -> bool {
         self.refused_at
             .is_some_and(|time| time.elapsed() < SHEDDING_DURATION)
+            || self.queuing_seconds.0 >= MIN_SHEDDING_QUEUING_SECONDS
     }
 
     fn refuse_request(&mut self) -> WriteError {
@@ -167,11 +177,19 @@ impl State {
     }
 
     fn get_max_congestion_delay(&self) -> Duration {
-        match (self.is_shedding(), self.is_overloaded()) {
-            (true, _) => SHEDDING_DURATION,
-            (false, true) => REFUSAL_DELAY,
-            (false, false) => MAX_BURST_DELAY,
+        if self.is_overloaded() {
+            REFUSAL_DELAY
+        } else {
+            MAX_BURST_DELAY
         }
+    }
+
+    /// A client whose requests are slow may combine its records into ever larger ones.
+    fn is_request_too_large(&self, record_count: usize) -> bool {
+        self.is_congested()
+            && self.is_shedding()
+            && self.bulk_request_count == 0
+            && record_count as f64 > MAX_SHEDDING_RECORD_COUNT + self.get_bucket_size()
     }
 
     fn is_queue_full(&self) -> bool {
@@ -253,13 +271,15 @@ impl Admission {
     ) -> Result<AdmissionPermit<'a>, WriteError> {
         let phase = {
             let mut state = self.lock_state(network);
-            if byte_count >= MIN_BULK_REQUEST_BYTES {
+            if state.is_request_too_large(record_count) {
+                return Err(state.refuse_request());
+            } else if byte_count >= MIN_BULK_REQUEST_BYTES {
                 state.bulk_request_count += 1;
                 Phase::Bulk
             } else if state.is_queue_full() {
                 return Err(state.refuse_request());
             } else {
-                state.add_waiting_request();
+                state.add_waiting_request(record_count);
                 Phase::Waiting
             }
         };
@@ -267,16 +287,16 @@ impl Admission {
             admission: self,
             network,
             phase,
+            record_count,
             is_saved: false,
         };
         if phase == Phase::Waiting {
-            let wait = timeout(
-                max_delay.min(REFUSAL_DELAY),
-                self.wait_for_capacity(network),
-            );
+            let wait = timeout(max_delay.min(MAX_DELAY), self.wait_for_capacity(network));
             let queue_guard = wait.await.ok().flatten();
             let mut state = self.lock_state(network);
-            if queue_guard.is_none() && state.is_overloaded() {
+            if (queue_guard.is_none() && state.is_overloaded())
+                || state.is_request_too_large(record_count)
+            {
                 return Err(state.refuse_request());
             }
             // A request that was admitted because of its wait leaves no debt to later ones.
@@ -333,6 +353,7 @@ pub(super) struct AdmissionPermit<'a> {
     admission: &'a Admission,
     network: &'a Network,
     phase: Phase,
+    record_count: usize,
     /// Whether the request's records were saved.
     pub is_saved: bool,
 }
@@ -344,6 +365,9 @@ impl Drop for AdmissionPermit<'_> {
             Phase::Waiting => state.waiting_count -= 1,
             Phase::Admitted => state.request_count -= 1,
             Phase::Bulk => state.bulk_request_count -= 1,
+        }
+        if self.phase != Phase::Bulk {
+            state.record_count -= self.record_count;
         }
         if self.is_saved
             && !self.network.is_saturated()

@@ -10,6 +10,20 @@ use tokio::time::{Instant, sleep};
 
 use crate::writes::{encode_records, write_records};
 
+/// A write takes about 30 datagrams, each counted at 2 of the 30 machines.
+const DATAGRAMS_PER_MACHINE_SECOND: f64 = 65.0;
+const SATURATION_RATE: u64 = 30;
+const NORMAL_RATE: u64 = 3;
+
+async fn add_limited_peers(simulation: &Simulation) -> Vec<SimulatedPeer> {
+    let peers = simulation.add_peers(30).await;
+    sleep(Duration::from_secs(120)).await;
+    for peer in &peers {
+        (simulation.network()).set_machine_capacity(peer.machine(), DATAGRAMS_PER_MACHINE_SECOND);
+    }
+    peers
+}
+
 #[derive(Debug, Default)]
 struct Outcomes {
     saved_count: u64,
@@ -51,17 +65,8 @@ async fn offer_load(
 
 #[test]
 fn tenfold_overload_is_refused_and_the_network_recovers_within_30_seconds() {
-    // A write takes about 30 datagrams, each counted at 2 of the 30 machines.
-    const DATAGRAMS_PER_MACHINE_SECOND: f64 = 65.0;
-    const SATURATION_RATE: u64 = 30;
-    const NORMAL_RATE: u64 = 3;
     run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(30).await;
-        sleep(Duration::from_secs(120)).await;
-        for peer in &peers {
-            (simulation.network())
-                .set_machine_capacity(peer.machine(), DATAGRAMS_PER_MACHINE_SECOND);
-        }
+        let peers = add_limited_peers(&simulation).await;
         let (before, overload, recovery, after) = tokio::join!(
             offer_load(&simulation, &peers, 0..20, NORMAL_RATE),
             offer_load(&simulation, &peers, 20..80, 10 * SATURATION_RATE),
@@ -74,6 +79,40 @@ fn tenfold_overload_is_refused_and_the_network_recovers_within_30_seconds() {
             assert_eq!(outcomes.pending_count + outcomes.overloaded_count, 0);
             assert!(outcomes.max_latency < Duration::from_millis(1500));
         }
+    });
+}
+
+/// The client has a limit on open requests, and combines the records that become due meanwhile.
+#[test]
+fn overload_from_a_batching_client_leaves_no_backlog() {
+    const MAX_OPEN_REQUEST_COUNT: usize = 200;
+    run_simulation(4, async |simulation| {
+        let peers = &add_limited_peers(&simulation).await;
+        let (started_at, rate) = (Instant::now(), 10 * SATURATION_RATE as u32);
+        futures::stream::iter(0..30 * rate)
+            .then(async |index| {
+                let due_at = started_at + Duration::from_secs(1) * index / rate;
+                if due_at > Instant::now() {
+                    tokio::time::sleep_until(due_at).await;
+                }
+            })
+            .ready_chunks(10_000)
+            .enumerate()
+            .for_each_concurrent(MAX_OPEN_REQUEST_COUNT, |(index, batch)| {
+                let records = encode_records(&simulation.create_records(batch.len(), 300));
+                async move { drop(write_records(&peers[index % peers.len()], records).await) }
+            })
+            .await;
+        tokio::time::sleep_until(started_at + Duration::from_secs(60)).await;
+        let statuses = peers.iter().map(|peer| peer.peer().get_status());
+        assert_eq!(
+            statuses
+                .map(|status| status.pending_write_count)
+                .sum::<u64>(),
+            0
+        );
+        let after = offer_load(&simulation, peers, 0..30, NORMAL_RATE).await;
+        assert_eq!(after.saved_count, 30 * NORMAL_RATE);
     });
 }
 
