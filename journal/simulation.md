@@ -151,3 +151,21 @@ This was the first campaign with admission control and with machines that block 
 blocked port to a stream reported its 1.6 s as a response time, so a firewalled peer took itself for saturated after each start. A
 directed test reproduces that. With the fix and other commits, 26 of the seeds pass, though some have no firewall and so pass only
 because their runs changed. The other two, 200553 and 200896, have packet faults, whose jitter also looks like a queuing delay.
+
+## Rings that stayed separate after a heal
+
+Each cause was confirmed by replaying its seed at the failing commit, with only its fix enabled, from the final heal on. Each also has
+a directed test that fails without the fix.
+
+| Seed, commit | Cause | Fix |
+|---|---|---|
+| 5874, `4936473` | One peer of a stale group restarted with a new ticket, whose ring answered first. It probed only the ticket's contacts, so its group stayed a ring for 90 s and answered `not_found`. | A new ticket also probes the stored contacts that are absent from the view. Convergence fell from 104 to 25 s. |
+| 218094, `c6aee06` | New peers with empty disks, on the majority's machines, reached the minority 9 s before the majority did. Those machines counted as returned, which ended the suspicion and allowed `not_found`. | Only the lost peers end a suspicion at once. Other peers on their machines shorten it to 150 s, which exceeds one contact sweep. |
+| 210264, `c6aee06` | A firewalled peer with the last copy of some records never reached its new ticket. Departed neighbors used all 4 fallback dials of every 30 s. | The limit applies only while datagrams arrive from some peer. Converges in 65 s. |
+
+The first guess for 5874 was that the checker should treat lost addresses as a partition. That would have hidden a product bug.
+For 218094, ignoring the other peers altogether would leave misses `unavailable` for an hour after machines are reinstalled.
+
+Two related cases remain, by reading. A group that suspects no partition still confirms absence until it finds the other ring, also to a
+peer that joins it after the heal. And a peer that knows only open paths can still spend its 4 dials on departed contacts, so a firewalled
+ring may have to find it instead.

@@ -14,8 +14,8 @@ const SOURCE_LIFETIME: Duration = Duration::from_secs(30);
 /// How long streams replace datagrams to a peer that answered only on a stream.
 const BLOCKED_LIFETIME: Duration = Duration::from_secs(600);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-/// While no path is known to be blocked, a silent peer is almost certainly offline. Only this many
-/// are then dialed in [`DIAL_PERIOD`], which bounds the cost of a mass failure.
+/// While some path is open and none is blocked, a silent peer is almost certainly offline. Only
+/// this many are then dialed in [`DIAL_PERIOD`], which bounds the cost of a mass failure.
 const MAX_SPECULATIVE_DIALS: usize = 4;
 const DIAL_PERIOD: Duration = Duration::from_secs(30);
 const MAX_PATHS: usize = 4096;
@@ -128,6 +128,7 @@ impl PathTable {
         let is_within_limit = self.dial_times.len() < MAX_SPECULATIVE_DIALS;
         self.dial_times.extend(is_within_limit.then(Instant::now));
         is_within_limit
+            || self.iter_senders().next().is_none()
             || self
                 .paths
                 .values()

@@ -33,13 +33,14 @@ const MAX_UNLISTED_PROBES: usize = 4;
 
 const FIRST_TICKET_PROBE_COUNT: usize = 4;
 
-/// `ticket_contacts` are probed first: a ticket given to a peer with stored contacts can lead to
-/// another ring than they do.
+/// With `ticket_contacts`, those and the stored contacts are probed first: they can lead to
+/// different rings, of which discovery has joined the one that answered first.
 pub(super) async fn run_merge_loop(
     membership: Arc<Membership>,
     mut ticket_contacts: Vec<PeerAddress>,
 ) {
     ticket_contacts.truncate(FIRST_TICKET_PROBE_COUNT);
+    let mut has_new_ticket = !ticket_contacts.is_empty();
     let mut addresses = ticket_contacts;
     let mut was_in_small_group = false;
     let first_round: u16 = membership.environment.with_rng(|rng| rng.random());
@@ -49,10 +50,11 @@ pub(super) async fn run_merge_loop(
         // every contact once joins those.
         let is_in_small_group = is_in_small_group(&neighborhood);
         drop(neighborhood);
-        if is_in_small_group && !was_in_small_group {
+        if std::mem::take(&mut has_new_ticket) || (is_in_small_group && !was_in_small_group) {
             membership.update_state(|state| {
-                let seeds = state.contacts.list_seeds().into_iter();
-                addresses.extend(seeds.filter(|address| state.is_unlisted(address.peer_id)));
+                let mut seeds = state.contacts.list_seeds();
+                seeds.retain(|seed| state.is_unlisted(seed.peer_id) && !addresses.contains(seed));
+                addresses.extend(seeds);
             });
         }
         was_in_small_group = is_in_small_group;

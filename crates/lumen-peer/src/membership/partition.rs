@@ -1,6 +1,6 @@
 //! Recognizes a partition from lost machines, and a ring merge from machines that appear.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange};
@@ -13,6 +13,9 @@ use super::view::MAX_MEMBERS;
 pub(super) const LOSS_WINDOW: Duration = Duration::from_secs(300);
 const MIN_LOST_MACHINES: usize = 4;
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(3600);
+/// The remaining lifetime once other peers have appeared on the missing machines. The lost peers
+/// may still be in another ring, so this exceeds the period of the contact sweep.
+const SUSPICION_LIFETIME_AFTER_HEAL: Duration = Duration::from_secs(150);
 
 /// Machines, each with the position of one of its peers.
 pub(super) type MachinePositions = BTreeMap<MachineHash, Address>;
@@ -46,6 +49,8 @@ pub(super) struct PartitionDetector {
     recent_losses: BTreeMap<MachineHash, Loss>,
     /// With its expiry time.
     suspicion: Option<(Suspicion, Instant)>,
+    /// The missing machines on which a peer other than the lost one has appeared.
+    reachable_machines: BTreeSet<MachineHash>,
 }
 
 impl PartitionDetector {
@@ -63,6 +68,7 @@ impl PartitionDetector {
         self.recent_losses
             .retain(|_, loss| now - loss.lost_at <= LOSS_WINDOW);
         for (machine, position) in machines {
+            self.reachable_machines.remove(&machine);
             self.recent_losses.insert(
                 machine,
                 Loss {
@@ -94,11 +100,15 @@ impl PartitionDetector {
         true
     }
 
-    /// Records that a peer on `machine` is online.
-    pub fn record_return(&mut self, machine: MachineHash) {
+    /// Records that the peer at `position` on `machine` is online.
+    pub fn record_return(&mut self, machine: MachineHash, position: Address) {
         self.recent_losses.remove(&machine);
         self.suspicion.take_if(|(suspicion, _)| {
-            suspicion.missing_machines.remove(&machine);
+            if suspicion.missing_machines.get(&machine) == Some(&position) {
+                suspicion.missing_machines.remove(&machine);
+            } else if suspicion.missing_machines.contains_key(&machine) {
+                self.reachable_machines.insert(machine);
+            }
             suspicion.is_resolved()
         });
     }
@@ -123,6 +133,16 @@ impl PartitionDetector {
 
     /// Ends a suspicion that has reached its lifetime, and returns whether it did.
     pub fn expire_suspicion(&mut self, now: Instant) -> bool {
+        let Some((suspicion, expires_at)) = &mut self.suspicion else {
+            self.reachable_machines.clear();
+            return false;
+        };
+        let missing_machines = &suspicion.missing_machines;
+        (self.reachable_machines).retain(|machine| missing_machines.contains_key(machine));
+        let unreachable_count = missing_machines.len() - self.reachable_machines.len();
+        if !is_mass_loss(unreachable_count, suspicion.original_machine_count) {
+            *expires_at = (*expires_at).min(now + SUSPICION_LIFETIME_AFTER_HEAL);
+        }
         self.suspicion
             .take_if(|(_, expires_at)| *expires_at <= now)
             .is_some()

@@ -181,8 +181,10 @@ impl State {
         let mut missing = std::mem::take(&mut self.contacts.expected_machines);
         missing.retain(|_, position| self.view.known_range().contains(*position));
         let expected_count = missing.len();
+        for member in self.view.iter_online() {
+            (self.partition).record_return(member.machine, member.position);
+        }
         for machine in self.list_machines(self.view.iter_online()).into_keys() {
-            self.partition.record_return(machine);
             missing.remove(&machine);
         }
         // The contacts file can be one more window older than the end of the previous process.
@@ -306,7 +308,7 @@ impl State {
         self.has_changed = true;
         self.table.remove_route(member.position);
         if member.is_online() {
-            self.partition.record_return(member.machine);
+            (self.partition).record_return(member.machine, member.position);
             self.contacts.record_return(&member.signed.record.address);
         }
         if let Source::Peer(_) = source {

@@ -132,3 +132,41 @@ fn repeated_short_partitions_are_merges_and_start_no_epoch() {
         );
     });
 }
+
+#[test]
+fn ticket_merges_the_former_ring_although_the_new_ring_answers_first() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 3).await;
+        let other_ring = create_ring(&simulation, 6).await;
+        ring.peers[2].membership.announce_departure().await;
+        ring.peers[2].process.kill();
+        sleep_seconds(1).await;
+        let former_neighbors = ring.peers[..2].to_vec();
+        (former_neighbors.iter()).for_each(|peer| peer.process.suspend());
+        let tickets = vec![other_ring.peers[0].membership.create_ticket()];
+        ring.peers[2] =
+            MembershipPeer::start(&simulation, ring.peers[2].setup.clone(), tickets).await;
+        ring.peers[2].wait_until_known().await;
+        (former_neighbors.iter()).for_each(|peer| peer.process.resume());
+        ring.peers.extend(other_ring.peers);
+        // The timeout ends before the next periodic probe of a former neighbor.
+        ring.wait_until_exact(Duration::from_secs(2)).await;
+    });
+}
+
+#[test]
+fn suspicion_outlasts_a_contact_sweep_if_only_new_peers_appear_on_the_lost_machines() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 12).await;
+        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(60).await;
+        for index in 6..12 {
+            ring.add_peer(ring.peers[index].setup.machine).await;
+        }
+        ring.wait_until_exact(Duration::from_secs(10)).await;
+        tokio::time::sleep(MERGE_TIMEOUT).await;
+        assert!(ring.peers[..6].iter().all(is_partition_suspected));
+        sleep_seconds(40).await;
+        assert!(!ring.peers[..6].iter().any(is_partition_suspected));
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lumen_sim::scale::wait_until_exact;
+use lumen_sim::scale::{MembershipPeer, wait_until_exact};
 use lumen_sim::{Direction, Simulation, run_simulation};
 
 use super::{
@@ -182,5 +182,22 @@ fn fallback_from_a_blocked_datagram_port_is_not_saturation() {
         let result = simulation.try_wait_until(Duration::from_secs(30), is_saturated);
         assert_eq!(result.await, None);
         assert!(peer.membership.get_neighborhood().is_known);
+    });
+}
+
+#[test]
+fn firewalled_peer_dials_its_ticket_after_all_its_neighbors_have_left() {
+    run_test(async |simulation| {
+        let former_ring = create_ring(&simulation, 20).await;
+        let mut ring = create_ring(&simulation, 6).await;
+        (former_ring.peers.iter()).for_each(|peer| peer.process.kill());
+        let setup = former_ring.peers[5].setup.clone();
+        simulation.network().block_datagrams(setup.machine);
+        let tickets = vec![ring.peers[0].membership.create_ticket()];
+        let peer = MembershipPeer::start(&simulation, setup, tickets).await;
+        let duration = peer.wait_until_known().await;
+        assert!(duration < Duration::from_secs(5), "took {duration:?}");
+        ring.peers.push(peer);
+        ring.wait_until_exact(Duration::from_secs(10)).await;
     });
 }
