@@ -36,11 +36,4 @@ SHA-512 5%, and index look-ups 5%.
 Only the second is lower in every pair. The other two do less work, but their gain is below this noise. With the last two
 together, the quiet machine took 2.20 to 2.41 s, which recovers the price of one arena; that run had 4 sources instead of 8.
 
-Not built:
-
-- A cache of decompressed author keys. By arithmetic on the profile it saves about 6%, for 1 to 3 MB.
-- Eight-lane AVX-512 IFMA point decompression. It would attack the largest cost, but curve25519-dalek cannot construct a point
-  from coordinates, so all curve arithmetic would become ours. No peer on a home link would finish sooner.
-
-The next bottleneck on 8 cores is probably the store's commit, which writes, fsyncs and indexes in sequence: the peer
-keeps only 5.5 cores busy, and a larger ingest budget does not help.
+batch-verification.md and catch-up-pipeline.md continue from here.

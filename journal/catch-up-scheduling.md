@@ -33,6 +33,22 @@ The first version already met the four time targets (journal/baseline.md). All l
    up to 5 s after a burst did not help, because the limiter repays bursts for up to 30 s. With 30 s, one round per
    100 kB/s, and a deadline that waits for a slow frame, 12.3 MB cost 12.6 MB and 71 s.
 
+5. **Slow sources** (0d010bb). With a 20 times slower source and 50 writes/s, `peak_week` took 9.4, 11.9, 12.3 and 17.6 s. Traces showed two faults.
+   The slow unit went whole to the first idle source. The slow source was then idle, so a healthy unit was preempted and half given to it.
+   Now its unit is split into 8 parts, and it is the last choice for any work: 8.0, 8.3 and 8.4 s. These runs were on a quiet machine
+   and did not alternate; the first four had delay targets of 20 and 35 ms (source-latency.md).
+
+## The slow run at 10 million records
+
+One `ordinary_week` took 5.4 s against 1.3 to 1.7 s. Nine traced runs of 3b1b30a gave one of 3.1 s and one of 5.3 s. The first guess, a discovery that
+lists a whole unit, was wrong: the 3.1 s run had the usual 58 kB of discovery, and none of 1,200 in-process rounds of that shape exceeded 4.1 kB.
+That run carried 4.8 MB of other traffic. In the slower one the returning peer uploaded over 6 MB, its rounds with the author of the corpus stalled,
+and it was serving that author's write streams when the previous run ended.
+
+The inferred cause is the author's recheck. The benchmark writes all 10 million records through one peer, which rechecks them because there are
+fewer than 8 machines. It can choose the returning peer as coordinator, and write streams outrank sync. This is not fixed. `lumen-bench pair` has no such author,
+and its runs at 11 million records differ by under 7%.
+
 ## What `complete` means
 
 A write is saved once 3 holders have it, and its push to the others can be late or lost. One round with one complete source

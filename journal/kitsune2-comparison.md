@@ -16,5 +16,5 @@ harness was measuring itself. With one index per sector, at 1,000,000 records (f
 The first setting caps the rate at 20,000 records/s, but the second, with a higher cap, was no faster. The timer starts when
 the first op arrives, which leaves out Kitsune2's start-up.
 
-lumen needs about 290,000 records/s for 15 times this rate, and reaches 195,000 to 227,000 on 8 cores. It keeps 5.5 of them busy.
-The next thing to try is to hash index entries outside the store's serial commit.
+On a quiet Zen 3, the 50 ms interval gave 19,269 records/s and the 30 ms interval 3,437, so `scripts/compare-kitsune2` runs only the first.
+lumen needs about 290,000 records/s for 15 times this rate; catch-up-pipeline.md continues from there.

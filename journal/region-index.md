@@ -8,7 +8,7 @@ all of it.
 
 ## Design
 
-One copy-on-write B+ tree in ID order. Leaves hold up to 64 entries and are allocated at their exact size. Branches hold up to
+One copy-on-write B+ tree in ID order. Leaves hold up to 64 entries and up to 7 spare slots (catch-up-pipeline.md). Branches hold up to
 32 children and a 2 kB LtHash, so a digest hashes only the entries at the two ends of a range, from whichever side of the
 branch has fewer. An index of up to 64 records has no branch.
 

@@ -22,6 +22,6 @@ Three versions, timed alternately, three runs each. Open times are the median of
 - Snapshots from bulk appends bound the tail at 1/12 of the store, whatever the ingest rate. They cost up to 10% of ingest. The longest tail at 1 million records opens in 171 to 339 ms, with 200 ms of CPU time in the run that measured it. **So the worst case still misses the target on this machine.**
 - A shorter tail was rejected by arithmetic: at 1/12, each 36 MB of log already causes a 34 MB snapshot at 1 million records. Over a whole ingest from empty, snapshots are about a third of the bytes.
 
-## Not built
+## Left for later (catch-up-pipeline.md)
 
 Overlapping one group's fsync with the previous group's index update: ingest ran at 202,000 records/s on disk and 213,000 on tmpfs (one run each, load 60), so the disk is not the limit. The next gain for both ingest and replay is in the index: computing branch hashes lazily would take LtHash out of the serial section.
