@@ -27,6 +27,10 @@ They have neighbors on the other side after 0.4 s. The others read 10 records a 
 | Last read that is `not_found` | 30.2, 34.5, 5.5 | 0.6, 0.2, 0.5 |
 | Last listing that omits a record outside its uncovered ranges | 6, 18, 6 | 0, 0, 0 |
 
+With 24 MB on uplinks of 15 kB/s and 30 minutes of reads (seed 2, only after the change), the last `not_found` came 0.6 s after a
+restart and 0.1 s after a heal. The case beyond the view was not reproduced: 20 cut-off peers of 500 gave no late `not_found` even
+before the change, and in two smaller groups the writes stayed `pending`.
+
 In campaign seeds 910000 to 910099, 9.0% of the reads were `unavailable`, against 8.8% at c6aee06.
 
 ## Not solved
