@@ -7,14 +7,17 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 /// Bounds the time of the slowest seed.
 const MAX_PEER_COUNT: usize = 40;
 
+/// Asserts on the test's thread, because the output of rayon's threads goes to another test.
 fn assert_scenarios_pass(scenarios: impl Iterator<Item = Scenario> + Send) {
-    scenarios.par_bridge().for_each(|scenario| {
-        assert_eq!(
-            check_history(&scenario.record_history()).violations,
-            [],
-            "{scenario:?}"
-        );
-    });
+    let describe_failure = |scenario: Scenario| {
+        let violations = check_history(&scenario.record_history()).violations;
+        (!violations.is_empty()).then(|| format!("{scenario:?}\n{violations:?}"))
+    };
+    let failures: Vec<_> = scenarios
+        .par_bridge()
+        .filter_map(describe_failure)
+        .collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
