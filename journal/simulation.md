@@ -169,3 +169,7 @@ For 218094, ignoring the other peers altogether would leave misses `unavailable`
 Two related cases remain, by reading. A group that suspects no partition still confirms absence until it finds the other ring, also to a
 peer that joins it after the heal. And a peer that knows only open paths can still spend its 4 dials on departed contacts, so a firewalled
 ring may have to find it instead.
+
+Seed 224 showed the first case in an uncommitted build. A stale ring and the main ring, neither withholding absence, merged 35 s after the
+heal. Empty peers had joined the ring of the opposite side within a second, and the checker, which assigns sides by machine, ended the
+exception then. It is left that strict, so such a run fails.
