@@ -221,6 +221,11 @@ impl Network {
         self.state.pool.lock().close_peer(peer_id);
     }
 
+    /// Closes the connections to `peer_id` that were open throughout a stall of `stall_duration`.
+    pub fn close_stalled_connections(&self, peer_id: &PeerId, stall_duration: Duration) {
+        (self.state.pool.lock()).close_old_connections(peer_id, stall_duration);
+    }
+
     /// While paused, connections are closed and refused, and `open_stream` fails with `Paused`.
     pub fn set_paused(&self, is_paused: bool) {
         let mut pool = self.state.pool.lock();

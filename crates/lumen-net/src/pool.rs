@@ -319,6 +319,13 @@ impl Pool {
         });
     }
 
+    /// Closes the connections to `peer_id` that have been in their phase for at least `min_age`.
+    pub fn close_old_connections(&mut self, peer_id: &PeerId, min_age: Duration) {
+        self.close_matching(|entry| {
+            entry.connection.remote_id == *peer_id && entry.phase_started_at.elapsed() >= min_age
+        });
+    }
+
     pub fn close_all(&mut self) {
         self.close_matching(|_| true);
         self.dials.clear();

@@ -248,6 +248,29 @@ fn complete_includes_records_whose_replicas_are_catching_up_themselves() {
 }
 
 #[test]
+fn cross_check_redials_holders_after_a_change_of_the_own_address() {
+    for delay_ms in (400..1000).step_by(100) {
+        run_simulation(13, async |simulation| {
+            let mut fixture = Fixture::create(simulation, 0).await;
+            for holders in fixture.sources.windows(3) {
+                let records = fixture.simulation.create_records(5, 100);
+                append_records(holders, &records);
+                fixture.missing.extend(records);
+            }
+            fixture.returning.start().await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            fixture.returning.change_address();
+            let peer = fixture.returning.peer();
+            let is_complete = || peer.get_status().state == ChunkState::Complete;
+            (fixture.simulation)
+                .wait_until("the peer is complete", Duration::from_secs(30), is_complete)
+                .await;
+            assert_eq!(fixture.returning.count_missing_records(&fixture.missing), 0);
+        });
+    }
+}
+
+#[test]
 fn requested_round_with_one_holder_completes_nothing() {
     run_simulation(11, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;

@@ -34,6 +34,8 @@ const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
 const DIAL_MARGIN: Duration = Duration::from_millis(300);
 /// With eight of its own round trips, how long a connected holder is awaited if it is not redundant.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Replaces [`STALL_TIMEOUT`] in the one retry after a stall.
+const RETRY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the extension that a holder gains by delaying its acknowledgements.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(3);
 /// How long a redundant holder that keeps sending frames is awaited.
@@ -91,6 +93,13 @@ enum Verdict {
     Offline,
     /// It was not needed, or was connected and did not finish a round.
     Skipped,
+}
+
+/// How a round ended without an error.
+enum RoundEnd {
+    Finished,
+    /// Nothing arrived for this long, so either the holder or only the connection has failed.
+    Stalled(Duration),
 }
 
 /// The number of checks in each state.
@@ -206,6 +215,7 @@ impl CrossCheck<'_> {
     ) -> Result<Verdict, StoreError> {
         let busy_deadline = Instant::now() + BUSY_TIMEOUT;
         let mut failure_count = 0;
+        let mut has_stalled = false;
         while failure_count < MAX_ATTEMPT_COUNT {
             let dial = tokio::select! {
                 biased;
@@ -217,8 +227,17 @@ impl CrossCheck<'_> {
                 // A local limit says nothing about the holder, so it does not count as a failure.
                 Err(NetError::Overloaded(_)) => {}
                 Err(_) => return Ok(Verdict::Offline),
-                Ok(()) => match self.run_round(holder, range).await {
-                    Ok(()) => return Ok(Verdict::Reconciled),
+                Ok(()) => match self.run_round(holder, range, has_stalled).await {
+                    Ok(RoundEnd::Finished) => return Ok(Verdict::Reconciled),
+                    Ok(RoundEnd::Stalled(_)) if has_stalled => break,
+                    // A change of the own address can silence all connections at once.
+                    Ok(RoundEnd::Stalled(duration)) => {
+                        has_stalled = true;
+                        let network = &self.node.network;
+                        if !network.is_saturated() {
+                            network.close_stalled_connections(&holder.peer_id(), duration);
+                        }
+                    }
                     Err(SyncError::Store(error)) => return Err(error),
                     Err(SyncError::Net(NetError::Timeout | NetError::Protocol(_))) => break,
                     Err(SyncError::Refused(Refusal::Busy)) if Instant::now() < busy_deadline => {
@@ -251,7 +270,12 @@ impl CrossCheck<'_> {
         }
     }
 
-    async fn run_round(&self, peer: &PeerRecord, range: AddressRange) -> Result<(), SyncError> {
+    async fn run_round(
+        &self,
+        peer: &PeerRecord,
+        range: AddressRange,
+        has_stalled: bool,
+    ) -> Result<RoundEnd, SyncError> {
         let monitor = RoundMonitor::new();
         let initiator = self.create_initiator(peer, range, &monitor);
         let redundant_stall = async {
@@ -270,7 +294,12 @@ impl CrossCheck<'_> {
         let round_trip_time = network
             .get_round_trip_time(&peer.peer_id())
             .unwrap_or_default();
-        let stall_timeout = STALL_TIMEOUT
+        let base_timeout = if has_stalled {
+            RETRY_STALL_TIMEOUT
+        } else {
+            STALL_TIMEOUT
+        };
+        let stall_timeout = base_timeout
             + 8 * (round_trip_time.min(MAX_ROUND_TRIP_TIME) + network.get_queuing_delay());
         self.counts.send_modify(|counts| counts.in_round += 1);
         // A late probe can cancel the round.
@@ -282,10 +311,10 @@ impl CrossCheck<'_> {
         });
         tokio::select! {
             biased;
-            result = initiator.run_round(None) => return result.map(drop),
+            result = initiator.run_round(None) => return result.map(|_| RoundEnd::Finished),
             () = redundant_stall => {}
             () = self.wait_for_unproductive_holder(&monitor, stall_timeout) => {}
-            () = monitor.wait_for_stall(stall_timeout) => {}
+            () = monitor.wait_for_stall(stall_timeout) => return Ok(RoundEnd::Stalled(stall_timeout)),
         }
         Err(NetError::Timeout.into())
     }
