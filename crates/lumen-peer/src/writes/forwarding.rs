@@ -19,6 +19,7 @@ const SPARE_MACHINE_COUNT: usize = 1;
 const ACKNOWLEDGING_MACHINE_COUNT: usize = TARGET_MACHINE_COUNT + 2;
 
 /// One outgoing request.
+#[derive(Clone)]
 pub(super) struct Forward {
     pub peer: Arc<PeerRecord>,
     /// The records in the peer's slice, ascending.
@@ -27,6 +28,44 @@ pub(super) struct Forward {
     pub delegated: Vec<PeerId>,
     /// False if the coordinator asks enough other machines to acknowledge.
     pub needs_acknowledgement: bool,
+}
+
+/// The holders that only get a push, and can acknowledge instead of one that fails.
+pub(super) struct Substitutes<'a> {
+    candidates: Vec<&'a Forward>,
+    asked_machine_ids: BTreeSet<&'a str>,
+}
+
+impl<'a> Substitutes<'a> {
+    pub fn new(forwards: &'a [Forward]) -> Self {
+        let (asked, candidates): (Vec<_>, _) = (forwards.iter())
+            .partition(|forward| forward.needs_acknowledgement || !forward.delegated.is_empty());
+        Self {
+            candidates,
+            asked_machine_ids: asked
+                .iter()
+                .map(|forward| &*forward.peer.machine_id)
+                .collect(),
+        }
+    }
+
+    /// A request to another holder on the machine of `failed_peer`, or else on an unasked machine.
+    pub fn take_substitute(&mut self, failed_peer: &PeerRecord) -> Option<Forward> {
+        let mut machine_ids = self
+            .candidates
+            .iter()
+            .map(|forward| &*forward.peer.machine_id);
+        let index = (machine_ids
+            .clone()
+            .position(|id| id == &*failed_peer.machine_id))
+        .or_else(|| machine_ids.position(|id| !self.asked_machine_ids.contains(id)))?;
+        let forward = self.candidates.remove(index);
+        self.asked_machine_ids.insert(&forward.peer.machine_id);
+        Some(Forward {
+            needs_acknowledgement: true,
+            ..forward.clone()
+        })
+    }
 }
 
 /// What the forwarding peer knows.

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::attempt::ATTEMPT_TIMEOUT;
 use super::client::{push_body, request_acknowledgement, send_request};
 use super::collection::collect_acknowledgements;
-use super::forwarding::{Forward, ForwardingInput, plan_forwards};
+use super::forwarding::{Forward, ForwardingInput, Substitutes, plan_forwards};
 use super::message::{
     Acknowledgement, Batch, Body, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
     MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce, RequestHeader, RequestKind, Response,
@@ -264,25 +264,37 @@ async fn forward_batch(
     acknowledgements: AcknowledgementSender,
 ) {
     let selections = forwards.iter().map(|forward| &*forward.indices).collect();
-    let (bodies, is_short) = (
+    let (mut bodies, is_short) = (
         batch.encode_bodies(node, selections).await,
         batch.is_short(),
     );
-    let requests: FuturesUnordered<_> = forwards
-        .iter()
-        .map(|forward| {
-            forward_body(
-                node,
-                nonce,
-                forward,
-                bodies[&*forward.indices].clone(),
-                is_short,
-                &acknowledgements,
-            )
-        })
-        .collect();
-    drop((batch, bodies));
-    requests.collect::<()>().await;
+    let send_forward = async |forward: Forward, body| {
+        let result = forward_body(node, nonce, &forward, body, is_short, &acknowledgements).await;
+        (forward, result)
+    };
+    let mut substitutes = Substitutes::new(if is_short { &forwards } else { &[] });
+    let mut requests = FuturesUnordered::new();
+    for forward in forwards.iter() {
+        requests.push(send_forward(
+            forward.clone(),
+            bodies[&*forward.indices].clone(),
+        ));
+    }
+    drop(batch);
+    // A large body must be freed with its reservation in `forwarding_budget`.
+    bodies.retain(|_, _| is_short);
+    while let Some((forward, result)) = requests.next().await {
+        let Err(error) = result else { continue };
+        report_failure(node, forward.peer.peer_id(), &error);
+        if forward.needs_acknowledgement
+            && !acknowledgements.is_closed()
+            && !node.network.is_saturated()
+            && let Some(substitute) = substitutes.take_substitute(&forward.peer)
+        {
+            let body = bodies[&*substitute.indices].clone();
+            requests.push(send_forward(substitute, body));
+        }
+    }
 }
 
 async fn forward_body(
@@ -292,7 +304,7 @@ async fn forward_body(
     body: Body,
     is_short: bool,
     acknowledgements: &AcknowledgementSender,
-) {
+) -> Result<(), NetError> {
     let peer_id = forward.peer.peer_id();
     let Some(_reservation) = node
         .writes
@@ -300,7 +312,7 @@ async fn forward_body(
         .try_reserve(peer_id, body.frame.len())
     else {
         tracing::debug!(?peer_id, "push skipped: the forwarding budget is exhausted");
-        return;
+        return Ok(());
     };
     let relay_response = |response| {
         if let Response::Acknowledged(acknowledgement) = response {
@@ -309,15 +321,12 @@ async fn forward_body(
         }
     };
     let targets = Targets::Delegated(forward.delegated.clone());
-    let result = if !is_short || !forward.delegated.is_empty() {
+    if !is_short || !forward.delegated.is_empty() {
         send_request(node, &forward.peer, nonce, targets, body, relay_response).await
     } else if forward.needs_acknowledgement {
         let result = request_acknowledgement(node, &forward.peer, nonce, body).await;
         result.map(Response::Acknowledged).map(relay_response)
     } else {
         push_body(node, &forward.peer, body).await
-    };
-    if let Err(error) = result {
-        report_failure(node, peer_id, &error);
     }
 }

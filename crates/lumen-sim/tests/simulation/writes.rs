@@ -258,6 +258,28 @@ fn replica_with_a_full_disk_does_not_acknowledge() {
 }
 
 #[test]
+fn coordinator_replaces_failing_holders_by_others_on_their_machines() {
+    run_simulation(5, async |simulation| {
+        let author = simulation.add_peer(0).await;
+        for index in 0..30 {
+            simulation.add_peer(1 + index % 3).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        simulation.wait_until_complete().await;
+        let peers = simulation.get_peers();
+        for peer in &peers[4..] {
+            peer.disk().fail_syncs(0, u64::MAX);
+        }
+        let records = simulation.create_records(40, 10);
+        // An author sends up to 3 records without a coordinator.
+        for batch in records.chunks(4) {
+            author.save_records(batch).await;
+        }
+    });
+}
+
+#[test]
 fn writes_are_hedged_around_killed_holders() {
     check_hedging_around_killed_holders(100);
 }
