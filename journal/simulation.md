@@ -173,3 +173,32 @@ ring may have to find it instead.
 Seed 224 showed the first case in an uncommitted build. A stale ring and the main ring, neither withholding absence, merged 35 s after the
 heal. Empty peers had joined the ring of the opposite side within a second, and the checker, which assigns sides by machine, ended the
 exception then. It is left that strict, so such a run fails.
+
+## Catch-up, writes and slow seeds at `c6aee06`
+
+Each fix was applied to that commit and enabled only from just before the failure. Both seeds then pass, and each has a directed
+test that fails without its fix.
+
+**219417, a product bug.** A peer's address changed during its cross-check, which silenced all its connections. After 5 s it
+skipped the 13 stalled rounds of 30 and became `complete` without a saved record. A stall now closes the connection, and the round
+is retried once; the seed then skips 1 round. The retry's stall timeout is 2 s, to limit what holders gain by stalling on purpose:
+with 8 of them, a catch-up takes 10.7 s. A saturated peer retries on the same connection, to avoid handshakes, so an address change
+during saturation can still cause the failure.
+
+**219197, a product bug.** An address had healthy holders on exactly 3 machines, one of which also had a full holder. For a short
+batch, a coordinator asks one holder per machine to acknowledge, in an order fixed by connections and ring distance, and the others
+get only a push. So retries repeated the refusal. Blocked datagram ports send nearly all writes through coordinators; the direct
+path already replaced a failed holder. Coordinators now do too, unless they are saturated, and the seed's late writes fall from 3 to 0.
+A random order, as for seed 500429, was not built: it only makes the refusal less likely.
+
+**212413 and 211046 miss the target of 180 s, mostly because of P4.** Both save records dated +4:59 by true time shortly before
+the heal, and the median clock of the healed network is slow. A peer with that median must refuse them until the limit passes
+their timestamps. Nothing was changed.
+
+| Seed | Median of the online machines | Last record admissible, after the heal (arithmetic) | Converged |
+|---|---|---|---|
+| 212413 | 240 s slow, and 204 s after some churn | 216 s; 238 s for a peer that keeps the first median | 245 s |
+| 211046 | 193 s slow | 173 s | 192 s |
+
+The remainders fit the wait for a gossip cycle, which is up to 50 s. A round timed for the moment of admission might bring 211046
+under the target, but not 212413. It would need rounds to report records beyond the limit, and was not built.
