@@ -1,4 +1,4 @@
-//! Recognizes a partition from lost machines, and a ring merge from machines that appear.
+//! Recognizes a partition from lost machines. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
