@@ -47,7 +47,7 @@ const RESTART_MARGIN: Duration = Duration::from_millis(200);
 
 /// With two round trips, how far a unit may exceed 1.25 times the longest finished unit.
 const STRAGGLER_MARGIN: Duration = Duration::from_millis(50);
-/// A source is slow if a unit has this many times its age left when another source becomes idle.
+/// A source is slow if it stalls, or if a unit has this many times the longest duration so far left.
 const SLOW_SOURCE_FACTOR: u32 = 3;
 /// The download limiter delays reads for up to this long after a burst.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
@@ -296,6 +296,7 @@ impl Transfer<'_> {
                 progress.unproductive_wait > UNPRODUCTIVE_STALL_FACTOR * threshold;
             if progress.stall_duration > stall_factor * threshold || is_straggler || is_unproductive
             {
+                self.slow_sources.insert(unit.peer_id);
                 self.sources.record_failure(unit.peer_id);
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
             } else if remaining_wait > 2 * threshold && has_fast_idle_source {
@@ -311,7 +312,8 @@ impl Transfer<'_> {
             && self.count_active_sources() < SATURATING_SOURCE_COUNT
         {
             let unit = &self.running[index];
-            if remaining_wait > SLOW_SOURCE_FACTOR * unit.started_at.elapsed() {
+            let usual_duration = self.longest_unit_duration.max(unit.started_at.elapsed());
+            if remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
                 self.slow_sources.insert(unit.peer_id);
                 self.preempt_unit(index, SATURATING_SOURCE_COUNT);
             } else {
