@@ -63,6 +63,8 @@ const BUCKET_SECONDS: f64 = 3.0;
 const MAX_DEBT_SECONDS: f64 = 3.0;
 /// A request of this size saturates the own uplink by itself, and the send window limits it instead.
 const MIN_BULK_REQUEST_BYTES: usize = 256 << 10;
+/// Below this rate of saves, a bulk request is not what delays the responses.
+const MIN_BULK_BYTES_PER_SECOND: f64 = 16_000.0;
 
 /// A value that decays exponentially with a time constant of `SECONDS`.
 #[derive(Debug, Default)]
@@ -89,6 +91,7 @@ struct State {
     recent_save_count: DecayingValue<3>,
     /// The same over a longer time, which gives the usual rate.
     usual_save_count: DecayingValue<20>,
+    saved_bytes: DecayingValue<10>,
     /// The tokens missing from a full bucket, at one per record.
     used_token_count: f64,
     refused_at: Option<Instant>,
@@ -113,7 +116,8 @@ impl State {
         self.queuing_seconds.apply_decay(seconds);
         self.recent_save_count.apply_decay(seconds);
         self.usual_save_count.apply_decay(seconds);
-        if self.bulk_request_count == 0 {
+        self.saved_bytes.apply_decay(seconds);
+        if self.bulk_request_count == 0 || !self.is_saving_in_bulk() {
             self.latest_response = network.get_latest_response_delay();
             let current_seconds = network
                 .get_queuing_delay()
@@ -122,6 +126,7 @@ impl State {
             self.queuing_seconds.0 = self.queuing_seconds.0.max(current_seconds);
         } else {
             self.latest_response = Some((now, Duration::ZERO));
+            self.queuing_seconds.0 = 0.0;
         }
         self.is_limit_suspended &= !self.is_congested() && !self.is_below_concurrency_limit(0.0);
         self.used_token_count = self.get_paced_rate().map_or(0.0, |rate| {
@@ -164,6 +169,10 @@ impl State {
                 || self.record_count as f64 >= SUSTAINED_RECORD_COUNT + self.get_bucket_size())
     }
 
+    fn is_saving_in_bulk(&self) -> bool {
+        self.saved_bytes.get_rate() >= MIN_BULK_BYTES_PER_SECOND
+    }
+
     fn is_shedding(&self) -> bool {
         self.refused_at
             .is_some_and(|time| time.elapsed() < SHEDDING_DURATION)
@@ -186,10 +195,14 @@ impl State {
 
     /// A client whose requests are slow may combine its records into ever larger ones.
     fn is_request_too_large(&self, record_count: usize) -> bool {
+        let max_count = if self.is_shedding() {
+            MAX_SHEDDING_RECORD_COUNT
+        } else {
+            SUSTAINED_RECORD_COUNT
+        };
         self.is_congested()
-            && self.is_shedding()
-            && self.bulk_request_count == 0
-            && record_count as f64 > MAX_SHEDDING_RECORD_COUNT + self.get_bucket_size()
+            && !self.is_saving_in_bulk()
+            && record_count as f64 > max_count + self.get_bucket_size()
     }
 
     fn is_queue_full(&self) -> bool {
@@ -304,6 +317,11 @@ impl Admission {
             permit.phase = Phase::Admitted;
         }
         Ok(permit)
+    }
+
+    /// Reports records that were saved, also before their request ends.
+    pub fn add_saved_bytes(&self, network: &Network, byte_count: usize) {
+        self.lock_state(network).saved_bytes.0 += byte_count as f64;
     }
 
     /// Returns the guard of `queue_lock`, or `None` if the wait is too long under congestion.

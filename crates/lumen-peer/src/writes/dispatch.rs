@@ -100,9 +100,11 @@ async fn save_group(node: &Arc<Node>, group: Group, started_at: Instant) -> Vec<
     if let Err(error) = run_attempt(node, holders, ids, &mut saved_ids).await {
         tracing::warn!(%error, "writes stay pending because the store failed");
     }
-    let byte_count = records.iter().map(|record| record.byte_count).sum();
+    let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
     records.retain(|record| !saved_ids.contains(&record.id));
     tracing::trace!(byte_count, unsaved_count = records.len(), latency = ?started_at.elapsed(), "attempt ended");
+    let unsaved_bytes: usize = records.iter().map(|record| record.byte_count).sum();
+    (node.writes.admission).add_saved_bytes(&node.network, byte_count - unsaved_bytes);
     let (latency, is_saturated) = (started_at.elapsed(), node.network.is_saturated());
     node.writes.update_queue(|queue| {
         // Without saturation, a short batch is slow because of offline peers and not of the link.
