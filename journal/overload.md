@@ -40,10 +40,25 @@ Rows 2 and 4 each hold several changes that were not measured separately. Row 4 
 machines of unequal speed, 2,700 offered writes/s saved 237 per second, as many as 360 offered did. Latency was normal in the third
 10 s period afterward. The holders needed 191 s after the end of the load to converge, probably because saturated machines drop pushes.
 
+## Separate machines
+
+Design 6 passed every test above and then failed on one-core machines with 40 peers each. They saturate near 30 writes/s and got
+200 for 20 s, then 3. The load driver shares the core, keeps at most 512 requests open and combines the records that become due
+meanwhile. The tests above had only sent single records. Batch sizes were not recorded; the cause was inferred from the driver's code
+and the outcomes. One run each, at an 80 ms round trip:
+
+| Design | Machines | Records refused | Afterward |
+|---|---|---|---|
+| 6 | 100 | 7% | Saturated for over 160 s |
+| 7. Demand counts records, a delay of 0.75 s sheds load, and a shedding author refuses batches (e0e41ce) | 50 | 38% | Saturated for over 90 s |
+| 8. A bulk request hides the delay only while saves exceed 16 kB/s, and any congestion refuses a large batch | 50 | 68% | 25 to 35 s later: 99.1% saved, p99 1.3 s. In the next 10 s: 99.8%, 0.42 s |
+
+A simulation test with such a client leaves 1,030 writes pending 30 s after the overload with design 6, and none with 7.
+No simulation test distinguishes 8 from 7. Writes admitted during the overload still took 18 to 30 s at p50.
+
 ## Known costs
 
-- The concurrency limit starts at one request and doubles per round trip. An author that goes from idle to 196 writes/s therefore
-  queues for seconds. In a simulation of 40,000 peers with design 4, about 900 writes failed in the first 30 s of the load and none
-  later. That author is the likely cause. Design 6 was not run at that size.
+- The concurrency limit starts at one request and doubles per round trip, so an author that goes from idle to 196 writes/s queues
+  for seconds. In a simulation of 40,000 peers, that probably caused 900 failed writes with design 4. With design 6, 3 of 178,582 failed.
 - At an offline peer, a write that arrives while another is pending can wait 12 s, or its timeout, before it is stored.
-- Requests of 256 KiB or more bypass admission, so many simultaneous imports are limited only by their send windows.
+- In the first run on separate machines, 7 machines outlived all others and still sent 2,000 datagrams/s 100 s later. Not traced.
