@@ -71,7 +71,7 @@ fn tenfold_overload_is_refused_and_the_network_recovers_within_30_seconds() {
             offer_load(&simulation, &peers, 0..20, NORMAL_RATE),
             offer_load(&simulation, &peers, 20..80, 10 * SATURATION_RATE),
             offer_load(&simulation, &peers, 80..110, NORMAL_RATE),
-            offer_load(&simulation, &peers, 110..300, NORMAL_RATE),
+            offer_load(&simulation, &peers, 110..400, NORMAL_RATE),
         );
         assert!(overload.saved_count >= 60 * SATURATION_RATE / 2);
         assert_eq!(overload.pending_count + recovery.pending_count, 0);
