@@ -202,3 +202,31 @@ their timestamps. Nothing was changed.
 
 The remainders fit the wait for a gossip cycle, which is up to 50 s. A round timed for the moment of admission might bring 211046
 under the target, but not 212413. It would need rounds to report records beyond the limit, and was not built.
+
+## Two `not_found` results before a ring merge, at `a968398`
+
+Seeds 229860 and 220956 fail Integrity and are not fixed. In both, the read ends after the heal but before the reader's ring and the
+record's ring have found each other, so the exception of P3 applies. The checker reports them because it assigns sides by machine,
+although a peer without a ring joins whichever ring its contacts are in. In both traces, only `is_unaware_of` prevents the excuse.
+
+**229860 is the case of seed 224.** A stale group saved the record. Of its 4 peers, only peer 8 kept its disk.
+
+| Time, s | Event |
+|---|---|
+| 1239.8 | The partition heals. |
+| 1240.3 | Peers 5 and 6, on the stale machines but with erased disks, have joined the main ring. The reader lists them, and counts as `Reconnected`. |
+| 1241.8 | Peer 13, on a main machine but without neighbors since 1203.7 s, has joined the stale ring: peer 8 was its only contact that responded. Peer 8 lists only peers 7 and 13, and counts as `Reconnected`. |
+| 1246.08 | The main ring answers `not_found`. |
+| 1246.21 | Peer 8 starts the first merge. |
+
+**220956 needs only one such peer.** The record was saved beyond a partition of 4,180 s, which exceeds the hour of suspicion. The reader,
+peer 35, is on a machine of the record's side, but had found no ring since its disk was erased at 2482 s. After the heal at 4810.8 s, only
+contacts in the minority's ring responded to it. It joined that ring at 4812.9 s and answered `not_found` at 4813.17 s. The first
+merge started at 4813.72 s. The checker never considers the reader separated from the record, because their machines were not.
+
+One change was built and discarded: discovery also probes each contact that responds but is absent from the discovered view. Enabled
+from the heal on, it started the merge of 220956 0.8 s earlier, and both seeds failed at the same times. Peers 13 and 35 each had responses from
+only one ring.
+
+The checker is unchanged. To match P3, it would have to assign sides by ring: the exception ends 3 s after the neighbor lists connect
+the reader to one of the record's peers, and still at most 2 minutes past the heal. That is not built.
