@@ -37,6 +37,8 @@ The first version already met the four time targets (journal/baseline.md). All l
    The slow unit went whole to the first idle source. The slow source was then idle, so a healthy unit was preempted and half given to it.
    Now its unit is split into 8 parts, and it is the last choice for any work: 8.0, 8.3 and 8.4 s. These runs were on a quiet machine
    and did not alternate; the first four had delay targets of 20 and 35 ms (source-latency.md).
+   At a load average above 200, two more runs took 12.8 and 26.9 s. In the second, the slow source had been preempted as stalled, so it was not marked,
+   and it held a later part for 18 s. 5ed0f51 marks stalled sources too; that case was not timed again.
 
 ## The slow run at 10 million records
 
