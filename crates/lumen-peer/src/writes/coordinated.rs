@@ -14,8 +14,11 @@ use super::forwarding::can_acknowledge;
 use super::message::{Response, Targets};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 
-/// The most coordinators that one record is sent to in one attempt.
+/// The most coordinators that one record is sent to in one attempt, besides replaced ones.
 const MAX_COORDINATOR_COUNT: usize = 5;
+/// Among this many first holders, one that does not accept in time is replaced without counting
+/// toward [`MAX_COORDINATOR_COUNT`], unless the author is saturated.
+const MAX_REPLACED_COORDINATOR_COUNT: usize = 10;
 /// How long a coordinator that accepted a request has for its quorum before the next is tried.
 const QUORUM_HEDGE_DELAY: Duration = Duration::from_millis(600);
 /// The same for a large body: twice the latency at which the send window shrinks.
@@ -32,7 +35,7 @@ impl BatchSender {
     }
 
     /// Sends each record without a quorum to the first holder from `first_rank` on that can
-    /// acknowledge it, and if needed to later ones, `coordinator_count` in all.
+    /// acknowledge it, and if needed to later ones, `coordinator_count` besides replaced ones.
     fn send_records(
         &self,
         mut indices: Vec<usize>,
@@ -116,6 +119,7 @@ impl BatchSender {
         };
         let (request, request_handle) = abortable(request);
         let hedge = async {
+            let mut remaining_count = coordinator_count - 1;
             if timeout(accept_delay, is_accepted.changed()).await.is_ok() {
                 let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
             } else {
@@ -123,8 +127,11 @@ impl BatchSender {
                 if is_large {
                     request_handle.abort();
                 }
+                if rank < MAX_REPLACED_COORDINATOR_COUNT && !node.network.is_saturated() {
+                    remaining_count = coordinator_count;
+                }
             }
-            self.send_records(indices.clone(), rank + 1, coordinator_count - 1)
+            self.send_records(indices.clone(), rank + 1, remaining_count)
                 .await;
         };
         join(request.map(drop), hedge).await;

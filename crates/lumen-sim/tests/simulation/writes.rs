@@ -280,6 +280,27 @@ fn coordinator_replaces_failing_holders_by_others_on_their_machines() {
 }
 
 #[test]
+fn killed_coordinators_do_not_exhaust_an_attempt() {
+    for seed in 0..8 {
+        run_simulation(seed, async |simulation| {
+            let peers = simulation
+                .add_configured_peers(12, |config| config.is_push_enabled = false)
+                .await;
+            sleep(Duration::from_secs(20)).await;
+            peers[4..].iter().for_each(SimulatedPeer::kill);
+            let records = simulation.create_records(1, 4000);
+            let started_at = Instant::now();
+            peers[0].save_records(&records).await;
+            let latency = started_at.elapsed();
+            assert!(
+                latency < Duration::from_secs(10),
+                "seed {seed}: latency is {latency:?}"
+            );
+        });
+    }
+}
+
+#[test]
 fn writes_are_hedged_around_killed_holders() {
     check_hedging_around_killed_holders(100);
 }
