@@ -230,3 +230,22 @@ only one ring.
 
 The checker is unchanged. To match P3, it would have to assign sides by ring: the exception ends 3 s after the neighbor lists connect
 the reader to one of the record's peers, and still at most 2 minutes past the heal. That is not built.
+
+## Offline coordinators and a lost last contact at `a968398`
+
+**225807, a product bug.** With push disabled, 7 of 12 peers were killed as a batch was written. All 5 coordinators of the first
+attempt were offline. The author had seen none accept after 2.4 s, but waited for the 12 s timeout. The second attempt had 3 offline
+coordinators, and the other 2 forwarded only to offline holders. Now a holder among the first 10 that does not accept in time does not
+count toward the limit. A saturated author keeps the old limit, because more hedges would add to its load.
+
+The replay has the same 5 timeouts and then saves the batch in 4.6 s; late writes fall from 16 to 0. A directed test fails without
+the fix. A short batch sent by exchange has no `Accepted`, so 5 offline coordinators still cost it an attempt.
+
+**220639, a scenario error, still fails.** Peer 12 started with an empty disk at 632.6 s, during a partition. Three of its ticket's
+4 contacts were already gone for good. The fourth, peer 14, was on the other side, so no peer ever learned of peer 12. The partition
+healed at 768.6 s, and churn removed peer 14 at 772.7 s, between two discovery retries, which back off to 30 s.
+
+No address survived, so the last assumption of P2 does not hold. But `reconnect_groups` tests that assumption only at the heal, while
+churn continues, so it gave peer 12 no new ticket. With the final churn delayed by 60 s as an experiment, peer 12 has its slice 18 s after
+the heal and the seed passes. Faster retries would only narrow the interval. The scenario should test the assumption again after
+each departure. Neither it nor the checker was changed, and the seed is not a regression seed.
