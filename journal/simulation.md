@@ -249,3 +249,18 @@ No address survived, so the last assumption of P2 does not hold. But `reconnect_
 churn continues, so it gave peer 12 no new ticket. With the final churn delayed by 60 s as an experiment, peer 12 has its slice 18 s after
 the heal and the seed passes. Faster retries would only narrow the interval. The scenario should test the assumption again after
 each departure. Neither it nor the checker was changed, and the seed is not a regression seed.
+## Three CatchUp failures at `a968398`
+
+The first guess was that the cross-check had skipped all 3 replicas. It had skipped at most 2 holders in the traced passes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 221205, 226878 | A shutdown closed the network during a pass. Every dial of the cross-check failed locally, so all 20 and 38 checks ended as offline. The ranges became `complete` 1 to 2 ms before the process ended. | A pass completes nothing if the network is closed or paused at its end. |
+| 224648 | Peer 15 lost power at 656.98 s, 12 ms into its first start. It had stored the network's parameters, but a background task had not yet stored the ticket's contacts. It restarted without a ticket and formed a second ring, which grew through its tickets and saved records that the main ring could not find. | A first start stores the contacts before the parameters, and fails if it cannot. |
+
+The first fix alone passes both of its seeds, with unchanged convergence times. The second changes the timing of every first start, so
+a passing seed proves little. Each cause therefore has a directed test that fails without its fix:
+`shutdown_during_the_cross_check_completes_nothing` and `interrupted_join_never_stores_the_network_without_contacts`.
+
+Waiting until membership reports silent holders as offline was not built. It would not fix 224648, whose replicas were in no view of
+the main ring, and it would delay every catch-up that has 3 dead neighbors.

@@ -60,7 +60,7 @@ pub(crate) struct NetworkParameters {
 }
 
 impl NetworkParameters {
-    /// Returns the parameters, and whether the directory had none. Those of a new network are not
+    /// Returns the parameters, and whether the directory had none. In that case they are not
     /// stored until [`Self::write_file`]. Blocks.
     pub fn load_or_create(
         environment: &Environment,
@@ -93,9 +93,6 @@ impl NetworkParameters {
         let parameters = parameters.ok_or(PeerError::NoNetwork)?;
         if parameters.replication < NetworkChoice::MIN_REPLICATION {
             return Err(PeerError::ReplicationTooLow(parameters.replication));
-        }
-        if stored.is_none() && matches!(choice, NetworkChoice::Join(_)) {
-            parameters.write_file(environment)?;
         }
         Ok((parameters, stored.is_none()))
     }

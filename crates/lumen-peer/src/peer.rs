@@ -10,7 +10,7 @@ use lumen_store::{ScrubReport, Store, StoreError};
 use tokio::sync::watch;
 
 use crate::identity::NetworkParameters;
-use crate::membership::{Membership, MembershipConfig, PeerRecord};
+use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
 use crate::node::{self, Node};
 use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
 use crate::replication::{self, SyncError, SyncReport};
@@ -89,6 +89,15 @@ impl Peer {
         };
         let membership =
             Membership::start(membership_config, environment.clone(), network.clone()).await?;
+        let write_parameters = || {
+            let environment = environment.clone();
+            executor.run_disk_job(move || parameters.write_file(&environment))
+        };
+        if is_first_start && !is_founder {
+            // With parameters but no contacts file, the next start would form a separate ring.
+            try_write_contacts(&membership).await?;
+            write_parameters().await?;
+        }
         let store = Arc::new(opening_store.await?);
         let slice = SliceManager::load(
             &environment,
@@ -100,10 +109,7 @@ impl Peer {
         if is_founder {
             // The parameters are stored last, so that the next start repeats an interrupted founding.
             slice.found_network(&environment).await?;
-            let environment = environment.clone();
-            executor
-                .run_disk_job(move || parameters.write_file(&environment))
-                .await?;
+            write_parameters().await?;
         }
         let node = Arc::new(Node {
             config,

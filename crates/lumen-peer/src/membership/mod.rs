@@ -40,6 +40,7 @@ use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
 use lumen_net::{NetError, Network, NetworkSecret, Stream, Task, Ticket};
 use lumen_store::StoreError;
 use parking_lot::Mutex;
+pub(crate) use persistence::try_write_contacts;
 use rand::seq::IteratorRandom;
 pub use record::PeerRecord;
 use tokio::sync::{Notify, Semaphore, watch};

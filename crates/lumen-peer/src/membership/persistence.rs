@@ -26,8 +26,15 @@ pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts,
     Ok(read.await?.unwrap_or_default())
 }
 
-/// Writes the current contacts. After a failure the earlier file remains.
+/// Calls [`try_write_contacts`] and logs a failure.
 pub(super) async fn write_contacts(membership: &Membership) {
+    if let Err(error) = try_write_contacts(membership).await {
+        tracing::warn!(%error, "the contacts file cannot be written");
+    }
+}
+
+/// Writes the current contacts. After a failure the earlier file remains.
+pub(crate) async fn try_write_contacts(membership: &Membership) -> Result<(), StoreError> {
     let guard = membership.contacts_file_lock.clone().lock_owned().await;
     let contacts = membership.update_state(|state| {
         state.update_contacts();
@@ -35,16 +42,14 @@ pub(super) async fn write_contacts(membership: &Membership) {
     });
     if contacts.list_seeds().is_empty() {
         // An empty file would turn a peer whose file was damaged into one that never had a contact.
-        return;
+        return Ok(());
     }
     let files = StateFiles::new(membership.environment.file_system.clone());
     let write = membership.environment.executor.run_disk_job(move || {
         let _guard = guard;
         files.write_value(CONTACTS_FILE, FORMAT_VERSION, &contacts)
     });
-    if let Err(error) = write.await {
-        tracing::warn!(%error, "the contacts file cannot be written");
-    }
+    write.await
 }
 
 /// Rewrites the file if it has become unreadable. A peer that reaches nobody writes no periodic

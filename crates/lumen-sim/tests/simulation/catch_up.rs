@@ -301,3 +301,19 @@ fn catch_up_connects_to_few_of_many_holders_that_agree() {
         assert!(connection_count <= 20, "{connection_count} connections");
     });
 }
+
+#[test]
+fn shutdown_during_the_cross_check_completes_nothing() {
+    run_simulation(11, async |simulation| {
+        let fixture = Fixture::create(simulation, 0).await;
+        fixture.delay_sources(3);
+        let records = fixture.simulation.create_records(10, 100);
+        append_records(&fixture.sources[7..], &records);
+        let peer = fixture.returning.start().await;
+        sleep(Duration::from_secs(1)).await;
+        peer.shut_down().await;
+        sleep(Duration::from_secs(2)).await;
+        assert!(fixture.returning.count_missing_records(&records) > 0);
+        assert_ne!(peer.get_status().state, ChunkState::Complete);
+    });
+}

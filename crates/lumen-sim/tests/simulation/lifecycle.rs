@@ -205,3 +205,29 @@ fn history_has_a_slice_that_lasts_under_a_second() {
         assert_eq!(states, [ChunkState::Syncing, ChunkState::Complete]);
     });
 }
+
+#[test]
+fn interrupted_join_never_stores_the_network_without_contacts() {
+    let run_with_crash = |operation_index| {
+        run_simulation(operation_index, async |simulation| {
+            let peers = simulation.add_peers(4).await;
+            let joining = simulation.create_peer(simulation.allocate_machine());
+            joining.schedule_crash(operation_index, CrashKind::PowerLoss);
+            let _ = joining.try_start().await;
+            sleep(Duration::from_secs(1)).await;
+            joining.disk().cancel_crash();
+            let has_crashed = joining.is_stopped();
+            let files = joining.disk().clone_image().read_files();
+            assert!(
+                files.contains_key("contacts.state") || !files.contains_key("network.state"),
+                "network.state exists without contacts.state at operation_index = {operation_index}"
+            );
+            let peer = joining.start().await;
+            sleep(Duration::from_secs(30)).await;
+            assert_eq!(peer.get_neighbors().len(), peers.len());
+            has_crashed
+        })
+    };
+    let operation_count = (0..).find(|&index| !run_with_crash(index)).unwrap();
+    assert!(operation_count >= 10, "operation_count = {operation_count}");
+}
