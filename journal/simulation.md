@@ -249,6 +249,7 @@ No address survived, so the last assumption of P2 does not hold. But `reconnect_
 churn continues, so it gave peer 12 no new ticket. With the final churn delayed by 60 s as an experiment, peer 12 has its slice 18 s after
 the heal and the seed passes. Faster retries would only narrow the interval. The scenario should test the assumption again after
 each departure. Neither it nor the checker was changed, and the seed is not a regression seed.
+
 ## Three CatchUp failures at `a968398`
 
 The first guess was that the cross-check had skipped all 3 replicas. It had skipped at most 2 holders in the traced passes.
