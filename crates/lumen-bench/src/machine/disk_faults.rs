@@ -21,14 +21,17 @@ impl DiskImage {
         files.collect::<Result<_, _>>().map(Self)
     }
 
-    /// Restores the directory from which the image was read.
+    /// Durably restores the directory from which the image was read. Otherwise a power loss would
+    /// damage files that the peer had fsynced.
     pub fn restore_directory(&self, directory: &Path) -> io::Result<()> {
         list_files(directory, DATA_EXTENSIONS)?
             .into_iter()
             .try_for_each(fs::remove_file)?;
-        self.0
-            .iter()
-            .try_for_each(|(path, content)| fs::write(path, content))
+        for (path, content) in &self.0 {
+            fs::write(path, content)?;
+            File::open(path)?.sync_all()?;
+        }
+        File::open(directory)?.sync_all()
     }
 }
 
