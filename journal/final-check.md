@@ -26,7 +26,7 @@ new, and processor speeds vary between machines. Times are seconds after the sta
 | Destroyed | 0 and 13 at 201 | 0 and 15 at 502 |
 | Even partition | 1-6 from 382 to 543 | 1-7 from 681 to 842 |
 
-The changes between the checks were measured only together. [docs/fault-testing.md](../docs/fault-testing.md) has all current figures.
+The changes between the checks were measured only together. [A third check](third-check.md) followed.
 
 | First check, then second | 14 machines | 16 machines |
 |---|---|---|
