@@ -265,3 +265,16 @@ a passing seed proves little. Each cause therefore has a directed test that fail
 
 Waiting until membership reports silent holders as offline was not built. It would not fix 224648, whose replicas were in no view of
 the main ring, and it would delay every catch-up that has 3 dead neighbors.
+
+## Failures per campaign
+
+Each campaign used new seeds, after fixes for the previous one.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 1a07146 | `200000..203000` | 28 |
+| c6aee06 | `210000..220000` | 4 |
+| a968398 | `220000..230000` | 7 |
+| 1385bc6 | `230000..240000` | 2: 232221 (CatchUp) and 232350 (Integrity), neither traced |
+
+A guess for 232350: its partition lasts 25 hours, and a chunk that has been `partial` for 24 hours becomes complete regardless.
