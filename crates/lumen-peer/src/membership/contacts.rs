@@ -149,6 +149,11 @@ impl Contacts {
         prepend_addresses(&mut self.distant, distant, MAX_DISTANT_CONTACTS);
     }
 
+    /// Whether this peer has a ticket and has never had a neighbor.
+    pub fn is_first_join_pending(&self) -> bool {
+        self.neighbors.is_empty() && !self.from_tickets.is_empty()
+    }
+
     /// Whether `peer_id` is one of the nearest remembered neighbors.
     pub fn is_likely_source(&self, peer_id: PeerId) -> bool {
         (self.neighbors.iter().take(FIRST_NEIGHBOR_SEEDS)).any(|address| address.peer_id == peer_id)

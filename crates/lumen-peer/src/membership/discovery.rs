@@ -166,7 +166,12 @@ async fn search_range(
     let entries: Vec<_> = entries
         .filter(|entry| entry.signed.verify_record().is_ok())
         .collect();
-    let may_claim = gap == AddressRange::FULL || failure_count + 1 >= SEARCHES_BEFORE_CLAIM;
+    let may_claim = if gap == AddressRange::FULL {
+        // A ring of peers that never joined would save writes at addresses that no member knows.
+        !membership.update_state(|state| state.contacts.is_first_join_pending())
+    } else {
+        failure_count + 1 >= SEARCHES_BEFORE_CLAIM
+    };
     (may_claim && !entries.is_empty()).then_some((gap, entries))
 }
 
