@@ -3,7 +3,7 @@
 use lumen_core::{AddressRange, Chunk, ChunkState, Slice};
 
 /// Further chunks in a remote peer's list are ignored.
-const MAX_CHUNK_COUNT: usize = 1024;
+pub(crate) const MAX_CHUNK_COUNT: usize = 1024;
 
 /// The parts of `ranges` that lie outside every range of `removed`.
 pub(crate) fn subtract_ranges(

@@ -73,6 +73,8 @@ pub type Response = Result<Acceptance, Refusal>;
 pub struct Acceptance {
     /// The responder's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
+    /// The parts of the range in which the responder lacked the history before its snapshot.
+    pub ranges_without_history: Vec<AddressRange>,
     /// The reply to [`Request::message`]; empty in a handoff.
     pub message: Bytes,
 }

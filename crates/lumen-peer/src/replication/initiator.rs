@@ -20,6 +20,9 @@ use crate::ranges::{clip_chunks, merge_ranges};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 
+/// The chunks, the ranges without history and the time bound of a [`RoundOutcome`].
+type RemoteState = (Vec<Chunk>, Vec<AddressRange>, Timestamp);
+
 /// The parameters of a round that this peer starts.
 pub(super) struct Initiator<'a> {
     pub node: &'a Arc<Node>,
@@ -79,6 +82,7 @@ impl Initiator<'_> {
         let create_outcome = |round: &Round| RoundOutcome {
             report: self.create_report(&TrafficMeter::default(), 1),
             remote_chunks: clip_chunks(&acceptance.chunks, round.covered_ranges()),
+            remote_ranges_without_history: acceptance.ranges_without_history,
             time_bound: round.time_bound(),
         };
         (session.with_round(|round| round.is_agreed().then(|| create_outcome(round)))).await
@@ -131,10 +135,11 @@ impl Initiator<'_> {
                 .reconcile_range(&mut stream, true, &mut round_trips)
                 .await;
         }
-        let (remote_chunks, time_bound) = result?;
+        let (remote_chunks, remote_ranges_without_history, time_bound) = result?;
         Ok(RoundOutcome {
             report: self.create_report(&meter, round_trips),
             remote_chunks,
+            remote_ranges_without_history,
             time_bound,
         })
     }
@@ -211,7 +216,7 @@ impl Initiator<'_> {
         stream: &mut Stream,
         is_fallback: bool,
         round_trips: &mut u32,
-    ) -> Result<(Vec<Chunk>, Timestamp), SyncError> {
+    ) -> Result<RemoteState, SyncError> {
         let (round, message) = self.initiate_round(is_fallback).await;
         let (request, acceptance) = self.send_request(stream, is_fallback, message).await?;
         *round_trips += 1;
@@ -252,7 +257,11 @@ impl Initiator<'_> {
             }
             end.remote_summary.chunks
         };
-        Ok((clip_chunks(&chunks, &covered_ranges), time_bound))
+        Ok((
+            clip_chunks(&chunks, &covered_ranges),
+            acceptance.ranges_without_history,
+            time_bound,
+        ))
     }
 
     /// Returns the remote chunks within which the remote peer holds every record of `snapshot`.
@@ -261,7 +270,7 @@ impl Initiator<'_> {
         stream: &mut Stream,
         snapshot: &RegionIndex,
         round_trips: &mut u32,
-    ) -> Result<(Vec<Chunk>, Timestamp), SyncError> {
+    ) -> Result<RemoteState, SyncError> {
         let (request, acceptance) = self.send_request(stream, false, Bytes::new()).await?;
         let accepted_chunks = clip_chunks(&acceptance.chunks, &[self.range]);
         let ranges = merge_ranges(accepted_chunks.iter().map(|chunk| chunk.range));
@@ -279,6 +288,7 @@ impl Initiator<'_> {
         *round_trips += 1 + end.round_trips;
         Ok((
             clip_chunks(&end.remote_summary.chunks, &ranges),
+            acceptance.ranges_without_history,
             Timestamp::MAX,
         ))
     }

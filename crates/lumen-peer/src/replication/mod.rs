@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
-use lumen_core::{Chunk, ChunkState, PeerId, RecordError, Timestamp};
+use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
 use lumen_store::StoreError;
 use lumen_sync::{RegionIndex, RoundError};
@@ -91,6 +91,8 @@ pub(crate) struct RoundOutcome {
     /// its snapshot until after its last fsync (its `SliceManager::get_chunks_since`). A range that
     /// it withdrew meanwhile is absent.
     pub remote_chunks: Vec<Chunk>,
+    /// The remote peer's `SliceManager::get_ranges_without_history`.
+    pub remote_ranges_without_history: Vec<AddressRange>,
     /// Records with later timestamps were not compared.
     pub time_bound: Timestamp,
 }

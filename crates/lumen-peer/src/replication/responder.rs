@@ -89,6 +89,7 @@ async fn serve_round(
 ) -> Result<(), SyncError> {
     let version = node.slice.get_version();
     let slice_range = node.slice.get_slice().range();
+    let ranges_without_history = node.slice.get_ranges_without_history(request.range);
     let is_handoff = request.purpose == Purpose::Handoff;
     // The initiator may not know yet that this peer has restarted, or has withdrawn the range.
     let served_range = match request.purpose {
@@ -109,6 +110,7 @@ async fn serve_round(
     }
     let acceptance = Acceptance {
         chunks: session.get_chunks_since(version),
+        ranges_without_history,
         message: message.unwrap_or_default().into(),
     };
     stream

@@ -18,7 +18,7 @@ use super::ring_map::RingMap;
 use super::sizing::{Sizer, round_outward};
 use crate::Environment;
 use crate::membership::Membership;
-use crate::ranges::iter_complete_ranges;
+use crate::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
 use crate::replication::{RoundKind, RoundOutcome};
 
 const STATE_FILE: &str = "slice";
@@ -49,7 +49,8 @@ pub(super) struct PersistedState {
     pub bytes_per_address: f64,
     pub sizer: Sizer,
     pub history: HolderHistory,
-    /// The online time that each address has spent as `partial` since it was last complete.
+    /// The online time that each address has spent as `partial` since it was last complete with
+    /// its history.
     pub partial_seconds: RingMap<u32>,
 }
 
@@ -72,6 +73,9 @@ pub(super) struct SliceState {
     /// Growth waits for deletions of handed-off records, or it could count those as present.
     pub running_deletion_count: usize,
     pub has_possible_loss: bool,
+    /// The addresses that became complete without any store that has their history, directly or by
+    /// a catch-up from such a holder. They get no holder set, so they confirm no absence.
+    ranges_without_history: RingMap<()>,
     /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
     pub surplus_range: AddressRange,
     pub merge_progress: MergeProgress,
@@ -85,6 +89,44 @@ pub(super) struct SliceState {
     reconciled_at: RingMap<Instant>,
     partition_suspected_at: Option<Instant>,
     recent_holders: RecentHolders,
+}
+
+impl SliceState {
+    /// Records that `range` becomes complete although no reconciled store has its history.
+    pub fn record_missing_history(&mut self, range: AddressRange) {
+        for gap in self.persisted.history.iter_gaps(range) {
+            for part in gap.intersect(self.range) {
+                self.ranges_without_history.insert(part, ());
+                // After a restart, the search for a holder of the history is not repeated in full.
+                self.persisted.partial_seconds.insert(part, u32::MAX);
+            }
+        }
+    }
+
+    /// Records that `range` was reconciled with a store that has its history.
+    pub fn record_found_history(&mut self, range: AddressRange) {
+        for (part, ()) in self.ranges_without_history.iter_range(range) {
+            self.persisted.partial_seconds.remove(part);
+        }
+        self.ranges_without_history.remove(range);
+    }
+
+    /// The parts of the own `slice` that are complete with their history.
+    fn list_ranges_with_history(&self, slice: &Slice) -> Vec<AddressRange> {
+        iter_complete_ranges(slice.chunks())
+            .flat_map(|range| self.ranges_without_history.iter_gaps(range))
+            .collect()
+    }
+}
+
+/// The addresses at which the remote peer of a round lacked the history.
+fn collect_ranges_without_history(outcome: &RoundOutcome) -> RingMap<()> {
+    let mut ranges = RingMap::default();
+    match &outcome.remote_ranges_without_history {
+        list if list.len() > MAX_CHUNK_COUNT => ranges.insert(AddressRange::FULL, ()),
+        list => list.iter().for_each(|&range| ranges.insert(range, ())),
+    }
+    ranges
 }
 
 /// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
@@ -132,6 +174,7 @@ impl SliceManager {
             is_leaving: false,
             running_deletion_count: 0,
             has_possible_loss: false,
+            ranges_without_history: RingMap::default(),
             surplus_range: AddressRange::EMPTY,
             merge_progress: MergeProgress::default(),
             undelivered_ranges: RingMap::default(),
@@ -203,11 +246,25 @@ impl SliceManager {
         state.chunks.get_chunks_since(state.range, version)
     }
 
+    /// The parts of `range` that became complete without their history. Read this before taking an
+    /// index snapshot.
+    pub fn get_ranges_without_history(&self, range: AddressRange) -> Vec<AddressRange> {
+        let state = self.state.lock();
+        let parts = state.ranges_without_history.iter_range(range);
+        parts.map(|(part, ())| part).collect()
+    }
+
     /// Records a cross-checked round of catch-up, which completes the addresses, of any alignment,
     /// at which the remote peer was complete.
     pub fn record_catch_up(&self, version: SliceVersion, outcome: &RoundOutcome) {
         let peer_id = outcome.report.peer_id;
         if let Some(time) = self.record_round(version, peer_id, &RoundKind::Full, outcome) {
+            let ranges_without_history = collect_ranges_without_history(outcome);
+            for range in iter_complete_ranges(&outcome.remote_chunks) {
+                for (part, ()) in ranges_without_history.iter_range(range) {
+                    self.lock_state().record_missing_history(part);
+                }
+            }
             let chunks = outcome.remote_chunks.iter().copied();
             let complete_chunks = chunks.filter(|chunk| chunk.state == ChunkState::Complete);
             self.promote_chunks(complete_chunks, version, time);
@@ -255,9 +312,13 @@ impl SliceManager {
         // A round with a lagging bound proves only as much as one that started at that bound.
         let lag = started_at.saturating_duration_since(outcome.time_bound);
         let reconciled_at = version.time - lag.min(MAX_TIME_BOUND_LAG);
+        let ranges_without_history = collect_ranges_without_history(outcome);
         let mut state = self.lock_state();
         for chunk in complete_chunks {
             state.reconciled_at.insert(chunk.range, reconciled_at);
+            for range in ranges_without_history.iter_gaps(chunk.range) {
+                state.record_found_history(range);
+            }
         }
         Some(reconciled_at)
     }
@@ -309,9 +370,10 @@ impl SliceManager {
         drop(self.lock_state());
     }
 
-    /// Whether a chunk became complete without any holder of its history.
+    /// Whether a chunk became complete without a majority of its recorded holders.
     pub fn has_possible_loss(&self) -> bool {
-        self.state.lock().has_possible_loss
+        let state = self.state.lock();
+        state.has_possible_loss || state.ranges_without_history != RingMap::default()
     }
 
     pub(super) fn lock_state(&self) -> MutexGuard<'_, SliceState> {
@@ -356,7 +418,7 @@ impl SliceManager {
             state.chunks.promote_chunk(chunk, version);
             state.reconciled_at.insert(chunk.range, reconciled_at);
         }
-        for range in iter_complete_ranges(state.chunks.build_slice(state.range).chunks()) {
+        for range in state.list_ranges_with_history(&state.chunks.build_slice(state.range)) {
             state.persisted.partial_seconds.remove(range);
         }
         if self.publish_slice(&state)
@@ -392,6 +454,7 @@ impl SliceManager {
             state.chunks.resize(state.range, range);
             state.range = range;
             state.reconciled_at.remove(range.complement());
+            state.ranges_without_history.remove(range.complement());
             state.persisted.history.remove(range.complement());
             state.persisted.partial_seconds.remove(range.complement());
             self.persistence_request.notify_one();
@@ -419,7 +482,7 @@ impl SliceManager {
             recorded_at: self.membership.get_network_time(),
             holders,
         });
-        for range in iter_complete_ranges(slice.chunks()) {
+        for range in state.list_ranges_with_history(&slice) {
             let current = state
                 .persisted
                 .history

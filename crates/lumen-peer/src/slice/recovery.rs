@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(45);
 /// How long a chunk is `partial` before a majority of the holder set suffices.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a chunk is `partial`, summed over restarts, before it becomes complete without its history.
+/// How long a chunk is `partial`, summed over restarts, before it becomes complete without a quorum.
 const LOSS_TIMEOUT: Duration = Duration::from_hours(24);
 const MAX_CONCURRENT_HOLDERS: usize = 16;
 /// How long a round counts: beyond [`MAJORITY_TIMEOUT`], but within the 10 minutes after which a
@@ -180,13 +180,20 @@ async fn recover_ranges(
                 {
                     tracing::warn!(
                         ?range,
-                        "no holder of this range's history was found for 24 hours; records may be lost"
+                        "no majority of this range's holders was found for 24 hours; records may be lost"
                     );
                     state.has_possible_loss = true;
                     ChunkState::Complete
                 }
                 _ => ChunkState::Partial,
             };
+            if new_state == ChunkState::Complete {
+                if (reports.values()).any(|report| report.is_intact_at(range.start())) {
+                    state.record_found_history(range);
+                } else {
+                    state.record_missing_history(range);
+                }
+            }
             promotions.push(Chunk {
                 range,
                 state: new_state,
@@ -265,6 +272,10 @@ impl StoreReport {
         self.reconciled_ranges
             .iter()
             .any(|range| range.contains(address))
+    }
+
+    fn is_intact_at(&self, address: Address) -> bool {
+        self.is_reconciled_at(address) && self.history.get(address).is_some()
     }
 
     /// Every range at whose ends the result of [`evaluate_quorum`] can change.

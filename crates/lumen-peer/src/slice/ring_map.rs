@@ -47,6 +47,14 @@ impl<V: Clone + Eq> RingMap<V> {
         })
     }
 
+    /// Iterates clockwise over the parts of `range` without a value.
+    pub fn iter_gaps(&self, range: AddressRange) -> impl Iterator<Item = AddressRange> {
+        range
+            .iter_intervals()
+            .flat_map(|bounds| Vec::from_iter(self.0.gaps(&bounds)))
+            .map(|gap| AddressRange::new(gap.start as Address, gap.end - gap.start))
+    }
+
     /// Applies `update` to the values in `range`.
     pub fn update_range(&mut self, range: AddressRange, update: impl Fn(&mut V)) {
         let entries: Vec<_> = self

@@ -12,6 +12,7 @@ mod mock_holders;
 mod overload;
 mod reads;
 mod recheck;
+mod recovery;
 mod ring_merge;
 mod sync_stream;
 mod transport;
