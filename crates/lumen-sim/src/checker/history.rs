@@ -48,8 +48,12 @@ pub enum Observation {
     /// Every partition ended.
     Healed,
     /// For the first time since the heal, the peer lists a neighbor beyond each former partition.
-    /// Optional: it ends the exception of P3 before the rings' 2 minutes to merge are over.
+    /// Optional: with `RingsChanged`, it ends the exception of P3 before the rings' 2 minutes to
+    /// merge are over.
     Reconnected { peer_id: PeerId },
+    /// The connected components of the online peers after a heal. Two peers are adjacent if either
+    /// lists the other as a neighbor. Optional.
+    RingsChanged { rings: Vec<BTreeSet<PeerId>> },
     /// The clock of `machine` is now true time plus `offset_us`. The default is 0.
     ClockSet {
         machine: MachineName,

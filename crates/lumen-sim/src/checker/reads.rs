@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{ChunkState, RecordId, VerifiedRecord};
+use lumen_core::{ChunkState, PeerId, RecordId, VerifiedRecord};
 
 use super::timeline::{Interval, Partition, PeerTimeline, Save, Timeline};
 use super::{CONVERGENCE_DEADLINE, Observation, Property, ReadOutcome, Report};
@@ -54,6 +54,7 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
                 }
                 let miss = Miss {
                     timeline,
+                    reader_id: *peer_id,
                     reader: timeline.get_peer(peer_id),
                     interval: Interval::new(*started_at, event.time),
                     id,
@@ -62,7 +63,7 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
                 if miss.is_record_destroyed() {
                     continue;
                 }
-                if miss.is_excused() {
+                if miss.is_excused() || miss.is_excused_by_ring() {
                     report.excused_read_count += 1;
                 } else {
                     let message = format!(
@@ -86,6 +87,7 @@ fn is_valid_record(timeline: &Timeline, id: &RecordId, bytes: &[u8]) -> bool {
 /// A `not_found` for an old saved record.
 struct Miss<'a> {
     timeline: &'a Timeline<'a>,
+    reader_id: PeerId,
     reader: &'a PeerTimeline<'a>,
     interval: Interval,
     id: &'a RecordId,
@@ -114,7 +116,7 @@ impl Miss<'_> {
     fn is_excused(&self) -> bool {
         let is_out_of_reach = |peer_id| {
             let peer = self.timeline.get_peer(peer_id);
-            self.is_unaware_of(peer)
+            self.is_unaware_of(peer_id)
                 || !peer.is_online_throughout(self.interval)
                 || peer.has_lost_data_during(Interval::new(self.save.time, self.interval.end))
         };
@@ -126,15 +128,42 @@ impl Miss<'_> {
                 .any(|partition| self.resembles_churn(partition))
     }
 
+    /// After a heal, a peer without a ring can join that of the other side. Its miss is then excused
+    /// only if it would be for every member from that side.
+    fn is_excused_by_ring(&self) -> bool {
+        let interval = Interval::new(
+            self.interval.start.saturating_sub(RECONNECTION_DELAY),
+            self.interval.end.saturating_add(MAX_SAMPLING_DELAY),
+        );
+        (self.timeline.get_rings(self.reader_id, interval)).any(|ring| {
+            let mut misses = (ring.iter())
+                .map(|member_id| Miss {
+                    reader_id: *member_id,
+                    reader: self.timeline.get_peer(member_id),
+                    ..*self
+                })
+                .filter(|miss| self.is_separated_from(miss.reader))
+                .peekable();
+            !self
+                .save
+                .get_peer_ids()
+                .any(|peer_id| ring.contains(peer_id))
+                && misses.peek().is_some()
+                && misses.all(|miss| miss.is_excused())
+        })
+    }
+
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
         self.timeline
             .get_partitions(self.interval)
             .any(|partition| partition.separates(self.reader, peer))
     }
 
-    /// Whether a partition separates the reader from `peer`, or has healed so recently that one of
-    /// them has no neighbor beyond it yet. Until then, the heal cannot be observed.
-    fn is_unaware_of(&self, peer: &PeerTimeline) -> bool {
+    /// Whether a partition separates the reader from the peer, or has healed so recently that they
+    /// have not yet shared a ring, or one has no neighbor beyond it. Until then, the heal cannot be
+    /// observed.
+    fn is_unaware_of(&self, peer_id: &PeerId) -> bool {
+        let peer = self.timeline.get_peer(peer_id);
         let latest_time = self.interval.start.saturating_sub(RECONNECTION_DELAY);
         self.timeline
             .get_partitions(self.interval)
@@ -143,8 +172,11 @@ impl Miss<'_> {
                     (side.reconnection_times.iter())
                         .any(|time| (partition.interval.start..latest_time).contains(time))
                 };
+                let interval = Interval::new(partition.interval.start, latest_time);
+                let has_shared_ring = (self.timeline.get_rings(self.reader_id, interval))
+                    .any(|ring| ring.contains(peer_id));
                 partition.separates(self.reader, peer)
-                    && !(has_reconnected(self.reader) && has_reconnected(peer))
+                    && !(has_shared_ring && has_reconnected(self.reader) && has_reconnected(peer))
             })
     }
 

@@ -178,6 +178,7 @@ pub(super) struct Timeline<'a> {
     pub records: BTreeMap<RecordId, RecordTimeline<'a>>,
     pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
     pub load_ended_at: Option<Timestamp>,
+    rings: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
     /// The peers whose slice ever overlapped each address bucket.
@@ -266,6 +267,16 @@ impl<'a> Timeline<'a> {
             .filter(move |partition| partition.interval.overlaps(interval))
     }
 
+    /// Every sampled ring to which the peer belonged during `interval`.
+    pub fn get_rings(
+        &self,
+        peer_id: PeerId,
+        interval: Interval,
+    ) -> impl Iterator<Item = &BTreeSet<PeerId>> {
+        (self.rings.get_values(interval))
+            .filter_map(move |rings| rings.iter().find(|ring| ring.contains(&peer_id)))
+    }
+
     pub fn is_partitioned_during(&self, interval: Interval) -> bool {
         self.get_partitions(interval).next().is_some()
     }
@@ -324,6 +335,7 @@ impl<'a> Timeline<'a> {
             Observation::Reconnected { peer_id } => {
                 self.get_peer_mut(peer_id).reconnection_times.push(time)
             }
+            Observation::RingsChanged { rings } => self.rings.set_value(time, rings),
             Observation::ClockSet { machine, offset_us } => self
                 .clock_offsets
                 .entry(machine)

@@ -70,23 +70,26 @@ impl ContactGraph {
                 > neighbor_count / 4 + neighbor_count.saturating_sub(STORED_NEIGHBOR_COUNT)
         })
     }
+}
 
-    /// Returns the connected components of `peers`, largest first.
-    fn find_components(&self, mut peers: Vec<SimulatedPeer>) -> Vec<Vec<SimulatedPeer>> {
-        let mut components = Vec::new();
-        while let Some(first_peer) = peers.pop() {
-            let (mut component, mut visited_count) = (vec![first_peer], 0);
-            while let Some(member) = component.get(visited_count).cloned() {
-                component.extend(peers.extract_if(.., |peer| {
-                    self.has_edge(peer, &member) || self.has_edge(&member, peer)
-                }));
-                visited_count += 1;
-            }
-            components.push(component);
+/// Returns the connected components of `peers`, largest first. An edge counts in both directions.
+pub(super) fn find_components(
+    mut peers: Vec<SimulatedPeer>,
+    has_edge: impl Fn(&SimulatedPeer, &SimulatedPeer) -> bool,
+) -> Vec<Vec<SimulatedPeer>> {
+    let mut components = Vec::new();
+    while let Some(first_peer) = peers.pop() {
+        let (mut component, mut visited_count) = (vec![first_peer], 0);
+        while let Some(member) = component.get(visited_count).cloned() {
+            component.extend(peers.extract_if(.., |peer| {
+                has_edge(peer, &member) || has_edge(&member, peer)
+            }));
+            visited_count += 1;
         }
-        components.sort_by_key(|component| std::cmp::Reverse(component.len()));
-        components
+        components.push(component);
     }
+    components.sort_by_key(|component| std::cmp::Reverse(component.len()));
+    components
 }
 
 /// Whether the contacts file of `peer` has an intact copy with the current address of `contact`.
@@ -165,10 +168,9 @@ fn sample_contacts(cluster: &Cluster<'_>) {
 /// Restarts one peer of each group without a surviving address, with a ticket of the largest group.
 pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
     sample_contacts(cluster);
-    let components = cluster
-        .contact_graph
-        .borrow()
-        .find_components(cluster.simulation.get_online_peers());
+    let components = find_components(cluster.simulation.get_online_peers(), |peer, contact| {
+        cluster.contact_graph.borrow().has_edge(peer, contact)
+    });
     for component in components.iter().skip(1) {
         let largest_group = Vec::from_iter(
             components[0]

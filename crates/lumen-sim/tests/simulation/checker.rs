@@ -117,6 +117,15 @@ impl History {
         )
     }
 
+    /// The peers in `indexes` form one ring, and the others a second.
+    fn add_rings(self, seconds: i64, indexes: &[u8]) -> Self {
+        let (first, second) = (0..PEER_COUNT)
+            .map(get_peer_id)
+            .partition(|peer_id| indexes.contains(&peer_id.0[0]));
+        let rings = vec![first, second];
+        self.add_event(seconds, Observation::RingsChanged { rings })
+    }
+
     fn add_inventory(
         self,
         seconds_after_load: i64,
@@ -396,9 +405,52 @@ fn partition_excuses_no_miss_once_the_reader_and_a_replica_have_reconnected() {
         .add_partition(900, 4)
         .add_event(SAVE_SECONDS + 890, Observation::Healed)
         .add_read(900, ReadOutcome::NotFound);
-    let history = add_reconnection(history, 9);
+    let history = add_reconnection(history.add_rings(SAVE_SECONDS + 895, &[]), 9);
     history.assert_violations(&[]);
     add_reconnection(history, 2).assert_violations(&[Property::Integrity]);
+}
+
+#[test]
+fn neighbors_from_the_other_side_end_the_exception_only_in_a_shared_ring() {
+    let mut history = History::new()
+        .add_partition(900, 4)
+        .add_event(SAVE_SECONDS + 890, Observation::Healed)
+        .add_rings(SAVE_SECONDS + 891, &[0, 1, 2, 3, 4])
+        .add_rings(SAVE_SECONDS + 898, &[])
+        .add_read(900, ReadOutcome::NotFound);
+    for peer_id in [2, 9].map(get_peer_id) {
+        history = history.add_event(SAVE_SECONDS + 891, Observation::Reconnected { peer_id });
+    }
+    history.assert_violations(&[]);
+    (history.add_rings(SAVE_SECONDS + 896, &[])).assert_violations(&[Property::Integrity]);
+}
+
+#[test]
+fn reader_that_joined_the_ring_of_the_other_side_is_judged_like_its_members() {
+    let create_history = |other_side: &[u8], ring: &[u8]| {
+        let machines = other_side.iter().map(u8::to_string).collect();
+        History::new()
+            .add_event(900, Observation::Partitioned { machines })
+            .add_event(SAVE_SECONDS + 890, Observation::Healed)
+            .add_rings(SAVE_SECONDS + 891, ring)
+            .add_read(900, ReadOutcome::NotFound)
+    };
+    // Nobody on the other side was online to see the partition begin.
+    let create_stale_history = |ring: &[u8]| {
+        let (peer_id, machine) = (get_peer_id(8), "8".into());
+        create_history(&[8], ring)
+            .add_event(100, Observation::PeerOffline { peer_id })
+            .add_event(950, Observation::PeerOnline { peer_id, machine })
+    };
+    create_stale_history(&[8, 9]).assert_violations(&[]);
+    for ring in [&[8][..], &[9], &[1, 8, 9]] {
+        create_stale_history(ring).assert_violations(&[Property::Integrity]);
+    }
+    create_stale_history(&[8, 9])
+        .add_rings(SAVE_SECONDS + 896, &[])
+        .assert_violations(&[Property::Integrity]);
+    // The other side saw most machines disappear.
+    create_history(&[7, 8], &[7, 8, 9]).assert_violations(&[Property::Integrity]);
 }
 
 #[test]
