@@ -23,6 +23,7 @@ pub use history::{
 pub use inventory::{DiskInspector, Inventory};
 use lumen_core::Timestamp;
 use serde::Serialize;
+pub(crate) use timeline::RING_MERGE_TIME;
 use timeline::Timeline;
 
 /// The time within which peers converge, and the age from which a read may not miss a record.

@@ -11,7 +11,7 @@ use lumen_core::{
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
 
 /// Two rings merge within this time after a heal. Until then, the partition still has effects.
-pub(super) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
+pub(crate) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 
 /// Holders are indexed by the address without this many low bits.
 const ADDRESS_BUCKET_BITS: u32 = 22;

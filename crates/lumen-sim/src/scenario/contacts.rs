@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::SimulatedPeer;
-use crate::checker::Observation;
+use crate::checker::{Observation, RING_MERGE_TIME};
 
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 /// The documented capacity of the contacts file.
@@ -163,6 +163,20 @@ fn sample_contacts(cluster: &Cluster<'_>) {
             .chain(ticket_contacts.iter().filter_map(get_contact));
         seen_at.extend(contacts.map(|contact| (contact, now)));
     }
+}
+
+/// Calls [`reconnect_groups`] whenever churn has removed a peer, which may have been a group's last
+/// contact. A contact that lasts for [`RING_MERGE_TIME`] must have been used. Never returns.
+pub(super) async fn reconnect_groups_after_departures(cluster: &Cluster<'_>) {
+    let deadline = Instant::now() + RING_MERGE_TIME;
+    while Instant::now() < deadline {
+        let peers = cluster.simulation.get_online_peers();
+        sleep(SAMPLING_INTERVAL).await;
+        if !peers.iter().all(SimulatedPeer::is_online) {
+            reconnect_groups(cluster).await;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Restarts one peer of each group without a surviving address, with a ticket of the largest group.

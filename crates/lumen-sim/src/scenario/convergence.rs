@@ -24,7 +24,11 @@ pub(super) async fn run_convergence_phase(cluster: &Cluster<'_>) {
     let partitions = cluster.simulation.network().list_partitions();
     cluster.remove_faults().await;
     contacts::reconnect_groups(cluster).await;
-    inspect_until_converged(cluster, &partitions).await;
+    tokio::select! {
+        biased;
+        () = inspect_until_converged(cluster, &partitions) => {}
+        () = contacts::reconnect_groups_after_departures(cluster) => {}
+    }
 }
 
 /// `partitions` have just healed.
