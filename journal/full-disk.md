@@ -32,3 +32,16 @@ has been full. It uses the store's size plus the free space, which handoff does 
 
 A program that takes every freed block at once can still win the borrowed space. Copy-on-write file systems were not tested, and
 the free space that the store reads ignores per-user disk quotas.
+
+## A lowered quota
+
+A process test lowered the quota of a 12 MB store to 8 MB. It failed once: the status reported under 8 MB while the files had 19.8 MB.
+It usually passed because the state lasted for only an fsync. Reading the code gave three faults:
+
+| Fault | Fix |
+|---|---|
+| `open` kept the reserve of the old quota, about 14 MB, until the first append or the end of the first compaction. | `open` shortens it. |
+| The reserve left room to compact a file of 1/32 of the new quota, but the old file was 50 times that. | It leaves room for the longest file. |
+| `directory_bytes` omitted a compacted file from its `FileRemoved` frame on, before its removal. | The file counts until the removal is durable. |
+
+Two tests on the simulated disk check the sizes after each operation of a compaction. Both failed before the fix.

@@ -48,8 +48,7 @@ impl Store {
     }
 
     /// Copies the live frames of a file that takes no more appends, and removes it from the catalog.
-    pub(crate) fn evacuate_file(&self, file_number: u32) -> io::Result<()> {
-        let file_length = self.catalog.read().files.get_length(file_number);
+    pub(crate) fn evacuate_file(&self, file_number: u32, file_length: u64) -> io::Result<()> {
         let mut frames = Vec::new();
         for item in scan_log_file(&self.log_files, file_number, 0..file_length) {
             // Entries in gaps stay located in the file, so its removal reports them as damaged.

@@ -166,7 +166,9 @@ impl Store {
         if file_number >= state.replay_start {
             self.replace_snapshot(state)?;
         }
-        self.evacuate_file(file_number)?;
+        let length = self.catalog.read().files.get_length(file_number);
+        *self.compacted_file.lock() = Some((file_number, length));
+        self.evacuate_file(file_number, length)?;
         state.obsolete_file_number = Some(file_number);
         self.remove_obsolete_file(state)?;
         Ok(true)
@@ -176,6 +178,7 @@ impl Store {
         if let Some(file_number) = state.obsolete_file_number {
             self.log_files.remove_file(file_number)?;
             state.obsolete_file_number = None;
+            *self.compacted_file.lock() = None;
         }
         Ok(())
     }

@@ -57,7 +57,14 @@ impl Store {
             .iter()
             .map(|(_, file)| file.length + MAX_TRAILER_BYTES)
             .sum();
+        let obsolete_bytes = match *self.compacted_file.lock() {
+            Some((file_number, length)) if catalog.files.get(file_number).is_none() => {
+                length + MAX_TRAILER_BYTES
+            }
+            _ => 0,
+        };
         log_bytes
+            + obsolete_bytes
             + self.snapshot_bytes.load(Ordering::Relaxed)
             + self.other_file_bytes.load(Ordering::Relaxed)
     }

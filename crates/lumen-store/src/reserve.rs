@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use crate::catalog::Catalog;
 use crate::{File, FileSystem, Store, StoreError};
 
 pub(crate) const RESERVE_NAME: &str = "reserve";
@@ -98,15 +99,34 @@ impl Store {
         is_allocated
     }
 
+    /// The unused quota, less the space to compact a log file that a higher quota let grow.
+    fn get_max_reserve_bytes(&self, catalog: &Catalog) -> u64 {
+        let excess_file_bytes =
+            (catalog.files.get_max_length()).saturating_sub(self.options.log_file_bytes);
+        self.get_available_bytes(catalog)
+            .saturating_sub(excess_file_bytes)
+    }
+
+    /// Shortens a reserve that was allocated under a higher quota.
+    pub(crate) fn trim_reserve(&self) -> io::Result<()> {
+        let max_bytes = self.get_max_reserve_bytes(&self.catalog.read());
+        if let Ok(reserve) = self.log_files.file_system.open_file(RESERVE_NAME)
+            && reserve.get_length()? > max_bytes
+        {
+            reserve.set_length(max_bytes)?;
+        }
+        Ok(())
+    }
+
     fn resize_reserve(&self, record_bytes: u64) -> Result<(), StoreError> {
         let log_file_bytes = self.options.log_file_bytes;
         let state_file_bytes = (self.other_file_bytes.load(Ordering::Relaxed))
             .max(MIN_STATE_FILE_BYTES)
             .min(log_file_bytes / 2);
         let catalog = self.catalog.read();
-        // The file occupies only unused quota. Near the quota, free space replaces it.
+        // Near the quota, free space replaces the file.
         let max_bytes = self
-            .get_available_bytes(&catalog)
+            .get_max_reserve_bytes(&catalog)
             .saturating_sub(record_bytes);
         // Tombstones need no space of their own, because they shorten the next snapshot by more.
         let required_bytes = self.get_metadata_growth_bytes(&catalog)

@@ -88,6 +88,8 @@ pub struct Store {
     pub(crate) append_error: Mutex<Option<String>>,
     pub(crate) snapshot_bytes: AtomicU64,
     pub(crate) other_file_bytes: AtomicU64,
+    /// The number and the length of the file under compaction, until it is removed from the disk.
+    pub(crate) compacted_file: Mutex<Option<(u32, u64)>>,
     pub(crate) reserve: ReserveState,
     is_new: bool,
 }
@@ -112,6 +114,7 @@ impl Store {
             catalog: recovery.catalog.into(),
             append_queue: AppendQueue::new(),
             append_error: Mutex::default(),
+            compacted_file: Mutex::default(),
             reserve: ReserveState::default(),
             log_files,
             options,
@@ -119,6 +122,9 @@ impl Store {
         if store.is_new {
             store.lock_writer().rotate_file(&store.catalog)?;
             store.update_reserve(0);
+        } else {
+            // After a failure, the next append or compaction resizes the reserve.
+            let _ = store.trim_reserve();
         }
         Ok(store)
     }

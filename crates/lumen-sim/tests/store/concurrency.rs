@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::support::*;
 
-/// Runs during each file sync. Every open file holds one reference.
+/// Runs before each file sync and removal. Every open file holds one reference.
 type SyncHook = Arc<Mutex<Box<dyn Fn() + Send>>>;
 
 struct Instrumented<T: ?Sized>(Arc<T>, SyncHook);
@@ -35,6 +35,7 @@ impl FileSystem for Instrumented<dyn FileSystem> {
         self.0.rename_file(old_name, new_name)
     }
     fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.1.lock()();
         self.0.remove_file(name)
     }
     fn sync_directory(&self) -> io::Result<()> {
@@ -74,6 +75,25 @@ fn open_instrumented_store(disk: &SimulatedDisk, log_file_bytes: u64) -> (Arc<St
         Arc::new(Store::open(file_system, create_options(log_file_bytes)).unwrap()),
         hook,
     )
+}
+
+#[test]
+fn directory_bytes_include_a_compacted_file_until_its_removal() {
+    let disk = SimulatedDisk::new(0);
+    let (store, hook) = open_instrumented_store(&disk, 100_000);
+    let records = create_records(0..200, 295);
+    store.append_records(&records, Origin::Replica).unwrap();
+    store.delete_records(&collect_ids(&records)).unwrap();
+    let (weak_store, hook_disk) = (Arc::downgrade(&store), disk.clone());
+    *hook.lock() = Box::new(move || {
+        if let Some(file) = hook_disk.read_files().get(FIRST_LOG_NAME) {
+            let statistics = weak_store.upgrade().unwrap().get_statistics();
+            assert!(statistics.directory_bytes >= file.len() as u64);
+        }
+    });
+    store.run_maintenance().unwrap();
+    assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
+    assert!(store.get_statistics().directory_bytes < 10_000);
 }
 
 #[test]

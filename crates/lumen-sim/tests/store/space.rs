@@ -114,6 +114,37 @@ fn store_shrinks_to_a_lowered_quota() {
 }
 
 #[test]
+fn lowered_quota_holds_from_open_through_the_compaction_of_a_large_file() {
+    let disk = SimulatedDisk::new(0);
+    let mut records = create_records(0..1400, 295);
+    let store = Store::open(disk.mount(), StoreOptions::default()).unwrap();
+    store.append_records(&records, Origin::Replica).unwrap();
+    assert!(disk.get_used_bytes() > QUOTA_BYTES);
+
+    let store = Store::open(disk.mount(), create_quota_options(QUOTA_BYTES)).unwrap();
+    assert!(disk.get_used_bytes() <= QUOTA_BYTES);
+    let deleted_ids = collect_ids(&records.split_off(600));
+    store.delete_records(&deleted_ids).unwrap();
+    // A kill preserves the files as they are after `operation_count` operations.
+    for operation_count in 0.. {
+        let disk = disk.clone_image();
+        let store = Store::open(disk.mount(), create_quota_options(QUOTA_BYTES)).unwrap();
+        disk.schedule_crash(operation_count, CrashKind::ProcessKill, || {});
+        let is_finished = (0..3).all(|_| store.run_maintenance().is_ok());
+        disk.cancel_crash();
+        let used_bytes = disk.get_used_bytes();
+        assert!(
+            used_bytes <= QUOTA_BYTES,
+            "{used_bytes} bytes after {operation_count} operations"
+        );
+        if is_finished {
+            assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
+            return assert_holds_exactly(&open_store(&disk, 30_000), &records);
+        }
+    }
+}
+
+#[test]
 fn other_files_count_toward_the_quota() {
     let disk = SimulatedDisk::new(0);
     disk.mount()
