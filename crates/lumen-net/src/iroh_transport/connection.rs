@@ -15,27 +15,35 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use super::endpoint::INITIAL_ROUND_TRIP_TIME;
 use super::receive_window::{WindowBudget, WindowShare};
-use crate::{ByteStream, Connection, NetError, StreamWriter, Traffic};
-
-/// The default priority is 0.
-const LOW_PRIORITY: i32 = -1;
+use super::send_buffer::{BudgetedWriter, SendAccount, SendBudget};
+use crate::{ByteStream, Connection, NetError, Traffic};
 
 pub(super) struct IrohConnection {
     quic: iroh::endpoint::Connection,
     window_share: Mutex<WindowShare>,
+    send_account: SendAccount,
 }
 
 impl IrohConnection {
-    pub fn new(quic: iroh::endpoint::Connection, budget: &WindowBudget) -> Arc<Self> {
-        let window_share = WindowShare::new(budget).into();
-        Arc::new(Self { quic, window_share })
+    pub fn new(
+        quic: iroh::endpoint::Connection,
+        window_budget: &WindowBudget,
+        send_budget: &SendBudget,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            window_share: WindowShare::new(window_budget).into(),
+            send_account: SendAccount::new(send_budget, &quic),
+            quic,
+        })
     }
-}
 
-impl StreamWriter for SendStream {
-    fn lower_priority(&mut self) {
-        // This fails only on a closed stream, which the next write reports.
-        self.set_priority(LOW_PRIORITY).ok();
+    fn box_stream(
+        &self,
+        result: Result<(SendStream, RecvStream), ConnectionError>,
+    ) -> Result<ByteStream, NetError> {
+        let (writer, reader) = result.map_err(|_| NetError::Closed)?;
+        let writer = BudgetedWriter::new(writer, &self.send_account);
+        Ok((Box::new(writer), Box::new(StreamReader(reader))))
     }
 }
 
@@ -59,13 +67,6 @@ impl Drop for StreamReader {
     }
 }
 
-fn box_stream(
-    result: Result<(SendStream, RecvStream), ConnectionError>,
-) -> Result<ByteStream, NetError> {
-    let (writer, reader) = result.map_err(|_| NetError::Closed)?;
-    Ok((Box::new(writer), Box::new(StreamReader(reader))))
-}
-
 #[async_trait]
 impl Connection for IrohConnection {
     fn remote_id(&self) -> PeerId {
@@ -73,11 +74,11 @@ impl Connection for IrohConnection {
     }
 
     async fn open_stream(&self) -> Result<ByteStream, NetError> {
-        box_stream(self.quic.open_bi().await)
+        self.box_stream(self.quic.open_bi().await)
     }
 
     async fn accept_stream(&self) -> Result<ByteStream, NetError> {
-        box_stream(self.quic.accept_bi().await)
+        self.box_stream(self.quic.accept_bi().await)
     }
 
     fn expand_receive_window(&self) {

@@ -9,6 +9,7 @@ mod receive_window;
 mod relay_address;
 mod relay_server;
 mod relay_table;
+mod send_buffer;
 mod supervisor;
 mod tls;
 mod version;
@@ -30,6 +31,7 @@ use self::endpoint::{bind_endpoint, create_direct_dial_config, read_traffic};
 use self::receive_window::WindowBudget;
 pub use self::relay_server::{RelayOptions, RelayServer};
 use self::relay_table::RelayTable;
+use self::send_buffer::SendBudget;
 use self::supervisor::Supervisor;
 use self::version::{ALPN, VersionChecker};
 use crate::{Connection, DatagramSocket, NetError, PeerAddress, Traffic, Transport};
@@ -78,6 +80,7 @@ pub async fn bind_iroh_transport(mut options: IrohOptions) -> Result<Arc<dyn Tra
         datagram_socket: Arc::new(datagram_socket),
         dialed_windows: WindowBudget::default(),
         accepted_windows: WindowBudget::default(),
+        send_budget: SendBudget::default(),
         binding,
         mode,
         relays: relays.clone(),
@@ -152,6 +155,7 @@ struct IrohTransport {
     /// Separate from `accepted_windows`, so that incoming connections cannot slow a catch-up.
     dialed_windows: WindowBudget,
     accepted_windows: WindowBudget,
+    send_budget: SendBudget,
     binding: watch::Receiver<Binding>,
     last_address: parking_lot::Mutex<PeerAddress>,
     mode: watch::Sender<Mode>,
@@ -223,7 +227,11 @@ impl Transport for IrohTransport {
             }
         };
         match endpoint.closed().run_until(dial).await {
-            Some(Ok(connection)) => Ok(IrohConnection::new(connection, &self.dialed_windows)),
+            Some(Ok(connection)) => Ok(IrohConnection::new(
+                connection,
+                &self.dialed_windows,
+                &self.send_budget,
+            )),
             Some(Err(error)) => {
                 if let ConnectError::Connecting { source, .. } = &error {
                     self.version_checker.check_handshake_error(source)?;
@@ -236,7 +244,11 @@ impl Transport for IrohTransport {
 
     async fn accept(&self) -> Option<Arc<dyn Connection>> {
         let connection = self.incoming.lock().await.recv().await?;
-        Some(IrohConnection::new(connection, &self.accepted_windows))
+        Some(IrohConnection::new(
+            connection,
+            &self.accepted_windows,
+            &self.send_budget,
+        ))
     }
 
     fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket> {

@@ -2,11 +2,12 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use lumen_core::SecretKey;
 use lumen_net::{
-    IrohOptions, MAX_FRAME_BYTES, NetError, Network, PeerAddress, RelayOptions, RelayServer,
-    Service, bind_iroh_transport, toggle_datagram_port,
+    Connection, IrohOptions, MAX_FRAME_BYTES, NetError, Network, PeerAddress, RelayOptions,
+    RelayServer, Service, Transport, bind_iroh_transport, toggle_datagram_port,
 };
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -26,6 +27,15 @@ fn create_options(key_byte: u8) -> IrohOptions {
 async fn start_peer(key_byte: u8) -> Arc<Network> {
     let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
     serve_echo(start_network(transport, Default::default()))
+}
+
+/// Dropping the runtime ends its endpoints without a close packet.
+fn create_peer_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()
+        .unwrap()
 }
 
 async fn start_relay(seed_byte: u8) -> RelayServer {
@@ -161,12 +171,7 @@ async fn largest_frame_passes_as_the_first_frame_of_a_connection() {
 async fn killed_peer_is_reachable_over_its_new_connection() {
     let survivor = start_peer(1).await;
     let survivor_address = get_address(&survivor);
-    // Stopping a runtime ends its endpoint without a close packet.
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(1)
-        .enable_all()
-        .build()
-        .unwrap();
+    let runtime = create_peer_runtime();
     let killed = runtime.spawn(start_peer(2)).await.unwrap();
     let stale_address = get_address(&killed);
     request_echo(&survivor, &stale_address).await.unwrap();
@@ -344,6 +349,84 @@ async fn connections_share_a_bound_on_unread_bytes() {
     request_echo(&*start_peer(CLIENT_COUNT + 1).await, &address)
         .await
         .unwrap();
+}
+
+/// Writes parts of `write_bytes` to 32 streams of a connection, until it blocks or closes, and
+/// drops the streams. Returns the number of bytes.
+async fn fill_send_buffer(connection: &dyn Connection, write_bytes: usize) -> usize {
+    let (part, mut byte_count) = (vec![0; write_bytes], 0);
+    for _ in 0..32 {
+        let Ok((mut writer, _)) = connection.open_stream().await else {
+            break;
+        };
+        while let Some(Ok(length)) = writer.write(&part).now_or_never() {
+            byte_count += length;
+        }
+    }
+    byte_count
+}
+
+/// Returns a connection whose remote side has granted a window of 8 MiB and then acknowledges nothing.
+async fn accept_stalled_connection(server: &dyn Transport, key_byte: u8) -> Arc<dyn Connection> {
+    let (address, runtime) = (server.get_local_address(), create_peer_runtime());
+    runtime.spawn(async move {
+        let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        let connection = client.connect(&address).await.unwrap();
+        connection.expand_receive_window();
+        let (mut writer, _reader) = connection.open_stream().await.unwrap();
+        writer.write_all(&[0]).await.unwrap();
+        std::future::pending::<()>().await
+    });
+    let connection = server.accept().await.unwrap();
+    drop(connection.accept_stream().await.unwrap());
+    tokio::task::spawn_blocking(|| drop(runtime)).await.unwrap();
+    connection
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_receivers_share_a_bound_on_unacknowledged_bytes() {
+    // QUIC copies short writes, and keeps a reference to long ones.
+    for write_bytes in [1400, 1 << 16] {
+        let server = bind_iroh_transport(create_options(0)).await.unwrap();
+        let client = bind_iroh_transport(create_options(1)).await.unwrap();
+        let download = client.connect(&server.get_local_address()).await.unwrap();
+        download.expand_receive_window();
+        let upload = server.accept().await.unwrap();
+        let (mut writer, _reader) = upload.open_stream().await.unwrap();
+        let reading = tokio::spawn(async move {
+            let (_writer, mut reader) = download.accept_stream().await.unwrap();
+            tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
+        });
+
+        let mut stalled_connections = Vec::new();
+        for key_byte in 2..26 {
+            let connection = accept_stalled_connection(&*server, key_byte).await;
+            writer.write_all(&[0; 1 << 16]).await.unwrap();
+            let byte_count = fill_send_buffer(&*connection, write_bytes).await;
+            assert!(byte_count >= 8 << 20, "byte_count = {byte_count}");
+            stalled_connections.push((connection, byte_count));
+            stalled_connections
+                .retain(|(connection, _)| connection.accept_stream().now_or_never().is_none());
+            let buffered_bytes: usize = stalled_connections.iter().map(|(_, count)| count).sum();
+            assert!(
+                buffered_bytes <= 128 << 20,
+                "buffered_bytes = {buffered_bytes} with write_bytes = {write_bytes}"
+            );
+        }
+        drop(writer);
+        assert_eq!(reading.await.unwrap().unwrap(), 24 << 16);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledged_bytes_do_not_count_toward_the_bound() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let (address, frame) = (get_address(&server), vec![0; MAX_FRAME_BYTES]);
+    let mut stream = client.open_stream(&address, Service::Sync).await.unwrap();
+    for _ in 0..(132 << 20) / MAX_FRAME_BYTES {
+        stream.sender.send_frame(&frame).await.unwrap();
+        stream.receiver.receive_frame(frame.len()).await.unwrap();
+    }
 }
 
 #[tokio::test]
