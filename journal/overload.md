@@ -56,6 +56,13 @@ and the outcomes. One run each, at an 80 ms round trip:
 A simulation test with such a client leaves 1,030 writes pending 30 s after the overload with design 6, and none with 7.
 No simulation test distinguishes 8 from 7. Writes admitted during the overload still took 18 to 30 s at p50.
 
+## A single batch
+
+Design 8 refused the first batch of 100 records of an otherwise idle author under 400 ms of jitter, in simulation. A retry could not
+succeed while the jitter lasted, because only saves raise the size limit. The size is now ignored for the only request in progress, if
+the delay is below the shedding level and no request was refused amid others in the last 30 s. That last condition is for the client of
+the previous section, whose backlog can arrive as one request. The simulated overload tests still pass; the separate machines were not rerun.
+
 ## Known costs
 
 - The concurrency limit starts at one request and doubles per round trip, so an author that goes from idle to 196 writes/s queues

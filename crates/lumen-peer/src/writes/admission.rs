@@ -36,6 +36,8 @@ const SHEDDING_DURATION: Duration = Duration::from_secs(3);
 const MIN_SHEDDING_QUEUING_SECONDS: f64 = 0.75;
 /// While shedding, a request may have this many records beyond the bucket size.
 const MAX_SHEDDING_RECORD_COUNT: f64 = 4.0;
+/// For this long after a refusal amid other requests, a batch may be the backlog of an overload.
+const BACKLOG_DURATION: Duration = Duration::from_secs(30);
 /// With at most this many waiting requests and no refusal, a paced author may exceed its bucket size
 /// and its concurrency limit by as many. Jitter or a short saturation then delays no write.
 const LOW_DEMAND_COUNT: usize = 3;
@@ -95,6 +97,10 @@ struct State {
     /// The tokens missing from a full bucket, at one per record.
     used_token_count: f64,
     refused_at: Option<Instant>,
+    /// The latest refusal while other requests were in progress.
+    backlog_refused_at: Option<Instant>,
+    /// The requests in any phase.
+    permit_count: usize,
     waiting_count: usize,
     /// The records of the waiting and admitted requests, other than bulk ones.
     record_count: usize,
@@ -166,7 +172,21 @@ impl State {
         self.is_congested()
             && (self.is_shedding()
                 || self.burst_count >= SUSTAINED_BURST_COUNT
-                || self.record_count as f64 >= SUSTAINED_RECORD_COUNT + self.get_bucket_size())
+                || !self.is_isolated_request()
+                    && self.record_count as f64 >= SUSTAINED_RECORD_COUNT + self.get_bucket_size())
+    }
+
+    fn has_concurrent_requests(&self) -> bool {
+        self.permit_count > 1
+    }
+
+    /// Whether one request is all of the demand, and jitter can explain the delay. Its size is then
+    /// no reason to refuse it.
+    fn is_isolated_request(&self) -> bool {
+        !self.has_concurrent_requests()
+            && (self.backlog_refused_at).is_none_or(|time| time.elapsed() >= BACKLOG_DURATION)
+            && self.queuing_seconds.0 < MIN_SHEDDING_QUEUING_SECONDS
+            && !self.has_late_response()
     }
 
     fn is_saving_in_bulk(&self) -> bool {
@@ -182,6 +202,9 @@ impl State {
     fn refuse_request(&mut self) -> WriteError {
         tracing::debug!(state = ?self, "write refused by admission control");
         self.refused_at = Some(Instant::now());
+        if self.has_concurrent_requests() {
+            self.backlog_refused_at = self.refused_at;
+        }
         WriteError::Overloaded
     }
 
@@ -202,6 +225,7 @@ impl State {
         };
         self.is_congested()
             && !self.is_saving_in_bulk()
+            && !self.is_isolated_request()
             && record_count as f64 > max_count + self.get_bucket_size()
     }
 
@@ -256,11 +280,14 @@ impl State {
         (delay <= MAX_TIMELY_DELAY).then_some(time)
     }
 
-    fn is_congested(&self) -> bool {
-        let is_late = |(time, delay): (Instant, _)| {
+    fn has_late_response(&self) -> bool {
+        self.latest_response.is_some_and(|(time, delay)| {
             delay >= MIN_LATE_DELAY && time.elapsed() < MAX_SUSPENSION_DELAY
-        };
-        self.get_paced_rate().is_some() || self.latest_response.is_some_and(is_late)
+        })
+    }
+
+    fn is_congested(&self) -> bool {
+        self.get_paced_rate().is_some() || self.has_late_response()
     }
 }
 
@@ -282,8 +309,16 @@ impl Admission {
         byte_count: usize,
         max_delay: Duration,
     ) -> Result<AdmissionPermit<'a>, WriteError> {
-        let phase = {
+        let mut permit = AdmissionPermit {
+            admission: self,
+            network,
+            phase: Phase::Arrived,
+            record_count,
+            is_saved: false,
+        };
+        permit.phase = {
             let mut state = self.lock_state(network);
+            state.permit_count += 1;
             if state.is_request_too_large(record_count) {
                 return Err(state.refuse_request());
             } else if byte_count >= MIN_BULK_REQUEST_BYTES {
@@ -296,14 +331,7 @@ impl Admission {
                 Phase::Waiting
             }
         };
-        let mut permit = AdmissionPermit {
-            admission: self,
-            network,
-            phase,
-            record_count,
-            is_saved: false,
-        };
-        if phase == Phase::Waiting {
+        if permit.phase == Phase::Waiting {
             let wait = timeout(max_delay.min(MAX_DELAY), self.wait_for_capacity(network));
             let queue_guard = wait.await.ok().flatten();
             let mut state = self.lock_state(network);
@@ -361,6 +389,7 @@ impl Admission {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
+    Arrived,
     Waiting,
     Admitted,
     Bulk,
@@ -379,7 +408,9 @@ pub(super) struct AdmissionPermit<'a> {
 impl Drop for AdmissionPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.admission.lock_state(self.network);
+        state.permit_count -= 1;
         match self.phase {
+            Phase::Arrived => return,
             Phase::Waiting => state.waiting_count -= 1,
             Phase::Admitted => state.request_count -= 1,
             Phase::Bulk => state.bulk_request_count -= 1,

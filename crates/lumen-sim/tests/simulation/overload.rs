@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_peer::writes::{WriteError, WriteStatus};
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, PacketFaults, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::{Instant, sleep};
 
 use crate::writes::{encode_records, write_records};
@@ -113,6 +113,26 @@ fn overload_from_a_batching_client_leaves_no_backlog() {
         );
         let after = offer_load(&simulation, peers, 0..30, NORMAL_RATE).await;
         assert_eq!(after.saved_count, 30 * NORMAL_RATE);
+    });
+}
+
+#[test]
+fn jitter_does_not_refuse_a_client_that_sends_one_batch_at_a_time() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(30).await;
+        offer_load(&simulation, &peers[..1], 0..20, 1).await;
+        simulation.network().set_packet_faults(PacketFaults {
+            jitter: Duration::from_millis(400),
+            ..PacketFaults::default()
+        });
+        offer_load(&simulation, &peers[..1], 0..20, 1).await;
+        for record_count in [100, 100, 100, 2000] {
+            let records = simulation.create_records(record_count, 300);
+            let results = write_records(&peers[0], encode_records(&records)).await;
+            for result in results.unwrap() {
+                assert_eq!(result.status, WriteStatus::Saved);
+            }
+        }
     });
 }
 
