@@ -4,14 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use lumen::client::Client;
-use lumen::cluster::{PeerProcess, PeerSpec, signal_peers};
-use lumen::data_directory::read_pid;
+use lumen::cluster::{ClusterSpec, PeerProcess, PeerSpec};
 use lumen_core::{ChunkState, PeerId, Slice, Timestamp};
 use lumen_peer::PeerStatus;
 use lumen_sim::checker::Observation;
 use lumen_store::OsFileSystem;
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, timeout};
 
 use super::{Machine, TICKET_FILE};
@@ -39,9 +36,7 @@ pub(super) struct ObservedPeer<'a> {
     spec: PeerSpec,
     /// The identity on the disk. A file in the history directory keeps it across a power loss.
     peer_id: Option<PeerId>,
-    /// `None` also while the peer runs in a process that `lumen cluster up` started.
-    child: Option<PeerProcess>,
-    client: Option<Client>,
+    process: Option<PeerProcess>,
     samples: Samples,
 }
 
@@ -65,18 +60,17 @@ impl<'a> ObservedPeer<'a> {
         } else {
             slot_index.into()
         };
-        let mut spec = PeerSpec::new(
-            &arguments.binary,
-            arguments.data_directory.join(format!("peer-{peer_index}")),
-            &format_machine_name(arguments.machine_index),
-        );
-        spec.listen_address = arguments.listen;
-        if arguments.listen.port() != 0 {
-            spec.listen_address
-                .set_port(arguments.listen.port().saturating_add(peer_index as u16));
-        }
-        spec.new_network_replication = Some(arguments.replication);
-        spec.extra_arguments = vec![format!("--clock-offset-ms={}", machine.clock_offset_ms)];
+        let cluster_spec = ClusterSpec {
+            first_port: Some(arguments.listen.port()).filter(|port| *port != 0),
+            extra_arguments: vec![format!("--clock-offset-ms={}", machine.clock_offset_ms)],
+            ..ClusterSpec::new(&arguments.binary, &arguments.data_directory)
+        };
+        let mut spec = PeerSpec {
+            machine_id: format_machine_name(arguments.machine_index),
+            new_network_replication: Some(arguments.replication),
+            ..cluster_spec.build_peer_spec(peer_index as usize)
+        };
+        spec.listen_address.set_ip(arguments.listen.ip());
         let stored_id = std::fs::read_to_string(get_peer_id_path(machine, slot_index));
         let peer_id = stored_id.ok().and_then(|text| text.parse().ok());
         Self {
@@ -84,8 +78,7 @@ impl<'a> ObservedPeer<'a> {
             slot_index,
             spec,
             peer_id,
-            child: None,
-            client: None,
+            process: None,
             samples: Samples::default(),
         }
     }
@@ -98,14 +91,9 @@ impl<'a> ObservedPeer<'a> {
     pub async fn start_process(&mut self) -> anyhow::Result<()> {
         self.spec.ticket = self.choose_ticket().await;
         let started_at = get_true_time();
-        if read_pid(self.directory())?.is_none() {
-            self.child = Some(PeerProcess::start(self.spec.clone()).await?);
-        }
-        let client = self
-            .client
-            .insert(Client::from_data_directory(self.directory())?);
+        self.process = Some(PeerProcess::adopt_or_start(self.spec.clone()).await?);
         if self.spec.ticket.is_none() {
-            let ticket = client.create_ticket().await?;
+            let ticket = self.get_process()?.client().create_ticket().await?;
             std::fs::write(
                 self.machine.arguments.history_directory.join(TICKET_FILE),
                 &ticket,
@@ -143,19 +131,21 @@ impl<'a> ObservedPeer<'a> {
         None
     }
 
-    pub async fn kill_process(&mut self) -> anyhow::Result<()> {
+    pub fn kill_process(&mut self) -> anyhow::Result<()> {
         self.record_offline()?;
-        (self.child, self.client) = (None, None);
-        signal_peers(std::slice::from_ref(&self.spec), Signal::KILL).await
+        if let Some(mut process) = self.process.take() {
+            process.kill();
+        }
+        Ok(())
     }
 
     pub fn suspend_process(&mut self) -> anyhow::Result<()> {
         self.record_offline()?;
-        Ok(kill_process(self.get_pid()?, Signal::STOP)?)
+        self.get_process()?.suspend()
     }
 
     pub async fn resume_process(&mut self) -> anyhow::Result<()> {
-        kill_process(self.get_pid()?, Signal::CONT)?;
+        self.get_process()?.resume()?;
         self.record_online(get_true_time()).await?;
         // The first status can precede the detection of the suspension, so it times nothing.
         self.samples.catch_up_started_at = None;
@@ -220,16 +210,12 @@ impl<'a> ObservedPeer<'a> {
         })
     }
 
-    fn get_pid(&self) -> anyhow::Result<Pid> {
-        read_pid(self.directory())?.context("the peer has exited")
-    }
-
-    fn get_client(&self) -> anyhow::Result<&Client> {
-        self.client.as_ref().context("the peer is not running")
+    fn get_process(&self) -> anyhow::Result<&PeerProcess> {
+        self.process.as_ref().context("the peer is not running")
     }
 
     async fn get_status(&self) -> anyhow::Result<PeerStatus> {
-        let client = self.get_client()?;
+        let client = self.get_process()?.client();
         let request = async { anyhow::Ok(timeout(STATUS_TIMEOUT, client.get_status()).await??) };
         request.await.with_context(|| {
             format!(
@@ -255,7 +241,7 @@ impl<'a> ObservedPeer<'a> {
         self.record_slice(&status)?;
         let machine = self.spec.machine_id.clone();
         self.record_observation(|peer_id| Observation::PeerOnline { peer_id, machine })?;
-        let peer = (status.peer_id, self.get_client()?.clone());
+        let peer = (status.peer_id, self.get_process()?.client().clone());
         self.machine
             .online_peers
             .borrow_mut()
@@ -333,7 +319,7 @@ impl<'a> ObservedPeer<'a> {
         {
             return Ok(());
         }
-        let pid = self.get_pid()?.as_raw_pid() as u32;
+        let pid = self.get_process()?.pid().context("the peer has exited")?;
         let (cpu_seconds, anonymous_mib) =
             (read_cpu_seconds(pid)?, read_anonymous_mib(pid)? as f32);
         let sample = (Instant::now(), cpu_seconds, status.bytes_sent);

@@ -47,7 +47,7 @@ pub(super) async fn run_slot(
         );
         eprintln!("{message}");
         machine.record_observation(Observation::PeerFailed { message })?;
-        slot.peer.kill_process().await?;
+        slot.peer.kill_process()?;
         slot.peer.inspect_disk().await?;
     }
     Ok(slot.peer)
@@ -131,30 +131,30 @@ impl Slot<'_> {
                 return peer.resume_process().await;
             }
             Fault::Restart => {
-                peer.kill_process().await?;
+                peer.kill_process()?;
                 peer.inspect_disk().await?;
                 sleep_until(end).await;
             }
             Fault::Replacement => {
-                peer.kill_process().await?;
+                peer.kill_process()?;
                 peer.destroy_disk()?;
             }
             Fault::OldDisk => {
-                peer.kill_process().await?;
+                peer.kill_process()?;
                 let image = DiskImage::read_from(peer.directory())?;
                 peer.start_process().await?;
                 peer.observe_until(end).await?;
-                peer.kill_process().await?;
+                peer.kill_process()?;
                 peer.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
                 image.restore_directory(peer.directory())?;
             }
             Fault::ErasedStore => {
-                peer.kill_process().await?;
+                peer.kill_process()?;
                 peer.record_observation(|peer_id| Observation::DiskLost { peer_id })?;
                 erase_store(peer.directory())?;
             }
             Fault::FlippedBytes => {
-                peer.kill_process().await?;
+                peer.kill_process()?;
                 peer.record_observation(|peer_id| Observation::DiskDamaged { peer_id })?;
                 flip_bytes(peer.directory(), &mut self.rng)?;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::RecordId;
+use lumen_core::{Record, RecordId};
 use lumen_net::{ByteStream, Connection, MAX_FRAME_BYTES, NetworkSecret, Service, Transport};
 use lumen_sim::{Simulation, run_simulation};
 use rand::RngExt;
@@ -85,17 +85,19 @@ async fn read_response((_writer, mut reader): ByteStream) -> Vec<u8> {
     response
 }
 
+/// Checks that a client with the network secret can read `record`.
+async fn connect_member_and_read(simulation: &Simulation, record: &Record) -> RawClient {
+    let member = RawClient::connect(simulation, get_secret(simulation)).await;
+    let response = member.request_record(record.id()).await;
+    assert!(response.ends_with(record.bytes()));
+    member
+}
+
 #[test]
 fn peer_without_the_ticket_receives_no_byte() {
     run_simulation(1, async |simulation| {
         let records = start_honest_peers(&simulation).await;
-        let member = RawClient::connect(&simulation, get_secret(&simulation)).await;
-        assert!(
-            member
-                .request_record(records[0].id())
-                .await
-                .ends_with(records[0].bytes())
-        );
+        let member = connect_member_and_read(&simulation, &records[0]).await;
         for (secret, replayed_proof) in [
             (None, None),
             (Some(NetworkSecret([0; 32])), None),
@@ -176,13 +178,7 @@ fn check_flood(connection_count: usize, stream_count: usize) {
         };
         let check_peers = async {
             sleep(Duration::from_secs(1 + group_count as u64)).await;
-            let member = RawClient::connect(&simulation, get_secret(&simulation)).await;
-            assert!(
-                member
-                    .request_record(records[0].id())
-                    .await
-                    .ends_with(records[0].bytes())
-            );
+            let _member = connect_member_and_read(&simulation, &records[0]).await;
             check_honest_peers(&simulation, records).await;
         };
         tokio::select! {

@@ -13,8 +13,9 @@ use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::poll_until;
+use super::{MIN_POLL_INTERVAL, poll_until};
 use crate::client::{Client, ClientError};
+use crate::data_directory::read_pid;
 
 /// How long a process may take to serve its API, or to exit after SIGTERM.
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -125,6 +126,8 @@ pub struct PeerProcess {
     /// The settings of the next start.
     pub spec: PeerSpec,
     child: Option<Child>,
+    /// Whether the running process was started by another, so that only its PID file names it.
+    is_adopted: bool,
     client: Client,
 }
 
@@ -135,10 +138,25 @@ impl PeerProcess {
         let mut process = Self {
             spec,
             child: None,
+            is_adopted: false,
             client,
         };
         process.restart().await?;
         Ok(process)
+    }
+
+    /// Returns a handle to the peer that serves its API in the data directory, or else starts one.
+    /// Dropping the handle leaves an adopted process running, and its exit status is unknown.
+    pub async fn adopt_or_start(spec: PeerSpec) -> anyhow::Result<Self> {
+        if read_pid(&spec.data_directory)?.is_none() {
+            return Self::start(spec).await;
+        }
+        Ok(Self {
+            client: Client::from_data_directory(&spec.data_directory)?,
+            spec,
+            child: None,
+            is_adopted: true,
+        })
     }
 
     /// Kills the process if it runs, starts it again and waits until it serves its API.
@@ -177,12 +195,20 @@ impl PeerProcess {
 
     /// The process ID; `None` once this handle has seen the process end.
     pub fn pid(&self) -> Option<u32> {
-        self.child.as_ref().map(Child::id)
+        self.find_pid().map(|pid| pid.as_raw_pid() as u32)
+    }
+
+    /// The PID cannot have been reused: the child is not yet reaped, or the PID file is locked.
+    fn find_pid(&self) -> Option<Pid> {
+        if self.is_adopted {
+            return read_pid(&self.spec.data_directory).ok()?;
+        }
+        self.child.as_ref().map(Pid::from_child)
     }
 
     /// Whether the process was started and this handle has not seen it end.
     pub fn is_running(&self) -> bool {
-        self.child.is_some()
+        self.find_pid().is_some()
     }
 
     /// Sends SIGKILL and waits for the exit. Does nothing if the process has ended.
@@ -191,6 +217,10 @@ impl PeerProcess {
             let _ = child.kill();
             let _ = child.wait();
         }
+        while self.send_signal(Signal::KILL).is_ok() {
+            std::thread::sleep(MIN_POLL_INTERVAL);
+        }
+        self.is_adopted = false;
     }
 
     /// Sends SIGTERM and waits for the exit.
@@ -227,7 +257,7 @@ impl PeerProcess {
         let status = self
             .child
             .as_mut()
-            .context("the peer is not running")?
+            .context("the peer is not a running child process")?
             .try_wait()?;
         if status.is_some() {
             self.child = None;
@@ -263,15 +293,17 @@ impl PeerProcess {
             .await
     }
 
-    /// Sends `signal`. The PID cannot have been reused, because the child is not yet reaped.
+    /// Sends `signal` to the running process.
     pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
-        let child = self.child.as_ref().context("the peer is not running")?;
-        Ok(kill_process(Pid::from_child(child), signal)?)
+        let pid = self.find_pid().context("the peer is not running")?;
+        Ok(kill_process(pid, signal)?)
     }
 }
 
 impl Drop for PeerProcess {
     fn drop(&mut self) {
-        self.kill();
+        if !self.is_adopted {
+            self.kill();
+        }
     }
 }
