@@ -29,6 +29,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const SEARCHES_PER_REBIND: u32 = 3;
 /// If a ring exists, this many searches must fail before a gap in it counts as empty.
 const SEARCHES_BEFORE_CLAIM: u32 = 2;
+/// How long a peer that never joined waits for a member before it claims the whole ring. No member
+/// would know the addresses of that ring, so its writes would be out of their reach.
+const FIRST_JOIN_TIMEOUT_SECONDS: i64 = 300;
 
 pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
     let mut changes = membership.watch_neighborhood();
@@ -167,8 +170,10 @@ async fn search_range(
         .filter(|entry| entry.signed.verify_record().is_ok())
         .collect();
     let may_claim = if gap == AddressRange::FULL {
-        // A ring of peers that never joined would save writes at addresses that no member knows.
-        !membership.update_state(|state| state.contacts.is_first_join_pending())
+        membership.update_state(|state| {
+            !state.contacts.is_first_join_pending()
+                || state.get_uptime_seconds() >= FIRST_JOIN_TIMEOUT_SECONDS
+        })
     } else {
         failure_count + 1 >= SEARCHES_BEFORE_CLAIM
     };
