@@ -57,6 +57,13 @@ pub(super) async fn scan_local_records(
             &node.slice.get_slice(),
             first_address,
         )?);
+        for range in node.slice.get_ranges_without_history(AddressRange::FULL) {
+            if range.contains(first_address) {
+                return None;
+            } else if range.start() > first_address {
+                request.last_id = request.last_id.min(get_last_id(range.start() - 1));
+            }
+        }
         if node.slice.is_handoff_pending(get_inclusive_range(
             first_address,
             request.last_id.address(),

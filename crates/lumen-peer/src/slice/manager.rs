@@ -280,19 +280,7 @@ impl SliceManager {
         kind: &RoundKind,
         outcome: &RoundOutcome,
     ) -> Option<Instant> {
-        let started_at = self
-            .membership
-            .get_network_time()
-            .saturating_sub(version.time.elapsed());
-        if outcome.time_bound < started_at.saturating_sub(MAX_TIME_BOUND_LAG)
-            && self.membership.get_neighborhood().neighbors.len() >= MIN_NEIGHBORS_FOR_NETWORK_TIME
-        {
-            tracing::debug!(
-                ?peer_id,
-                "a slow clock excluded past timestamps, so the round does not count"
-            );
-            return None;
-        }
+        let reconciled_at = self.get_reconciliation_time(version, outcome)?;
         let level = match kind {
             RoundKind::Handoff(_) => MergeLevel::Uploaded,
             RoundKind::Gossip | RoundKind::Full => MergeLevel::Reconciled,
@@ -309,9 +297,6 @@ impl SliceManager {
             .iter()
             .copied()
             .filter(|chunk| chunk.state == ChunkState::Complete);
-        // A round with a lagging bound proves only as much as one that started at that bound.
-        let lag = started_at.saturating_duration_since(outcome.time_bound);
-        let reconciled_at = version.time - lag.min(MAX_TIME_BOUND_LAG);
         let ranges_without_history = collect_ranges_without_history(outcome);
         let mut state = self.lock_state();
         for chunk in complete_chunks {
@@ -321,6 +306,26 @@ impl SliceManager {
             }
         }
         Some(reconciled_at)
+    }
+
+    /// The time up to which a round that started after `version` compared all timestamps. `None` if
+    /// a slow clock excluded so many that the round does not count.
+    pub(super) fn get_reconciliation_time(
+        &self,
+        version: SliceVersion,
+        outcome: &RoundOutcome,
+    ) -> Option<Instant> {
+        let started_at =
+            (self.membership.get_network_time()).saturating_sub(version.time.elapsed());
+        let lag = started_at.saturating_duration_since(outcome.time_bound);
+        if lag > MAX_TIME_BOUND_LAG
+            && self.membership.get_neighborhood().neighbors.len() >= MIN_NEIGHBORS_FOR_NETWORK_TIME
+        {
+            let peer_id = outcome.report.peer_id;
+            tracing::debug!(?peer_id, ?lag, "a slow clock excluded past timestamps");
+            return None;
+        }
+        Some(version.time - lag.min(MAX_TIME_BOUND_LAG))
     }
 
     /// `Some` if `address` has been complete since `version`, was reconciled in the last 5 minutes

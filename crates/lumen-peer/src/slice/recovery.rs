@@ -24,6 +24,8 @@ const MAJORITY_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a chunk is `partial`, summed over restarts, before it becomes complete without a quorum.
 const LOSS_TIMEOUT: Duration = Duration::from_hours(24);
 const MAX_CONCURRENT_HOLDERS: usize = 16;
+/// A saved write has 3 replicas, which may be `partial` and thus in no holder set.
+const MAX_UNRECONCILED_HOLDER_COUNT: usize = 2;
 /// How long a round counts: beyond [`MAJORITY_TIMEOUT`], but within the 10 minutes after which a
 /// complete holder must have a saved record.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(240);
@@ -126,6 +128,7 @@ async fn recover_ranges(
     previous_attempt_at: Instant,
 ) {
     let (version, ranges) = (evidence.version, &evidence.ranges);
+    node.membership.wait_for_network_time().await;
     let attempts: Vec<_> = neighborhood
         .neighbors
         .iter()
@@ -142,6 +145,8 @@ async fn recover_ranges(
     reports.insert(node.identity.peer_key.peer_id(), own_report);
     add_former_holders(node, &mut reports).await;
 
+    let unreconciled_ranges =
+        list_unreconciled_ranges(&node.membership.get_neighborhood(), &reports);
     let mut state = node.slice.lock_state();
     let mut promotions = Vec::new();
     for (chunk, entered_at) in state.chunks.list_incomplete_chunks() {
@@ -163,7 +168,8 @@ async fn recover_ranges(
             reports
                 .values()
                 .flat_map(StoreReport::iter_ranges)
-                .chain(timed_ranges),
+                .chain(timed_ranges)
+                .chain(unreconciled_ranges.iter().copied()),
         );
         for range in parts
             .into_iter()
@@ -172,7 +178,14 @@ async fn recover_ranges(
             let earlier_seconds = partial_seconds.get(range.start()).unwrap_or(&0);
             let total_seconds = earlier_seconds.saturating_add(added_duration.as_secs() as u32);
             state.persisted.partial_seconds.insert(range, total_seconds);
-            let new_state = match evaluate_quorum(&reports, range.start()) {
+            let unreconciled = unreconciled_ranges
+                .iter()
+                .filter(|other| other.overlaps(range));
+            let quorum = match unreconciled.count() {
+                ..=MAX_UNRECONCILED_HOLDER_COUNT => evaluate_quorum(&reports, range.start()),
+                _ => Quorum::None,
+            };
+            let new_state = match quorum {
                 Quorum::All => ChunkState::Complete,
                 Quorum::Majority if partial_duration >= MAJORITY_TIMEOUT => ChunkState::Complete,
                 _ if partial_duration >= MAJORITY_TIMEOUT
@@ -202,6 +215,25 @@ async fn recover_ranges(
     }
     drop(state);
     node.slice.promote_chunks(promotions, version, version.time);
+}
+
+/// For each neighbor, the parts of its slice that no round has covered.
+fn list_unreconciled_ranges(
+    neighborhood: &Neighborhood,
+    reports: &BTreeMap<PeerId, StoreReport>,
+) -> Vec<AddressRange> {
+    let list_ranges = |peer: &Arc<PeerRecord>| {
+        let report = reports.get(&peer.peer_id()).into_iter();
+        subtract_ranges(
+            peer.slice.range().split_at_zero().collect(),
+            report.flat_map(|report| &report.reconciled_ranges).copied(),
+        )
+    };
+    neighborhood
+        .neighbors
+        .iter()
+        .flat_map(list_ranges)
+        .collect()
 }
 
 async fn collect_reports(
@@ -248,10 +280,12 @@ async fn reconcile_with_holder(
     peer: &PeerRecord,
     ranges: &[AddressRange],
 ) -> Option<(PeerId, StoreReport)> {
+    let version = node.slice.get_version();
     let mut reconciled_ranges = Vec::new();
     for &range in ranges {
         if range.overlaps(peer.slice.range()) {
             let outcome = run_round(node, peer, range, RoundKind::Full).await.ok()?;
+            node.slice.get_reconciliation_time(version, &outcome)?;
             reconciled_ranges.extend(outcome.remote_chunks.iter().map(|chunk| chunk.range));
         }
     }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use lumen_core::{ChunkState, RecordId};
+use lumen_core::{AddressRange, ChunkState, RecordId};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::ReadError;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
+use crate::reads::{UNFILTERED_QUERY, list_all_pages};
 
 const ABSENT_ID: RecordId = RecordId([7; 32]);
 
@@ -21,23 +22,42 @@ async fn add_peer_with_ticket(simulation: &Simulation, inviter: &SimulatedPeer) 
 }
 
 async fn assert_complete_and_unavailable(peers: &[SimulatedPeer], id: RecordId) {
+    let (_, uncovered_ranges) = list_all_pages(&peers[0], UNFILTERED_QUERY).await;
+    assert_eq!(uncovered_ranges, [AddressRange::FULL]);
     for peer in peers.iter().map(SimulatedPeer::peer) {
         assert_eq!(peer.get_status().state, ChunkState::Complete);
         assert_eq!(peer.read_record(id).await, Err(ReadError::Unavailable));
     }
 }
 
+/// Adds peers that join the ring of `founder`, which cannot read any record for them.
+async fn add_incomplete_peers(
+    simulation: &Simulation,
+    founder: &SimulatedPeer,
+    peer_count: usize,
+) -> Vec<SimulatedPeer> {
+    founder.process().set_disk_latency(Duration::from_hours(1));
+    let mut peers = Vec::new();
+    for _ in 0..peer_count {
+        peers.push(add_peer_with_ticket(simulation, founder).await);
+    }
+    sleep(Duration::from_secs(5)).await;
+    peers
+}
+
 #[test]
-fn peers_that_never_joined_form_no_ring() {
+fn peers_that_never_joined_wait_five_minutes_before_they_form_a_ring() {
     run_simulation(1, async |simulation| {
         let mut peers = simulation.add_peers(1).await;
         (simulation.network()).partition_machines([peers[0].machine()], Direction::Both);
         for index in 0..4 {
             peers.push(add_peer_with_ticket(&simulation, &peers[index]).await);
         }
-        sleep(Duration::from_secs(120)).await;
-        for peer in &peers[1..] {
-            assert!(peer.peer().get_status().slice.is_empty());
+        for (seconds, has_slice) in [(290, false), (120, true)] {
+            sleep(Duration::from_secs(seconds)).await;
+            for peer in &peers[1..] {
+                assert_eq!(peer.peer().get_status().slice.is_empty(), !has_slice);
+            }
         }
         simulation.network().heal_partitions();
         assert!(simulation.wait_until_complete().await < Duration::from_secs(120));
@@ -50,13 +70,7 @@ fn range_without_its_history_confirms_no_absence_until_a_holder_returns() {
         let founder = simulation.add_peers(1).await.remove(0);
         let records = simulation.create_records(1000, 100);
         append_records(std::slice::from_ref(&founder), &records);
-        // The other peers join the ring, but the founder cannot read any record for them.
-        founder.process().set_disk_latency(Duration::from_hours(1));
-        let mut peers = Vec::new();
-        for _ in 0..2 {
-            peers.push(add_peer_with_ticket(&simulation, &founder).await);
-        }
-        sleep(Duration::from_secs(5)).await;
+        let peers = add_incomplete_peers(&simulation, &founder, 2).await;
         (simulation.network()).partition_machines([founder.machine()], Direction::Both);
         sleep(Duration::from_hours(25)).await;
         assert_complete_and_unavailable(&peers, records[0].id()).await;
@@ -83,5 +97,57 @@ fn range_without_its_history_confirms_no_absence_until_a_holder_returns() {
             let result = peer.peer().read_record(ABSENT_ID).await;
             assert_eq!(result, Err(ReadError::NotFound));
         }
+    });
+}
+
+#[test]
+fn sole_recorded_holder_waits_for_three_partial_holders() {
+    run_simulation(1, async |simulation| {
+        let founder = simulation.add_peers(1).await.remove(0);
+        append_records(
+            std::slice::from_ref(&founder),
+            &simulation.create_records(100, 100),
+        );
+        let peers = add_incomplete_peers(&simulation, &founder, 3).await;
+        founder.kill();
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(20, 100);
+        append_records(&peers, &records);
+        let ticket = peers[0].peer().create_ticket();
+        founder.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+
+        let peer = founder.start().await;
+        // Every round of the founder fails.
+        founder.disk().fail_syncs(0, u64::MAX);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(peer.get_status().state, ChunkState::Partial);
+        founder.disk().fail_syncs(0, 0);
+        simulation.wait_until_complete().await;
+        assert_eq!(founder.count_missing_records(&records), 0);
+    });
+}
+
+/// With two machines, each peer's network time is its own clock.
+#[test]
+fn rounds_that_a_slow_clock_limits_complete_no_recovery() {
+    run_simulation(1, async |simulation| {
+        let mut peers = Vec::new();
+        for machine in [0, 1, 1, 1] {
+            peers.push(simulation.add_peer(machine).await);
+        }
+        sleep(Duration::from_secs(60)).await;
+        simulation.get_clock(1).set_offset_us(-3_600_000_000);
+        let records = simulation.create_records(20, 100);
+        append_records(&peers[1..], &records);
+        peers.iter().for_each(SimulatedPeer::kill);
+        for peer in &peers {
+            peer.start().await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(peers[0].peer().get_status().state < ChunkState::Complete);
+        simulation.get_clock(1).set_offset_us(0);
+        sleep(Duration::from_secs(1)).await;
+        simulation.wait_until_complete().await;
+        assert_eq!(peers[0].count_missing_records(&records), 0);
     });
 }
