@@ -32,7 +32,12 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
             timeline.get_peer(peer_id),
         );
         let timestamp = *timeline.records[&id].verification.as_ref().ok()?;
-        let bounds = get_admission_bounds(timeline, author, Interval::from_instant(*started_at));
+        // A clock that is set back before the verdict can make P4 require the refusal.
+        let decided_at = match outcome {
+            WriteOutcome::Refused(_) => event.time,
+            _ => *started_at,
+        };
+        let bounds = get_admission_bounds(timeline, author, Interval::new(*started_at, decided_at));
         (timestamp <= bounds.start).then_some(AdmissibleWrite {
             id,
             author,

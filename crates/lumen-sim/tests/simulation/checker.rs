@@ -327,6 +327,25 @@ fn admission_limit_is_exact_without_clock_offsets() {
 }
 
 #[test]
+fn clock_step_excuses_a_refusal_only_if_it_precedes_the_response() {
+    let create_history = |step_seconds| {
+        let write = Observation::Write {
+            peer_id: get_peer_id(0),
+            started_at: Timestamp(SAVE_SECONDS * 1_000_000),
+            record: create_record(SAVE_SECONDS + 299).bytes().to_vec(),
+            outcome: WriteOutcome::Refused("future_timestamp".into()),
+        };
+        let (machine, offset_us) = ("0".into(), -240_000_000);
+        History::new()
+            .add_event(SAVE_SECONDS + 2, write)
+            .add_event(step_seconds, Observation::ClockSet { machine, offset_us })
+    };
+    create_history(SAVE_SECONDS + 1).assert_violations(&[]);
+    create_history(SAVE_SECONDS + 3)
+        .assert_violations(&[Property::Admission, Property::Availability]);
+}
+
+#[test]
 fn peer_that_is_syncing_or_without_a_slice_at_the_deadline_fails() {
     for range in [AddressRange::FULL, AddressRange::EMPTY] {
         History::new()
