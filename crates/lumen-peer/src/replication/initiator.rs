@@ -70,14 +70,7 @@ impl Initiator<'_> {
             .await?;
         self.monitor.stop_waiting();
         let acceptance = response?;
-        let session = Session::new(
-            self.node,
-            Role::Initiator,
-            &request,
-            vec![self.range],
-            Some(round),
-            self.monitor,
-        );
+        let session = self.create_session(&request, Some(round));
         session.handle_message(acceptance.message).await?;
         let create_outcome = |round: &Round| RoundOutcome {
             report: self.create_report(&TrafficMeter::default(), 1),
@@ -196,6 +189,19 @@ impl Initiator<'_> {
         }
     }
 
+    /// `round` is `None` in a handoff, in which this side accepts no records.
+    fn create_session(&self, request: &Request, round: Option<Round>) -> Arc<Session> {
+        let accepted_ranges = Vec::from_iter(round.is_some().then_some(self.range));
+        Session::new(
+            self.node,
+            Role::Initiator,
+            request,
+            accepted_ranges,
+            round,
+            self.monitor,
+        )
+    }
+
     async fn send_request(
         &self,
         stream: &mut Stream,
@@ -220,14 +226,7 @@ impl Initiator<'_> {
         let (round, message) = self.initiate_round(is_fallback).await;
         let (request, acceptance) = self.send_request(stream, is_fallback, message).await?;
         *round_trips += 1;
-        let session = Session::new(
-            self.node,
-            Role::Initiator,
-            &request,
-            vec![self.range],
-            Some(round),
-            self.monitor,
-        );
+        let session = self.create_session(&request, Some(round));
         let mut step = session.handle_message(acceptance.message).await?;
         let (is_agreed, covered_ranges, time_bound) = session
             .with_round(|round| {
@@ -274,14 +273,7 @@ impl Initiator<'_> {
         let (request, acceptance) = self.send_request(stream, false, Bytes::new()).await?;
         let accepted_chunks = clip_chunks(&acceptance.chunks, &[self.range]);
         let ranges = merge_ranges(accepted_chunks.iter().map(|chunk| chunk.range));
-        let session = Session::new(
-            self.node,
-            Role::Initiator,
-            &request,
-            Vec::new(),
-            None,
-            self.monitor,
-        );
+        let session = self.create_session(&request, None);
         let end = session
             .exchange_frames(stream, &mut *iter_ranges(snapshot, &ranges), None)
             .await?;
