@@ -11,6 +11,7 @@ use std::ops::Range;
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
 use self::accumulator::{Accumulator, Fingerprints};
+use self::leaf::EstimatedPosition;
 pub(crate) use self::leaf::Leaf;
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
 use self::node::{Content, Insertion, Node, to_sort_key};
@@ -85,38 +86,39 @@ impl RegionIndex {
 
     /// Looks up one entry.
     pub fn get(&self, id: &IdPrefix) -> Option<IndexEntry> {
-        // A linear search, unlike a binary one, lets the CPU prefetch the uncached leaf.
-        self.find_leaf(id)?
-            .iter()
-            .find(|entry| entry.id == *id)
-            .copied()
+        self.estimate_position(id)?.find_entry(id)
     }
 
     /// Gives the result of [`get`](Self::get) for each ID, with overlapping cache misses.
     pub fn get_batch(&self, ids: &[IdPrefix]) -> Vec<Option<IndexEntry>> {
         let mut entries = Vec::with_capacity(ids.len());
         for chunk in ids.chunks(PREFETCHED_LEAF_COUNT) {
-            let leaves: [_; PREFETCHED_LEAF_COUNT] =
-                std::array::from_fn(|index| self.find_leaf(chunk.get(index)?));
-            leaves
-                .into_iter()
-                .flatten()
-                .for_each(Leaf::prefetch_entries);
-            entries.extend(chunk.iter().zip(leaves).map(|(id, leaf)| {
-                let index =
-                    leaf?.binary_search_by_key(&to_sort_key(id), |entry| to_sort_key(&entry.id));
-                Some(leaf?[index.ok()?])
-            }));
+            let positions: [_; PREFETCHED_LEAF_COUNT] =
+                std::array::from_fn(|index| self.estimate_position(chunk.get(index)?));
+            for position in positions.iter().flatten() {
+                position.prefetch_entries();
+            }
+            let searches = chunk.iter().zip(positions);
+            entries.extend(searches.map(|(id, position)| position?.find_entry(id)));
         }
         entries
     }
 
-    fn find_leaf(&self, id: &IdPrefix) -> Option<&Leaf> {
+    fn estimate_position(&self, id: &IdPrefix) -> Option<EstimatedPosition<'_>> {
         let mut node = self.root.as_ref()?;
+        let mut next_id = None;
         loop {
             match &node.content {
-                Content::Branch(branch) => node = &branch.children[branch.find_child(id)],
-                Content::Leaf(leaf) => return Some(leaf),
+                Content::Branch(branch) => {
+                    let index = branch.find_child(id);
+                    let next_child = branch.children.get(index + 1);
+                    next_id = next_child.map(|child| &child.first_id).or(next_id);
+                    node = &branch.children[index];
+                }
+                Content::Leaf(leaf) => {
+                    let end_id = next_id.unwrap_or_else(|| &leaf[leaf.len() - 1].id);
+                    return Some(EstimatedPosition::new(leaf, &node.first_id..end_id, id));
+                }
             }
         }
     }

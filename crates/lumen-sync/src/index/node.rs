@@ -95,12 +95,24 @@ impl Node {
     /// right siblings that were split off.
     pub fn insert_entries(
         &mut self,
-        entries: &[IndexEntry],
+        mut entries: &[IndexEntry],
         added: &mut Fingerprints,
         insertion: &mut Insertion,
     ) -> Vec<Self> {
         match &mut self.content {
             Content::Leaf(existing) => {
+                while let [entry, remaining @ ..] = entries
+                    && existing.try_insert_entry(entry)
+                {
+                    insertion.unhashed_entries.push(*entry);
+                    self.first_id = existing[0].id;
+                    self.entry_count += 1;
+                    self.latest_timestamp = self.latest_timestamp.max(entry.timestamp);
+                    entries = remaining;
+                }
+                if entries.is_empty() {
+                    return Vec::new();
+                }
                 let buffer = insertion.merge_entries(existing, entries);
                 if buffer.len() <= MAX_LEAF_ENTRIES {
                     existing.replace_entries(buffer);
