@@ -93,6 +93,10 @@ pub enum ControlEntry {
 }
 
 impl LogEntry {
+    pub(crate) fn is_replica(&self) -> bool {
+        matches!(self, Self::Record { origin, .. } if *origin == Origin::Replica)
+    }
+
     /// Returns the record if this entry is one and its hash matches the stored ID.
     pub fn into_record(self) -> Option<Record> {
         let Self::Record { id, bytes, .. } = self else {

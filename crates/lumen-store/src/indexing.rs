@@ -1,37 +1,49 @@
-//! Indexes the replicas of one commit while the next commit writes and syncs.
+//! Lets each append index its own replicas while the next commit writes and syncs.
 //!
-//! Such replicas are durable and staged in the catalog. No append returns before they are indexed,
-//! a later append finds them as duplicates, and every other user of the writer indexes them first.
+//! No append returns or unlocks its IDs before its replicas are indexed, and every other user of
+//! the writer waits for them.
 
-use parking_lot::{MutexGuard, RwLockWriteGuard};
+use lumen_sync::IndexEntry;
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLockWriteGuard};
 
 use crate::Store;
+use crate::catalog::sort_entries;
 use crate::writer::LogWriter;
 
-/// The next commit reads the catalog twice before it writes, and waits for this many records each time.
+/// A commit locks the catalog three times, and waits for up to this many records each time.
 const MAX_RECORDS_PER_LOCK: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Indexer {
+    /// Lets one indexing thread at a time wait for the catalog, so that others queue behind only one.
+    mutex: Mutex<()>,
+    batch_indexed: Condvar,
+}
 
 impl Store {
     /// Locks the writer, with every durable record indexed.
     pub(crate) fn lock_writer(&self) -> MutexGuard<'_, LogWriter> {
         let writer = self.writer.lock();
-        self.finish_indexing();
+        let mut guard = self.indexer.mutex.lock();
+        while self.catalog.read().unindexed_replica_count > 0 {
+            self.indexer.batch_indexed.wait(&mut guard);
+        }
         writer
     }
 
-    /// Blocks until the records that are staged now are indexed.
-    pub(crate) fn finish_indexing(&self) {
-        let catalog = self.catalog.read();
-        let target_count = catalog.applied_id_count + catalog.staged_count() as u64;
-        drop(catalog);
-        let mut indexer = None;
-        while self.catalog.read().applied_id_count < target_count {
-            indexer.get_or_insert_with(|| self.indexer.lock());
+    /// Indexes replicas that [`LogWriter::commit_appends`] left unindexed.
+    pub(crate) fn index_replicas(&self, mut entries: Vec<IndexEntry>) {
+        if entries.is_empty() {
+            return;
+        }
+        sort_entries(&mut entries);
+        let _guard = self.indexer.mutex.lock();
+        for chunk in entries.chunks(MAX_RECORDS_PER_LOCK) {
             let mut catalog = self.catalog.write();
-            if catalog.applied_id_count < target_count {
-                catalog.index_staged_suffix(MAX_RECORDS_PER_LOCK);
-            }
+            catalog.index_records(chunk);
+            catalog.unindexed_replica_count -= chunk.len();
             RwLockWriteGuard::unlock_fair(catalog);
         }
+        self.indexer.batch_indexed.notify_all();
     }
 }

@@ -13,6 +13,7 @@ mod error;
 mod file_system;
 mod frame;
 mod group_commit;
+mod id_locks;
 mod id_map;
 mod indexing;
 mod location;

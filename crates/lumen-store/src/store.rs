@@ -9,6 +9,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
+use crate::id_locks::IdLocks;
+use crate::indexing::Indexer;
 use crate::location::Location;
 use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
@@ -75,14 +77,15 @@ pub struct StoreStatistics {
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `maintenance`, `writer`, `indexer`, `catalog`. Only the first two are held during I/O.
+// Lock order: `id_locks` or `maintenance`, `writer`, `indexer`, `catalog`. The last two are never
+// held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
     pub(crate) log_files: LogFiles,
     pub(crate) maintenance: Mutex<MaintenanceState>,
     pub(crate) writer: Mutex<LogWriter>,
-    /// Lets one indexing thread at a time wait for `catalog`, so that readers queue behind only one.
-    pub(crate) indexer: Mutex<()>,
+    pub(crate) id_locks: IdLocks,
+    pub(crate) indexer: Indexer,
     pub(crate) catalog: RwLock<Catalog>,
     pub(crate) append_queue: AppendQueue,
     pub(crate) append_error: Mutex<Option<String>>,
@@ -110,7 +113,8 @@ impl Store {
             maintenance: MaintenanceState::new(recovery.replay_start).into(),
             writer: LogWriter::new(file_system, options.log_file_bytes, recovery.active_file)?
                 .into(),
-            indexer: Mutex::default(),
+            id_locks: IdLocks::default(),
+            indexer: Indexer::default(),
             catalog: recovery.catalog.into(),
             append_queue: AppendQueue::new(),
             append_error: Mutex::default(),

@@ -9,7 +9,7 @@ use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_files::format_log_name;
-use crate::{File, FileSystem, Origin};
+use crate::{File, FileSystem};
 
 /// A batch is written in parts of about this size.
 pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -109,12 +109,8 @@ impl ActiveFile {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Indexing {
-    Immediate,
-    /// Left to [`Store::finish_indexing`](crate::Store::finish_indexing).
-    Deferred,
-}
+/// The file numbers and frames of durable replicas that are not indexed yet.
+pub(crate) type UnindexedReplicas = Vec<(u32, Frame)>;
 
 pub(crate) struct LogWriter {
     file_system: Arc<dyn FileSystem>,
@@ -161,32 +157,19 @@ impl LogWriter {
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         self.finish_failed_commit(catalog)?;
-        self.write_entries(entries, Indexing::Immediate, catalog)
+        self.write_entries(entries, None, catalog)
     }
 
-    /// Like `commit_entries`, for `entries` without duplicates. If all are replicas, they may remain
-    /// staged in the catalog.
+    /// Like `commit_entries`, but adds the replicas, which the index must lack, to `unindexed` in
+    /// order. The caller must index them, also after an error.
     pub fn commit_appends(
         &mut self,
         entries: Vec<LogEntry>,
+        unindexed: &mut UnindexedReplicas,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         self.finish_failed_commit(catalog)?;
-        let is_replica = |entry: &LogEntry| {
-            matches!(
-                entry,
-                LogEntry::Record {
-                    origin: Origin::Replica,
-                    ..
-                }
-            )
-        };
-        let indexing = if entries.iter().all(is_replica) {
-            Indexing::Deferred
-        } else {
-            Indexing::Immediate
-        };
-        self.write_entries(entries, indexing, catalog)
+        self.write_entries(entries, Some(unindexed), catalog)
     }
 
     /// Like `commit_entries`, but the records leave the index even if writing `tombstones` fails,
@@ -197,7 +180,7 @@ impl LogWriter {
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         self.finish_failed_commit(catalog)?;
-        self.write_entries(tombstones.clone(), Indexing::Immediate, catalog)
+        self.write_entries(tombstones.clone(), None, catalog)
             .inspect_err(|_| {
                 for entry in &tombstones {
                     if let LogEntry::Control(ControlEntry::Tombstones {
@@ -215,11 +198,7 @@ impl LogWriter {
     /// Makes the durable log agree with the catalog after a failed commit, if there was one.
     pub fn finish_failed_commit(&mut self, catalog: &RwLock<Catalog>) -> io::Result<()> {
         self.finish_truncation()?;
-        self.write_entries(
-            self.deferred_tombstones.clone(),
-            Indexing::Immediate,
-            catalog,
-        )?;
+        self.write_entries(self.deferred_tombstones.clone(), None, catalog)?;
         self.deferred_tombstones.clear();
         Ok(())
     }
@@ -227,12 +206,14 @@ impl LogWriter {
     fn write_entries(
         &mut self,
         entries: Vec<LogEntry>,
-        indexing: Indexing,
+        mut unindexed: Option<&mut UnindexedReplicas>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
-            if let Err(error) = self.commit_to_one_file(&mut entries, indexing, catalog) {
+            if let Err(error) =
+                self.commit_to_one_file(&mut entries, unindexed.as_deref_mut(), catalog)
+            {
                 self.needs_truncation = true;
                 // If this fails too, the next commit repeats it.
                 let _ = self.finish_truncation();
@@ -252,7 +233,7 @@ impl LogWriter {
     fn commit_to_one_file(
         &mut self,
         entries: &mut impl Iterator<Item = LogEntry>,
-        indexing: Indexing,
+        unindexed: Option<&mut UnindexedReplicas>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         let active_file = match self.active_file.take() {
@@ -268,7 +249,7 @@ impl LogWriter {
             }
         };
         let active_file = self.active_file.insert(active_file);
-        let (frames, length) = active_file.write_batch(entries, self.log_file_bytes)?;
+        let (mut frames, length) = active_file.write_batch(entries, self.log_file_bytes)?;
         if active_file.length == 0 {
             self.file_system
                 .sync_directory()
@@ -278,19 +259,19 @@ impl LogWriter {
         active_file.trailer = ControlEntry::Commit;
         active_file.write_trailer();
 
-        let mut catalog = catalog.write();
-        while catalog.staged_count() > 0 {
-            catalog.index_staged_suffix(MAX_FRAMES_PER_LOCK);
-            RwLockWriteGuard::bump(&mut catalog);
-        }
-        catalog.files.set_length(active_file.file_number, length);
-        if indexing == Indexing::Deferred {
-            for frame in &frames {
-                catalog.apply_frame(active_file.file_number, frame);
+        let (mut replica_count, mut replica_bytes) = (0, 0);
+        if let Some(unindexed) = unindexed {
+            unindexed.reserve(frames.len());
+            for frame in frames.extract_if(.., |frame| frame.entry.is_replica()) {
+                replica_count += 1;
+                replica_bytes += frame.length;
+                unindexed.push((active_file.file_number, frame));
             }
-            catalog.sort_staged_records();
-            return Ok(());
         }
+        let mut catalog = catalog.write();
+        catalog.files.set_length(active_file.file_number, length);
+        catalog.unindexed_replica_count += replica_count;
+        catalog.applied_bytes += replica_bytes;
         for chunk in frames.chunks(MAX_FRAMES_PER_LOCK) {
             for frame in chunk {
                 catalog.apply_frame(active_file.file_number, frame);

@@ -2,14 +2,14 @@
 
 use std::io;
 
-use foldhash::{HashMap, HashMapExt};
 use lumen_core::{IdPrefix, Timestamp, VerifiedRecord};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, create_index_entry};
 use crate::frame::{ControlEntry, LogEntry, MAX_IDS_PER_FRAME};
 use crate::group_commit::GroupCommit;
 use crate::location::Location;
 use crate::quota::get_record_cost;
+use crate::writer::UnindexedReplicas;
 use crate::{Origin, Replica, Store, StoreError};
 
 /// An append of at least this many replicas is part of a bulk transfer.
@@ -19,7 +19,17 @@ const MAX_REPLICA_LIST_BYTES: usize = 48 << 10;
 
 /// For each entry of a request, whether it is a new record.
 type AppendResult = Result<Vec<bool>, StoreError>;
-pub(crate) type AppendQueue = GroupCommit<Vec<LogEntry>, AppendResult>;
+pub(crate) type AppendQueue = GroupCommit<Vec<RequestEntry>, (AppendResult, UnindexedReplicas)>;
+
+/// An entry of an append, with what its thread found out before it queued for the writer.
+pub(crate) enum RequestEntry {
+    /// A record that is neither indexed nor has a receipt.
+    Absent { entry: LogEntry, cost_bytes: u64 },
+    /// A record that occurs earlier in the same request.
+    Repeated,
+    /// Any other entry. A deletion can remove such a record until the writer is locked.
+    Unresolved(LogEntry),
+}
 
 impl Store {
     /// Blocks until every record, duplicates included, is durable and indexed; concurrent calls
@@ -30,12 +40,23 @@ impl Store {
         records: &[VerifiedRecord],
         origin: Origin,
     ) -> Result<Vec<bool>, StoreError> {
-        let entries = records.iter().map(|record| LogEntry::Record {
-            id: record.id().prefix(),
-            origin,
-            bytes: record.bytes().clone(),
+        let ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
+        let (id_guard, first_flags) = self.id_locks.lock_ids(&ids);
+        let absent_flags = self.catalog.read().find_absent_ids(&ids);
+        let entries = records.iter().enumerate().map(|(index, record)| {
+            let (id, bytes) = (ids[index], record.bytes().clone());
+            let entry = LogEntry::Record { id, origin, bytes };
+            match (first_flags[index], absent_flags[index]) {
+                (false, _) => RequestEntry::Repeated,
+                (true, false) => RequestEntry::Unresolved(entry),
+                (true, true) => RequestEntry::Absent {
+                    entry,
+                    cost_bytes: get_record_cost(record.bytes(), origin),
+                },
+            }
         });
         let result = self.append_entries(entries.collect());
+        drop(id_guard);
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}
             result => *self.append_error.lock() = result.as_ref().err().map(StoreError::to_string),
@@ -80,7 +101,14 @@ impl Store {
                 })
             }));
         }
-        self.retry_with_reserve(|| self.append_entries(entries.clone()).map(drop))
+        let create_request = || {
+            entries
+                .iter()
+                .cloned()
+                .map(RequestEntry::Unresolved)
+                .collect()
+        };
+        self.retry_with_reserve(|| self.append_entries(create_request()).map(drop))
     }
 
     /// Blocks. Durably deletes replicas, never own records. Returns the number deleted. The quota
@@ -125,27 +153,30 @@ impl Store {
         Ok(replicas.len())
     }
 
-    fn append_entries(&self, entries: Vec<LogEntry>) -> AppendResult {
-        let result = self
+    fn append_entries(&self, entries: Vec<RequestEntry>) -> AppendResult {
+        let (result, replicas) = self
             .append_queue
             .submit_request(entries, |requests| self.commit_group(requests));
-        self.finish_indexing();
+        let create_entry = |(file_number, frame)| create_index_entry(file_number, &frame);
+        self.index_replicas(replicas.into_iter().filter_map(create_entry).collect());
         result
     }
 
-    fn commit_group(&self, requests: Vec<Vec<LogEntry>>) -> Vec<AppendResult> {
+    fn commit_group(
+        &self,
+        requests: Vec<Vec<RequestEntry>>,
+    ) -> Vec<(AppendResult, UnindexedReplicas)> {
         let mut writer = self.writer.lock();
-        let record_bytes = requests.iter().flatten().map(|entry| match entry {
-            LogEntry::Record { bytes, .. } => bytes.len() as u64,
-            LogEntry::Control(_) => 0,
-        });
-        let record_bytes = record_bytes.sum();
+        let record_bytes = requests
+            .iter()
+            .flatten()
+            .map(RequestEntry::get_record_bytes)
+            .sum();
         let has_reserve = record_bytes > 0 && self.update_reserve(record_bytes);
         let catalog = self.catalog.read();
-        let entry_count = requests.iter().map(Vec::len).sum();
         let mut group = Group {
-            entries: Vec::with_capacity(entry_count),
-            origins: HashMap::with_capacity(entry_count),
+            entries: Vec::with_capacity(requests.iter().map(Vec::len).sum()),
+            replica_counts: Vec::new(),
             available_bytes: if has_reserve {
                 self.get_available_bytes(&catalog)
             } else {
@@ -157,73 +188,83 @@ impl Store {
             .map(|request| group.add_request(request, &catalog))
             .collect();
         drop(catalog);
-        if let Err(error) = writer.commit_appends(group.entries, &self.catalog) {
+        let mut replicas = Vec::new();
+        if let Err(error) = writer.commit_appends(group.entries, &mut replicas, &self.catalog) {
             results.fill_with(|| Err(io::Error::new(error.kind(), error.to_string()).into()));
             if let StoreError::Full = error.into() {
                 self.measure_disk_capacity();
             }
         }
-        results
+        let mut replicas = replicas.into_iter();
+        let take_replicas = |count| replicas.by_ref().take(count).collect();
+        let replicas_by_request = group.replica_counts.into_iter().map(take_replicas);
+        results.into_iter().zip(replicas_by_request).collect()
     }
 }
 
-/// The entries of the requests that share one fsync.
+impl RequestEntry {
+    fn get_record_bytes(&self) -> u64 {
+        match self {
+            Self::Absent {
+                entry: LogEntry::Record { bytes, .. },
+                ..
+            }
+            | Self::Unresolved(LogEntry::Record { bytes, .. }) => bytes.len() as u64,
+            _ => 0,
+        }
+    }
+}
+
+/// The entries of the requests that share one fsync. Their record IDs are distinct.
 struct Group {
     entries: Vec<LogEntry>,
-    /// The records in `entries`.
-    origins: HashMap<IdPrefix, Origin>,
+    /// For each request, the number of its replicas in `entries`.
+    replica_counts: Vec<usize>,
     available_bytes: u64,
 }
 
 impl Group {
     /// Adds the entries of `request` other than duplicate records, or none if they exceed the quota.
-    fn add_request(&mut self, request: Vec<LogEntry>, catalog: &Catalog) -> AppendResult {
+    fn add_request(&mut self, request: Vec<RequestEntry>, catalog: &Catalog) -> AppendResult {
         let first_index = self.entries.len();
-        let mut cost_bytes = 0;
+        let mut request_cost_bytes = 0;
         let mut new_flags = vec![false; request.len()];
-        let ids: Vec<_> = request
-            .iter()
-            .filter_map(|entry| match entry {
-                LogEntry::Record { id, .. } => Some(*id),
-                LogEntry::Control(_) => None,
-            })
-            .collect();
-        let mut locations = catalog.get_locations(&ids);
-        for (mut entry, is_new) in request.into_iter().zip(&mut new_flags) {
-            if let LogEntry::Record { id, origin, bytes } = &mut entry {
-                if catalog.receipts.get(id).is_some() {
-                    *origin = Origin::Own;
+        for (entry, is_new) in request.into_iter().zip(&mut new_flags) {
+            let entry = match entry {
+                RequestEntry::Repeated => continue,
+                RequestEntry::Absent { entry, cost_bytes } => {
+                    *is_new = true;
+                    request_cost_bytes += cost_bytes;
+                    entry
                 }
-                let durable_origin = locations
-                    .next()
-                    .flatten()
-                    .map(Location::origin)
-                    .or_else(|| catalog.is_staged_replica(id).then_some(Origin::Replica));
-                let stored_origin = self.origins.get(id).copied().or(durable_origin);
-                if stored_origin == Some(Origin::Own) || stored_origin == Some(*origin) {
-                    continue;
+                RequestEntry::Unresolved(LogEntry::Record {
+                    id,
+                    mut origin,
+                    bytes,
+                }) => {
+                    if catalog.receipts.get(&id).is_some() {
+                        origin = Origin::Own;
+                    }
+                    let stored_origin = catalog.get_location(&id).map(Location::origin);
+                    if stored_origin == Some(Origin::Own) || stored_origin == Some(origin) {
+                        continue;
+                    }
+                    *is_new = stored_origin.is_none();
+                    request_cost_bytes += get_record_cost(&bytes, origin);
+                    LogEntry::Record { id, origin, bytes }
                 }
-                *is_new = stored_origin.is_none();
-                cost_bytes += get_record_cost(bytes, *origin);
-                self.origins.insert(*id, *origin);
-            }
+                RequestEntry::Unresolved(control) => control,
+            };
             self.entries.push(entry);
         }
-        if cost_bytes > self.available_bytes {
-            self.truncate_entries(first_index);
-            return Err(StoreError::Full);
+        let remaining_bytes = self.available_bytes.checked_sub(request_cost_bytes);
+        if remaining_bytes.is_none() {
+            self.entries.truncate(first_index);
         }
-        self.available_bytes -= cost_bytes;
+        let added_entries = self.entries[first_index..].iter();
+        self.replica_counts
+            .push(added_entries.filter(|entry| entry.is_replica()).count());
+        self.available_bytes = remaining_bytes.ok_or(StoreError::Full)?;
         Ok(new_flags)
-    }
-
-    fn truncate_entries(&mut self, entry_count: usize) {
-        self.entries.truncate(entry_count);
-        self.origins.clear();
-        for entry in &self.entries {
-            if let LogEntry::Record { id, origin, .. } = entry {
-                self.origins.insert(*id, *origin);
-            }
-        }
     }
 }

@@ -60,9 +60,27 @@ pub(crate) struct Catalog {
     pub applied_id_count: u64,
     /// The frame bytes applied by this process.
     pub applied_bytes: u64,
-    /// Durable records that are not indexed yet. While the catalog is unlocked, they are sorted,
-    /// distinct replicas that the index lacks.
+    /// The durable replicas that their appends have yet to index.
+    pub unindexed_replica_count: usize,
+    /// Applied records that are not indexed yet. Empty while the catalog is unlocked.
     staged_entries: Vec<IndexEntry>,
+}
+
+/// `None` unless `frame` holds a record.
+pub(crate) fn create_index_entry(file_number: u32, frame: &Frame) -> Option<IndexEntry> {
+    let LogEntry::Record { id, origin, bytes } = &frame.entry else {
+        return None;
+    };
+    Some(IndexEntry {
+        id: *id,
+        timestamp: read_record_timestamp(bytes),
+        location: Location::new(file_number, frame.offset, bytes.len() as u64, *origin).0,
+    })
+}
+
+/// Sorts by ID, and the entries of one ID in log order.
+pub(crate) fn sort_entries(entries: &mut [IndexEntry]) {
+    entries.sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
 }
 
 impl Catalog {
@@ -73,6 +91,14 @@ impl Catalog {
     pub fn get_locations(&self, ids: &[IdPrefix]) -> impl Iterator<Item = Option<Location>> {
         let entries = self.index.get_batch(ids).into_iter();
         entries.map(|entry| entry.as_ref().map(Location::from_entry))
+    }
+
+    /// Whether each of `ids` is neither indexed nor has a receipt.
+    pub fn find_absent_ids(&self, ids: &[IdPrefix]) -> Vec<bool> {
+        let entries = ids.iter().zip(self.index.get_batch(ids));
+        entries
+            .map(|(id, entry)| entry.is_none() && self.receipts.get(id).is_none())
+            .collect()
     }
 
     pub fn is_own_record(&self, id: &IdPrefix) -> bool {
@@ -88,13 +114,9 @@ impl Catalog {
         self.applied_bytes += frame.length;
         let control = match &frame.entry {
             LogEntry::Control(control) => control,
-            LogEntry::Record { id, origin, bytes } => {
-                self.staged_entries.push(IndexEntry {
-                    id: *id,
-                    timestamp: read_record_timestamp(bytes),
-                    location: Location::new(file_number, frame.offset, bytes.len() as u64, *origin)
-                        .0,
-                });
+            LogEntry::Record { .. } => {
+                self.staged_entries
+                    .extend(create_index_entry(file_number, frame));
                 if self.staged_entries.len() == MAX_STAGED_ENTRY_COUNT {
                     self.index_staged_records();
                 }
@@ -137,35 +159,15 @@ impl Catalog {
 
     /// Inserts the records of the preceding [`Catalog::apply_frame`] calls as one batch.
     pub fn index_staged_records(&mut self) {
-        self.sort_staged_records();
-        self.index_staged_suffix(usize::MAX);
+        let mut entries = std::mem::take(&mut self.staged_entries);
+        sort_entries(&mut entries);
+        self.index_records(&entries);
     }
 
-    pub fn sort_staged_records(&mut self) {
-        self.staged_entries
-            .sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
-    }
-
-    pub fn staged_count(&self) -> usize {
-        self.staged_entries.len()
-    }
-
-    pub fn is_staged_replica(&self, id: &IdPrefix) -> bool {
-        self.staged_entries
-            .binary_search_by_key(&u128::from_be_bytes(id.0), |entry| {
-                u128::from_be_bytes(entry.id.0)
-            })
-            .is_ok()
-    }
-
-    /// Inserts the last `max_count` of the sorted staged records.
-    pub fn index_staged_suffix(&mut self, max_count: usize) {
-        let entries = match self.staged_count().saturating_sub(max_count) {
-            0 => std::mem::take(&mut self.staged_entries),
-            start => self.staged_entries.split_off(start),
-        };
+    /// Inserts durable records, which must be in the order of [`sort_entries`].
+    pub fn index_records(&mut self, entries: &[IndexEntry]) {
         self.applied_id_count += entries.len() as u64;
-        let mut replaced = self.index.insert_batch(&entries).into_iter().peekable();
+        let mut replaced = self.index.insert_batch(entries).into_iter().peekable();
         for same_id in entries.chunk_by(|left, right| left.id == right.id) {
             let replaced_entry = replaced.next_if(|entry| entry.id == same_id[0].id);
             let mut previous = replaced_entry.as_ref().map(Location::from_entry);
