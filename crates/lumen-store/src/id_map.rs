@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use lumen_core::IdPrefix;
 
+use crate::sharded_index::to_sort_key;
+
 /// The IDs of own records are uniform, so a million of them give about 250 entries per bucket.
 const BUCKET_BITS: u32 = 12;
 
@@ -30,9 +32,7 @@ fn get_bucket_key(id: &IdPrefix) -> u32 {
 }
 
 fn search_bucket<V>(bucket: &[(IdPrefix, V)], id: &IdPrefix) -> Result<usize, usize> {
-    bucket.binary_search_by_key(&u128::from_be_bytes(id.0), |(key, _)| {
-        u128::from_be_bytes(key.0)
-    })
+    bucket.binary_search_by_key(&to_sort_key(id), |(key, _)| to_sort_key(key))
 }
 
 impl<V: Copy> IdMap<V> {

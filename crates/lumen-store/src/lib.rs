@@ -27,6 +27,7 @@ mod recovery;
 mod reserve;
 mod scanner;
 mod scrub;
+mod sharded_index;
 mod snapshot;
 mod state_files;
 mod store;

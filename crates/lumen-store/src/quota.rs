@@ -72,7 +72,7 @@ impl Store {
     /// The space that the next two snapshots and the receipts of the outbox can add.
     pub(crate) fn get_metadata_growth_bytes(&self, catalog: &Catalog) -> u64 {
         let entry_count = (catalog.index.len()
-            + catalog.unindexed_replica_count
+            + *self.backlog.replica_count.lock()
             + catalog.outbox.len()
             + catalog.receipts.len()) as u64;
         let next_snapshot_bytes = entry_count * SNAPSHOT_ENTRY_BYTES;

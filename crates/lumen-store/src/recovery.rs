@@ -49,6 +49,7 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
     catalog.index_staged_records();
     let ids = catalog
         .index
+        .get_snapshot()
         .iter_range(AddressRange::FULL)
         .map(|entry| entry.id)
         .collect();

@@ -5,6 +5,7 @@
 //! never parses unchecked bytes.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use lumen_core::{IdPrefix, Timestamp};
 use lumen_sync::RegionIndex;
@@ -61,7 +62,10 @@ pub(crate) fn write_snapshot(file_system: &dyn FileSystem, catalog: Catalog) -> 
                 .as_flattened(),
             )?;
         }
-        catalog.index.write_to(&mut writer)?;
+        let index = catalog.index.get_snapshot();
+        // The shards would retain the parts that `write_to` releases.
+        drop(catalog);
+        index.write_to(&mut writer)?;
         writer.write_block()?;
         Ok(writer.offset)
     })
@@ -106,7 +110,7 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<(Catalog
     )?;
     catalog.receipts =
         IdMap::from_sorted((0..metadata.receipt_count).map(|_| read_receipt(&mut reader)))?;
-    catalog.index = RegionIndex::read_from(&mut reader)?;
+    catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());
     Ok((catalog, file_length))
 }
 

@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
 use crate::id_locks::IdLocks;
-use crate::indexing::Indexer;
+use crate::indexing::IndexingBacklog;
 use crate::location::Location;
 use crate::log_files::LogFiles;
 use crate::maintenance::MaintenanceState;
 use crate::quota::measure_other_files;
 use crate::recovery::recover_store;
 use crate::reserve::ReserveState;
+use crate::sharded_index::ShardedIndex;
 use crate::writer::LogWriter;
 use crate::writes::AppendQueue;
 use crate::{FileSystem, StoreError, StoreOptions};
@@ -77,7 +78,7 @@ pub struct StoreStatistics {
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `id_locks` or `maintenance`, `writer`, `indexer`, `catalog`. The last two are never
+// Lock order: `id_locks` or `maintenance`, `writer`, `catalog`, `index`. The last two are never
 // held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
@@ -85,8 +86,10 @@ pub struct Store {
     pub(crate) maintenance: Mutex<MaintenanceState>,
     pub(crate) writer: Mutex<LogWriter>,
     pub(crate) id_locks: IdLocks,
-    pub(crate) indexer: Indexer,
     pub(crate) catalog: RwLock<Catalog>,
+    /// The catalog's index, which can be read without the catalog's lock.
+    pub(crate) index: Arc<ShardedIndex>,
+    pub(crate) backlog: IndexingBacklog,
     pub(crate) append_queue: AppendQueue,
     pub(crate) append_error: Mutex<Option<String>>,
     pub(crate) snapshot_bytes: AtomicU64,
@@ -114,7 +117,8 @@ impl Store {
             writer: LogWriter::new(file_system, options.log_file_bytes, recovery.active_file)?
                 .into(),
             id_locks: IdLocks::default(),
-            indexer: Indexer::default(),
+            index: recovery.catalog.index.clone(),
+            backlog: IndexingBacklog::default(),
             catalog: recovery.catalog.into(),
             append_queue: AppendQueue::new(),
             append_error: Mutex::default(),
@@ -140,12 +144,12 @@ impl Store {
 
     /// A snapshot of the index, which holds only durable records.
     pub fn get_index(&self) -> RegionIndex {
-        self.catalog.read().index.clone()
+        self.index.get_snapshot()
     }
 
     /// Whether the record is durable and indexed.
     pub fn contains_record(&self, id: &IdPrefix) -> bool {
-        self.catalog.read().index.get(id).is_some()
+        self.index.get(id).is_some()
     }
 
     /// The origin of an entry of this store's index.

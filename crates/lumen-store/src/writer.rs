@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use lumen_sync::IndexEntry;
 use parking_lot::{RwLock, RwLockWriteGuard};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, create_index_entry};
 use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
 use crate::log_files::format_log_name;
@@ -80,16 +81,17 @@ impl ActiveFile {
     }
 
     /// Writes and syncs at least one of `entries`, and more until the file has `max_length` bytes.
-    /// Returns the frames and their end offset.
+    /// Passes each frame to `handle_frame` while its bytes are cached. Returns the end offset.
     fn write_batch(
         &mut self,
         entries: &mut impl Iterator<Item = LogEntry>,
         max_length: u64,
-    ) -> io::Result<(Vec<Frame>, u64)> {
-        let mut frames = Vec::with_capacity(entries.size_hint().0 + 1);
+        mut handle_frame: impl FnMut(Frame),
+    ) -> io::Result<u64> {
         let mut buffer = Vec::new();
         let mut end_offset = self.length;
-        for entry in std::iter::once(LogEntry::Control(self.trailer.clone())).chain(entries) {
+        let trailer = LogEntry::Control(self.trailer.clone());
+        for (index, entry) in std::iter::once(trailer).chain(entries).enumerate() {
             if buffer.len() >= WRITE_BUFFER_BYTES {
                 self.file
                     .write_all_at(&buffer, end_offset - buffer.len() as u64)?;
@@ -97,20 +99,17 @@ impl ActiveFile {
             }
             let frame = encode_frame(entry, self.file_number, end_offset, &mut buffer);
             end_offset += frame.length;
-            frames.push(frame);
-            if end_offset >= max_length && frames.len() > 1 {
+            handle_frame(frame);
+            if end_offset >= max_length && index > 0 {
                 break;
             }
         }
         self.file
             .write_all_at(&buffer, end_offset - buffer.len() as u64)?;
         self.sync_data()?;
-        Ok((frames, end_offset))
+        Ok(end_offset)
     }
 }
-
-/// The file numbers and frames of durable replicas that are not indexed yet.
-pub(crate) type UnindexedReplicas = Vec<(u32, Frame)>;
 
 pub(crate) struct LogWriter {
     file_system: Arc<dyn FileSystem>,
@@ -165,7 +164,7 @@ impl LogWriter {
     pub fn commit_appends(
         &mut self,
         entries: Vec<LogEntry>,
-        unindexed: &mut UnindexedReplicas,
+        unindexed: &mut Vec<IndexEntry>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         self.finish_failed_commit(catalog)?;
@@ -206,7 +205,7 @@ impl LogWriter {
     fn write_entries(
         &mut self,
         entries: Vec<LogEntry>,
-        mut unindexed: Option<&mut UnindexedReplicas>,
+        mut unindexed: Option<&mut Vec<IndexEntry>>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         let mut entries = entries.into_iter();
@@ -233,7 +232,7 @@ impl LogWriter {
     fn commit_to_one_file(
         &mut self,
         entries: &mut impl Iterator<Item = LogEntry>,
-        unindexed: Option<&mut UnindexedReplicas>,
+        unindexed: Option<&mut Vec<IndexEntry>>,
         catalog: &RwLock<Catalog>,
     ) -> io::Result<()> {
         let active_file = match self.active_file.take() {
@@ -249,7 +248,15 @@ impl LogWriter {
             }
         };
         let active_file = self.active_file.insert(active_file);
-        let (mut frames, length) = active_file.write_batch(entries, self.log_file_bytes)?;
+        let file_number = active_file.file_number;
+        let (mut frames, mut replicas) = (Vec::new(), Vec::new());
+        let length = active_file.write_batch(entries, self.log_file_bytes, |frame| {
+            if unindexed.is_some() && frame.entry.is_replica() {
+                replicas.extend(create_index_entry(file_number, &frame));
+            } else {
+                frames.push(frame);
+            }
+        })?;
         if active_file.length == 0 {
             self.file_system
                 .sync_directory()
@@ -259,22 +266,17 @@ impl LogWriter {
         active_file.trailer = ControlEntry::Commit;
         active_file.write_trailer();
 
-        let (mut replica_count, mut replica_bytes) = (0, 0);
-        if let Some(unindexed) = unindexed {
-            unindexed.reserve(frames.len());
-            for frame in frames.extract_if(.., |frame| frame.entry.is_replica()) {
-                replica_count += 1;
-                replica_bytes += frame.length;
-                unindexed.push((active_file.file_number, frame));
-            }
-        }
         let mut catalog = catalog.write();
-        catalog.files.set_length(active_file.file_number, length);
-        catalog.unindexed_replica_count += replica_count;
-        catalog.applied_bytes += replica_bytes;
+        catalog.files.set_length(file_number, length);
+        if let Some(unindexed) = unindexed {
+            replicas
+                .iter()
+                .for_each(|entry| catalog.account_for_replica(entry));
+            unindexed.extend(replicas);
+        }
         for chunk in frames.chunks(MAX_FRAMES_PER_LOCK) {
             for frame in chunk {
-                catalog.apply_frame(active_file.file_number, frame);
+                catalog.apply_frame(file_number, frame);
             }
             catalog.index_staged_records();
             RwLockWriteGuard::bump(&mut catalog);

@@ -3,13 +3,13 @@
 use std::io;
 
 use lumen_core::{IdPrefix, Timestamp, VerifiedRecord};
+use lumen_sync::IndexEntry;
 
-use crate::catalog::{Catalog, create_index_entry};
+use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, LogEntry, MAX_IDS_PER_FRAME};
 use crate::group_commit::GroupCommit;
 use crate::location::Location;
 use crate::quota::get_record_cost;
-use crate::writer::UnindexedReplicas;
 use crate::{Origin, Replica, Store, StoreError};
 
 /// An append of at least this many replicas is part of a bulk transfer.
@@ -19,7 +19,9 @@ const MAX_REPLICA_LIST_BYTES: usize = 48 << 10;
 
 /// For each entry of a request, whether it is a new record.
 type AppendResult = Result<Vec<bool>, StoreError>;
-pub(crate) type AppendQueue = GroupCommit<Vec<RequestEntry>, (AppendResult, UnindexedReplicas)>;
+/// The result of a request, and its durable replicas, which its thread must index.
+type AppendResponse = (AppendResult, Vec<IndexEntry>);
+pub(crate) type AppendQueue = GroupCommit<Vec<RequestEntry>, AppendResponse>;
 
 /// An entry of an append, with what its thread found out before it queued for the writer.
 pub(crate) enum RequestEntry {
@@ -42,7 +44,7 @@ impl Store {
     ) -> Result<Vec<bool>, StoreError> {
         let ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
         let (id_guard, first_flags) = self.id_locks.lock_ids(&ids);
-        let absent_flags = self.catalog.read().find_absent_ids(&ids);
+        let absent_flags = self.find_absent_ids(&ids);
         let entries = records.iter().enumerate().map(|(index, record)| {
             let (id, bytes) = (ids[index], record.bytes().clone());
             let entry = LogEntry::Record { id, origin, bytes };
@@ -153,19 +155,24 @@ impl Store {
         Ok(replicas.len())
     }
 
+    /// Whether each of `ids` is neither indexed nor has a receipt.
+    fn find_absent_ids(&self, ids: &[IdPrefix]) -> Vec<bool> {
+        let entries = ids.iter().zip(self.index.get_batch(ids));
+        let catalog = self.catalog.read();
+        entries
+            .map(|(id, entry)| entry.is_none() && catalog.receipts.get(id).is_none())
+            .collect()
+    }
+
     fn append_entries(&self, entries: Vec<RequestEntry>) -> AppendResult {
         let (result, replicas) = self
             .append_queue
             .submit_request(entries, |requests| self.commit_group(requests));
-        let create_entry = |(file_number, frame)| create_index_entry(file_number, &frame);
-        self.index_replicas(replicas.into_iter().filter_map(create_entry).collect());
+        self.index_replicas(replicas);
         result
     }
 
-    fn commit_group(
-        &self,
-        requests: Vec<Vec<RequestEntry>>,
-    ) -> Vec<(AppendResult, UnindexedReplicas)> {
+    fn commit_group(&self, requests: Vec<Vec<RequestEntry>>) -> Vec<AppendResponse> {
         let mut writer = self.writer.lock();
         let record_bytes = requests
             .iter()
@@ -195,6 +202,7 @@ impl Store {
                 self.measure_disk_capacity();
             }
         }
+        *self.backlog.replica_count.lock() += replicas.len();
         let mut replicas = replicas.into_iter();
         let take_replicas = |count| replicas.by_ref().take(count).collect();
         let replicas_by_request = group.replica_counts.into_iter().map(take_replicas);

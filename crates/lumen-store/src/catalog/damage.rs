@@ -86,6 +86,7 @@ impl Catalog {
         ranges: &[Range<u64>],
     ) -> Vec<(IdPrefix, Location)> {
         self.index
+            .get_snapshot()
             .iter_range(AddressRange::FULL)
             .map(|entry| (entry.id, Location::from_entry(&entry)))
             .filter(|(_, location)| {

@@ -3,8 +3,10 @@
 mod damage;
 mod file_table;
 
+use std::sync::Arc;
+
 use lumen_core::{IdPrefix, Timestamp};
-use lumen_sync::{IndexEntry, RegionIndex};
+use lumen_sync::IndexEntry;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::damage::Damage;
@@ -13,6 +15,7 @@ use crate::Origin;
 use crate::frame::{ControlEntry, Frame, LogEntry, read_record_timestamp};
 use crate::id_map::IdMap;
 use crate::location::Location;
+use crate::sharded_index::{ShardedIndex, to_sort_key};
 
 /// Bounds the memory of replay. Larger batches insert faster.
 const MAX_STAGED_ENTRY_COUNT: usize = 1 << 17;
@@ -44,10 +47,11 @@ impl RecordTotals {
     }
 }
 
-/// The result of applying durable frames in log order. `clone` is copy-on-write.
-#[derive(Clone, Default)]
+/// The result of applying durable frames in log order.
+#[derive(Default)]
 pub(crate) struct Catalog {
-    pub index: RegionIndex,
+    /// Only the insertion of an absent replica changes it without the catalog's lock.
+    pub index: Arc<ShardedIndex>,
     /// The indexed own records without a receipt.
     pub outbox: IdMap<()>,
     /// An entry outlives damage to its record, so the record is an own record when it returns.
@@ -60,10 +64,23 @@ pub(crate) struct Catalog {
     pub applied_id_count: u64,
     /// The frame bytes applied by this process.
     pub applied_bytes: u64,
-    /// The durable replicas that their appends have yet to index.
-    pub unindexed_replica_count: usize,
     /// Applied records that are not indexed yet. Empty while the catalog is unlocked.
     staged_entries: Vec<IndexEntry>,
+}
+
+impl Clone for Catalog {
+    /// A copy-on-write snapshot, with an index of its own.
+    fn clone(&self) -> Self {
+        Self {
+            index: Arc::new(self.index.get_snapshot().into()),
+            outbox: self.outbox.clone(),
+            receipts: self.receipts.clone(),
+            files: self.files.clone(),
+            damage: self.damage.clone(),
+            staged_entries: self.staged_entries.clone(),
+            ..*self
+        }
+    }
 }
 
 /// `None` unless `frame` holds a record.
@@ -80,7 +97,7 @@ pub(crate) fn create_index_entry(file_number: u32, frame: &Frame) -> Option<Inde
 
 /// Sorts by ID, and the entries of one ID in log order.
 pub(crate) fn sort_entries(entries: &mut [IndexEntry]) {
-    entries.sort_unstable_by_key(|entry| (u128::from_be_bytes(entry.id.0), entry.location));
+    entries.sort_unstable_by_key(|entry| (to_sort_key(&entry.id), entry.location));
 }
 
 impl Catalog {
@@ -91,14 +108,6 @@ impl Catalog {
     pub fn get_locations(&self, ids: &[IdPrefix]) -> impl Iterator<Item = Option<Location>> {
         let entries = self.index.get_batch(ids).into_iter();
         entries.map(|entry| entry.as_ref().map(Location::from_entry))
-    }
-
-    /// Whether each of `ids` is neither indexed nor has a receipt.
-    pub fn find_absent_ids(&self, ids: &[IdPrefix]) -> Vec<bool> {
-        let entries = ids.iter().zip(self.index.get_batch(ids));
-        entries
-            .map(|(id, entry)| entry.is_none() && self.receipts.get(id).is_none())
-            .collect()
     }
 
     pub fn is_own_record(&self, id: &IdPrefix) -> bool {
@@ -155,6 +164,14 @@ impl Catalog {
                 self.files.add_garbage(file_number, frame.length);
             }
         }
+    }
+
+    /// Applies a replica that the index lacks, except that the caller must index it.
+    pub fn account_for_replica(&mut self, entry: &IndexEntry) {
+        let location = Location::from_entry(entry);
+        self.applied_bytes += location.record_frame_bytes();
+        self.applied_id_count += 1;
+        self.account_for_record(entry.id, location, None);
     }
 
     /// Inserts the records of the preceding [`Catalog::apply_frame`] calls as one batch.

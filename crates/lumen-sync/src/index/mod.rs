@@ -5,6 +5,7 @@ mod leaf;
 mod node;
 mod query;
 mod serialization;
+mod shards;
 
 use std::ops::Range;
 

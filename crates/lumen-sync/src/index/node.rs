@@ -77,6 +77,14 @@ impl Node {
         }
     }
 
+    /// The number of levels, which is 1 for a leaf.
+    pub fn get_height(&self) -> usize {
+        match &self.content {
+            Content::Leaf(_) => 1,
+            Content::Branch(branch) => 1 + branch.children[0].get_height(),
+        }
+    }
+
     /// Builds levels of branches over `nodes` until one root remains.
     pub fn build_root(mut nodes: Vec<Self>) -> Option<Self> {
         while nodes.len() > 1 {

@@ -21,11 +21,7 @@ impl RegionIndex {
     /// Serializes entries and fingerprints, with a format version. The caller adds a checksum and
     /// buffering. Each written part is released at once, so a snapshot retains only what is unwritten.
     pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
-        let leftmost_path = std::iter::successors(self.root.as_ref(), |node| match &node.content {
-            Content::Leaf(_) => None,
-            Content::Branch(branch) => branch.children.first(),
-        });
-        writer.write_all(&[FORMAT_VERSION, leftmost_path.count() as u8])?;
+        writer.write_all(&[FORMAT_VERSION, self.get_height() as u8])?;
         self.root
             .into_iter()
             .try_for_each(|root| write_node(root, writer))
