@@ -141,7 +141,7 @@ impl Round {
     pub fn handle_received_records(&mut self, records: &[(IdPrefix, Timestamp)]) {
         for (id, timestamp) in records {
             if self.snapshot.covers_record(id, *timestamp) {
-                self.hash.add(&LtHash::from_id(id));
+                self.hash.add_id(id);
             }
         }
     }

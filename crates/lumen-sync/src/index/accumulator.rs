@@ -48,19 +48,18 @@ impl Accumulator for Fingerprints {
 impl Accumulator for LtHash {
     fn apply_entries(&mut self, operation: Operation, entries: &[IndexEntry]) {
         for entry in entries {
-            apply_hash(self, operation, &Self::from_id(&entry.id));
+            match operation {
+                Operation::Add => self.add_id(&entry.id),
+                Operation::Subtract => self.subtract(&Self::from_id(&entry.id)),
+            }
         }
     }
 
     fn apply_branch(&mut self, operation: Operation, branch: &Fingerprints) {
-        apply_hash(self, operation, &branch.hash);
-    }
-}
-
-fn apply_hash(hash: &mut LtHash, operation: Operation, operand: &LtHash) {
-    match operation {
-        Operation::Add => hash.add(operand),
-        Operation::Subtract => hash.subtract(operand),
+        match operation {
+            Operation::Add => self.add(&branch.hash),
+            Operation::Subtract => self.subtract(&branch.hash),
+        }
     }
 }
 

@@ -1,5 +1,8 @@
 //! LtHash: a homomorphic set hash of 1,024 lanes of 16 bits that resists crafted collisions.
 
+#[cfg(target_arch = "x86_64")]
+mod vaes;
+
 use aes::Aes128Enc;
 use aes::cipher::{Array, BlockCipherEncrypt, KeyInit};
 use lumen_core::IdPrefix;
@@ -31,6 +34,16 @@ impl LtHash {
         let mut bytes = COUNTER_BLOCKS;
         Aes128Enc::new(&id.0.into()).encrypt_blocks(Array::slice_as_chunks_mut(&mut bytes).0);
         Self::from_bytes(&bytes)
+    }
+
+    /// Adds [`from_id`](Self::from_id).
+    pub fn add_id(&mut self, id: &IdPrefix) {
+        #[cfg(target_arch = "x86_64")]
+        if vaes::is_supported() {
+            // SAFETY: the CPU has the features that the function enables.
+            return unsafe { vaes::add_id(&mut self.0, id) };
+        }
+        self.add(&Self::from_id(id));
     }
 
     pub fn from_bytes(bytes: &[u8; LTHASH_BYTES]) -> Self {
@@ -67,5 +80,16 @@ impl LtHash {
             .finalize_xof()
             .fill(&mut digest);
         digest
+    }
+}
+
+#[test]
+fn adding_ids_matches_the_aes_crate() {
+    let [mut actual, mut expected] = [LtHash::EMPTY; 2];
+    for salt in 0..1000 {
+        let id = IdPrefix(expected.compute_digest(salt));
+        actual.add_id(&id);
+        expected.add(&LtHash::from_id(&id));
+        assert!(actual.0 == expected.0, "id = {id}");
     }
 }
