@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lumen_core::IdPrefix;
 
 use super::IndexEntry;
-use super::node::to_sort_key;
+use super::node::{MAX_LEAF_ENTRIES, to_sort_key};
 
 /// A leaf is reallocated once per this many inserts, which costs about 2.5 B per record.
 const CAPACITY_STEP: usize = 8;
@@ -29,17 +29,6 @@ impl Leaf {
         Self {
             slots: entries.iter().copied().chain(spare_slots).collect(),
             length,
-        }
-    }
-
-    /// Reuses the allocation if it has room and no snapshot shares it.
-    pub(super) fn replace_entries(&mut self, entries: &[IndexEntry]) {
-        match Arc::get_mut(&mut self.slots).and_then(|slots| slots.get_mut(..entries.len())) {
-            Some(slots) => {
-                slots.copy_from_slice(entries);
-                self.length = entries.len();
-            }
-            None => *self = Self::new(entries),
         }
     }
 
@@ -76,6 +65,33 @@ impl Leaf {
     /// Loads the leaf into the cache.
     pub(crate) fn prefetch_entries(&self) {
         prefetch_entries(self);
+    }
+}
+
+/// The allocations that leaves have outgrown in one insertion. Their reuse avoids most calls of
+/// the allocator, for whose lock concurrent insertions contend.
+#[derive(Default)]
+pub(super) struct LeafPool([Vec<Leaf>; MAX_LEAF_ENTRIES / CAPACITY_STEP]);
+
+impl LeafPool {
+    pub fn create_leaf(&mut self, entries: &[IndexEntry]) -> Leaf {
+        if let Some(mut leaf) = self.get_leaves(entries.len()).pop()
+            && let Some(slots) = Arc::get_mut(&mut leaf.slots)
+        {
+            slots[..entries.len()].copy_from_slice(entries);
+            leaf.length = entries.len();
+            return leaf;
+        }
+        Leaf::new(entries)
+    }
+
+    pub fn release_leaf(&mut self, leaf: Leaf) {
+        self.get_leaves(leaf.slots.len()).push(leaf);
+    }
+
+    /// The leaves whose capacity is the least that holds `length` entries.
+    fn get_leaves(&mut self, length: usize) -> &mut Vec<Leaf> {
+        &mut self.0[(length - 1) / CAPACITY_STEP]
     }
 }
 

@@ -6,12 +6,14 @@ use lumen_core::{IdPrefix, Timestamp};
 
 use super::IndexEntry;
 use super::accumulator::{Accumulator, Fingerprints, Operation};
-use super::leaf::Leaf;
+use super::leaf::{Leaf, LeafPool};
 
 /// A leaf is copied on every update, so it is small.
 pub(crate) const MAX_LEAF_ENTRIES: usize = 64;
 /// Trades the 2 kB hash of a branch against the entries that are hashed at the ends of a range.
 pub(super) const MAX_BRANCH_CHILDREN: usize = 32;
+/// A branch reallocates its children once per this many splits.
+const CHILD_CAPACITY_STEP: usize = 8;
 
 /// An integer with the same order as `id`.
 pub(super) fn to_sort_key(id: &IdPrefix) -> u128 {
@@ -48,6 +50,7 @@ pub(super) struct Insertion {
     unhashed_entries: Vec<IndexEntry>,
     /// The output of the latest `merge_entries`.
     merged_entries: Vec<IndexEntry>,
+    leaf_pool: LeafPool,
 }
 
 impl Node {
@@ -121,15 +124,13 @@ impl Node {
                 if entries.is_empty() {
                     return Vec::new();
                 }
-                let buffer = insertion.merge_entries(existing, entries);
-                if buffer.len() <= MAX_LEAF_ENTRIES {
-                    existing.replace_entries(buffer);
-                    *self = Self::from_leaf(existing.clone());
-                    return Vec::new();
+                let mut leaves = insertion.merge_entries(existing, entries);
+                let first_leaf = leaves.next().expect("a merged leaf is not empty");
+                let siblings = leaves.collect();
+                if let Content::Leaf(previous) = std::mem::replace(self, first_leaf).content {
+                    insertion.leaf_pool.release_leaf(previous);
                 }
-                let mut leaves = Self::build_leaves(buffer);
-                *self = leaves.next().expect("a merged leaf is not empty");
-                leaves.collect()
+                siblings
             }
             Content::Branch(shared) => {
                 let branch = Arc::make_mut(shared);
@@ -148,7 +149,10 @@ impl Node {
                     let siblings =
                         branch.children[index].insert_entries(batch, &mut branch_added, insertion);
                     if !siblings.is_empty() {
-                        branch.children.reserve_exact(siblings.len());
+                        let child_count = branch.children.len();
+                        let capacity =
+                            (child_count + siblings.len()).next_multiple_of(CHILD_CAPACITY_STEP);
+                        branch.children.reserve_exact(capacity - child_count);
                         branch.children.splice(index + 1..index + 1, siblings);
                     }
                 }
@@ -299,12 +303,12 @@ fn split_evenly<T>(items: &[T], max_length: usize) -> impl Iterator<Item = &[T]>
 }
 
 impl Insertion {
-    /// Returns the union of two sorted lists.
+    /// Returns leaves with the union of two sorted lists.
     fn merge_entries(
         &mut self,
         mut existing: &[IndexEntry],
         inserted: &[IndexEntry],
-    ) -> &[IndexEntry] {
+    ) -> impl Iterator<Item = Node> + use<'_> {
         self.merged_entries.clear();
         for entry in inserted {
             let key = to_sort_key(&entry.id);
@@ -322,6 +326,7 @@ impl Insertion {
             }
         }
         self.merged_entries.extend_from_slice(existing);
-        &self.merged_entries
+        split_evenly(&self.merged_entries, MAX_LEAF_ENTRIES)
+            .map(|entries| Node::from_leaf(self.leaf_pool.create_leaf(entries)))
     }
 }
