@@ -1,6 +1,6 @@
 //! The record format, version 1: version, author, timestamp, payload, signature.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::{Address, PublicKey, RecordId, SecretKey, Signature, Timestamp};
 
@@ -64,6 +64,8 @@ impl RecordError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     id: RecordId,
+    /// A copy, so that reading it does not load `bytes` into the cache of another core.
+    timestamp: Timestamp,
     bytes: Bytes,
 }
 
@@ -80,6 +82,7 @@ impl Record {
         }
         Ok(Self {
             id: RecordId::from_record_bytes(&bytes),
+            timestamp: Timestamp((&bytes[TIMESTAMP_OFFSET..]).get_i64()),
             bytes,
         })
     }
@@ -122,7 +125,7 @@ impl Record {
 
     /// The timestamp that the author signed.
     pub fn timestamp(&self) -> Timestamp {
-        Timestamp(i64::from_be_bytes(self.read_array(TIMESTAMP_OFFSET)))
+        self.timestamp
     }
 
     /// The opaque payload.
