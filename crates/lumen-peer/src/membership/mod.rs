@@ -56,8 +56,9 @@ const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
 const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_SEARCHES: usize = 256;
-/// The contacts in a ticket other than the peer that creates it.
-const TICKET_CONTACT_COUNT: usize = 3;
+/// The contacts in a ticket other than the peer that creates it. If half of all peers leave, one
+/// ticket in 256 has no contact left.
+const TICKET_CONTACT_COUNT: usize = 7;
 
 /// The peers around this one.
 #[derive(Clone, Debug)]
