@@ -16,7 +16,8 @@ use super::merge_progress::MergeLevel;
 use super::protocol::request_density;
 use super::sizing::{
     MIN_WRITABLE_MACHINE_COUNT, SizingInput, Successor, compute_chunk_length, compute_grace_period,
-    compute_reach, compute_required_length, round_outward,
+    compute_reach, compute_repair_length, compute_repair_threshold, compute_required_length,
+    round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use crate::node::Node;
@@ -37,6 +38,7 @@ const MIN_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(600);
 const DENSITY_SOURCE_COUNT: usize = 3;
 const DENSITY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
 pub(super) async fn run_resizing_loop(node: Arc<Node>) {
     let mut neighborhood_changes = node.membership.watch_neighborhood();
@@ -189,29 +191,37 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     };
     let mut state = node.slice.lock_state();
     let (length, reach) = (state.persisted.length, state.reach);
-    let mut required_length = compute_required_length(
-        others.iter().map(|peer| create_successor(position, peer)),
-        node.membership.replication(),
-        reach.min(known_length),
-    );
+    let compute_length = |machine_count: u8, excluded_ids: &BTreeSet<PeerId>| {
+        let successors = (others.iter())
+            .filter(|peer| !excluded_ids.contains(&peer.peer_id()))
+            .map(|peer| create_successor(position, peer));
+        compute_required_length(successors, machine_count, reach.min(known_length))
+    };
+    let replication = node.membership.replication();
+    let mut required_length = compute_length(replication, &NO_PEERS);
     if required_length == known_length {
         // The true value lies beyond the known range, which is no reason to shrink.
         required_length = required_length.max(length.min(reach));
     }
+    // The nearest machines cover an address whoever else does, because `can_withdraw` needs them.
     // Writes that lack a quorum do not wait for suspicions to expire.
     let failed_ids = get_credible_suspicions(node, neighborhood);
-    if !failed_ids.is_empty() {
-        let responsive = (others.iter()).filter(|peer| !failed_ids.contains(&peer.peer_id()));
-        required_length = required_length.max(compute_required_length(
-            responsive.map(|peer| create_successor(position, peer)),
-            MIN_WRITABLE_MACHINE_COUNT as u8,
-            reach.min(known_length),
-        ));
-    }
+    let quorum_length = compute_length(MIN_WRITABLE_MACHINE_COUNT as u8, failed_ids);
+    required_length = required_length.max(quorum_length);
+    let own_range = state.range;
+    let count_machines_outside_slice = |range: AddressRange| {
+        range
+            .subtract(own_range)
+            .flat_map(|missing| count_acknowledging_machines(missing, neighborhood, failed_ids))
+    };
+    let threshold = compute_repair_threshold(replication);
+    let repairable_range = AddressRange::new(position, compute_length(threshold, &NO_PEERS));
+    let machine_counts = count_machines_outside_slice(repairable_range);
+    let repair_length =
+        compute_repair_length(position, machine_counts, threshold).max(quorum_length);
     let is_syncing = get_lowest_state(&state) == Some(ChunkState::Syncing);
-    let missing_ranges = round_outward(position, required_length).subtract(state.range);
-    let machine_count = missing_ranges
-        .map(|range| count_acknowledging_machines(range, neighborhood, failed_ids))
+    let machine_count = count_machines_outside_slice(round_outward(position, repair_length))
+        .map(|(_, machine_count)| machine_count)
         .min();
     let grace_period = compute_grace_period(
         position,
@@ -222,6 +232,7 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         elapsed,
         length,
         required_length,
+        repair_length,
         reach,
         grace_period,
         is_syncing,
@@ -266,7 +277,7 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
     node.slice.set_length(&mut state, new_length);
     node.slice.publish_slice(&state);
     node.slice.record_holder_set(&mut state);
-    new_length == target_length && new_length >= required_length
+    new_length == target_length && new_length >= repair_length
 }
 
 /// The suspected neighbors, unless overload or another ring's tombstones may be the cause.
@@ -274,7 +285,6 @@ fn get_credible_suspicions<'a>(
     node: &Node,
     neighborhood: &'a Neighborhood,
 ) -> &'a BTreeSet<PeerId> {
-    static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
     let may_be_merging =
         neighborhood.is_partition_suspected || !neighborhood.merged_rings.is_empty();
     if may_be_merging || node.network.is_saturated() {
@@ -292,13 +302,13 @@ fn create_successor(position: Address, peer: &PeerRecord) -> Successor<&str> {
     }
 }
 
-/// The lowest number, over the addresses of `range`, of machines on which a neighbor outside
+/// Splits `range` into parts, each with the number of machines on which a neighbor outside
 /// `failed_ids` acknowledges writes within its reach.
 fn count_acknowledging_machines(
     range: AddressRange,
     neighborhood: &Neighborhood,
     failed_ids: &BTreeSet<PeerId>,
-) -> usize {
+) -> Vec<(AddressRange, usize)> {
     let mut held_ranges = Vec::new();
     for peer in &neighborhood.neighbors {
         if failed_ids.contains(&peer.peer_id()) {
@@ -312,10 +322,11 @@ fn count_acknowledging_machines(
     }
     let count_machines = |part: AddressRange| {
         let holders = held_ranges.iter().filter(|(held, _)| held.overlaps(part));
-        BTreeSet::from_iter(holders.map(|(_, machine_id)| machine_id)).len()
+        let machine_ids = BTreeSet::from_iter(holders.map(|(_, machine_id)| machine_id));
+        (part, machine_ids.len())
     };
     let parts = split_at_boundaries(range, held_ranges.iter().map(|(held, _)| *held));
-    parts.into_iter().map(count_machines).min().unwrap_or(0)
+    parts.into_iter().map(count_machines).collect()
 }
 
 /// A range whose history this store holds is withdrawn only once enough other machines are

@@ -15,10 +15,13 @@ const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(30);
 /// the peers on one side of a partition do not all grow at once.
 const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
 /// With fewer acknowledging machines, an author among them cannot save a write.
-pub(super) const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
+pub const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
 const SUFFICIENT_MACHINE_COUNT: usize = 10;
 /// The same while a partition is suspected, whose other side has further copies.
 const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;
+/// How many machines an address may lack before slices grow over it. This halves the data that
+/// churn moves; see journal/slice-hysteresis.md.
+const MAX_UNREPAIRED_MACHINE_COUNT: u8 = 2;
 /// Each step costs a catch-up pass and two advertisements, whatever its length.
 const GROWTH_STEP_CHUNK_COUNT: u64 = 4;
 const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -111,7 +114,29 @@ pub fn compute_required_length<Machine: Copy + Ord>(
     covered_from.unwrap_or(max_length)
 }
 
-/// How long a slice at `position` may stay below its required length, if each missing address has
+/// The number of acknowledging machines below which an address is repaired, by as many of its
+/// nearest predecessors.
+pub fn compute_repair_threshold(replication: u8) -> u8 {
+    let min_threshold = replication.min(SUFFICIENT_MACHINE_COUNT as u8);
+    min_threshold.max(replication.saturating_sub(MAX_UNREPAIRED_MACHINE_COUNT))
+}
+
+/// The length from `position` through the last range of `machine_counts` whose count is below
+/// `threshold`, or 0 if there is none.
+pub fn compute_repair_length(
+    position: Address,
+    machine_counts: impl IntoIterator<Item = (AddressRange, usize)>,
+    threshold: u8,
+) -> u64 {
+    machine_counts
+        .into_iter()
+        .filter(|&(_, machine_count)| machine_count < threshold.into())
+        .map(|(range, _)| u64::from(range.start().wrapping_sub(position)) + range.length())
+        .max()
+        .map_or(0, |length| length.min(RING_LENGTH))
+}
+
+/// How long a slice at `position` may stay below its repair length, if each missing address has
 /// acknowledging holders on at least `machine_count` machines.
 pub fn compute_grace_period(
     position: Address,
@@ -141,6 +166,9 @@ pub struct SizingInput {
     pub length: u64,
     /// The result of [`compute_required_length`].
     pub required_length: u64,
+    /// The result of [`compute_repair_length`], at most `required_length`. Only a joining peer's
+    /// slice grows beyond it.
+    pub repair_length: u64,
     /// The result of [`compute_reach`].
     pub reach: u64,
     /// The result of [`compute_grace_period`].
@@ -184,6 +212,7 @@ impl Sizer {
             elapsed,
             length,
             required_length,
+            repair_length,
             reach,
             grace_period,
             is_syncing,
@@ -209,10 +238,14 @@ impl Sizer {
         if self.age <= JOIN_PERIOD || length == 0 {
             return required_length;
         }
+        if repair_length <= length {
+            self.shortfall_duration = None;
+            return length;
+        }
         if is_restart {
             // Departures during the downtime have outlasted the grace period. The factor bounds
             // the growth of returning peers that at first see only each other.
-            return required_length.min(2 * length);
+            return repair_length.min(2 * length);
         }
         let shortfall_duration = self
             .shortfall_duration
@@ -222,7 +255,7 @@ impl Sizer {
             return length;
         }
         self.next_step_age = self.age + GROWTH_STEP_INTERVAL;
-        required_length.min(length + GROWTH_STEP_CHUNK_COUNT * compute_chunk_length(length))
+        repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * compute_chunk_length(length))
     }
 
     /// Returns the greatest required length of the last 24 hours, once they are all recorded.
@@ -294,16 +327,62 @@ mod tests {
         }
     }
 
-    fn update(sizer: &mut Sizer, elapsed_seconds: u64, length: u64, required_length: u64) -> u64 {
-        let elapsed = Duration::from_secs(elapsed_seconds);
-        sizer.compute_target_length(SizingInput {
-            elapsed,
+    fn create_input(elapsed_seconds: u64, length: u64, required_length: u64) -> SizingInput {
+        SizingInput {
+            elapsed: Duration::from_secs(elapsed_seconds),
             length,
             required_length,
+            repair_length: required_length,
             reach: RING_LENGTH,
             grace_period: SHORT_GRACE_PERIOD,
             is_syncing: false,
-        })
+        }
+    }
+
+    fn update(sizer: &mut Sizer, elapsed_seconds: u64, length: u64, required_length: u64) -> u64 {
+        sizer.compute_target_length(create_input(elapsed_seconds, length, required_length))
+    }
+
+    #[test]
+    fn repair_extends_through_the_last_range_below_the_threshold() {
+        let thresholds = [5, 10, 11, 12, 20].map(compute_repair_threshold);
+        assert_eq!(thresholds, [5, 10, 10, 10, 18]);
+        let machine_counts = [(0, 8), (10, 12), (20, 9), (30, 10)]
+            .map(|(start, machine_count)| (AddressRange::new(start, 10), machine_count));
+        let lengths = [8, 9, 10]
+            .map(|threshold| compute_repair_length(Address::MAX - 99, machine_counts, threshold));
+        assert_eq!(lengths, [0, 110, 130]);
+    }
+
+    #[test]
+    fn only_a_joining_slice_grows_beyond_its_repair_length() {
+        let create_input = |elapsed_seconds, length, repair_length| SizingInput {
+            repair_length,
+            ..create_input(elapsed_seconds, length, 2000)
+        };
+        let mut sizer = Sizer::default();
+        assert_eq!(sizer.compute_target_length(create_input(0, 0, 0)), 2000);
+        assert_eq!(
+            sizer.compute_target_length(create_input(60, 1000, 1200)),
+            1000
+        );
+        assert_eq!(
+            sizer.compute_target_length(create_input(3600, 1000, 0)),
+            1000
+        );
+        assert_eq!(
+            sizer.compute_target_length(create_input(60, 1000, 1200)),
+            1000
+        );
+        assert_eq!(
+            sizer.compute_target_length(create_input(30, 1000, 1200)),
+            1200
+        );
+        sizer.is_running = false;
+        assert_eq!(
+            sizer.compute_target_length(create_input(0, 1200, 1300)),
+            1300
+        );
     }
 
     #[test]

@@ -9,7 +9,8 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 use lumen_peer::NetworkChoice;
 use lumen_peer::slice::sizing::{
-    Sizer, SizingInput, Successor, compute_grace_period, compute_required_length, round_outward,
+    MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor, compute_grace_period,
+    compute_repair_length, compute_repair_threshold, compute_required_length, round_outward,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -29,7 +30,7 @@ pub struct Options {
     /// The mean number of online peers. As many again are offline.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(100..))]
     peers: u32,
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
     /// How far the online count swings around its mean each day, in percent.
     #[arg(long, default_value_t = 25, value_parser = clap::value_parser!(u8).range(..=50))]
@@ -66,11 +67,16 @@ impl ModelPeer {
     }
 
     /// Runs the sizer for one step. Returns the addresses gained, except for the first slice.
-    fn resize_slice(&mut self, required_length: u64, grace_period: Duration) -> u64 {
+    fn resize_slice(
+        &mut self,
+        required_length: u64,
+        repair_length: u64,
+        grace_period: Duration,
+    ) -> u64 {
         let previous_length = self.get_slice().length();
         let mut remaining = STEP;
         while !remaining.is_zero() {
-            let elapsed = if self.length < required_length {
+            let elapsed = if self.length < repair_length {
                 RESIZE_INTERVAL
             } else {
                 remaining
@@ -80,6 +86,7 @@ impl ModelPeer {
                 elapsed,
                 length: self.length,
                 required_length,
+                repair_length,
                 reach: RING_LENGTH,
                 grace_period,
                 is_syncing: false,
@@ -104,7 +111,7 @@ struct HourResult {
 pub(super) fn run_experiment(options: &Options) {
     let hours = simulate_hours(options);
     println!("hours\tonline peers\tmean coverage\tminimum coverage\tMB moved per peer-hour");
-    for period_hours in [PRINT_INTERVAL_HOURS, 24] {
+    for period_hours in [PRINT_INTERVAL_HOURS, 24, hours.len()] {
         for (index, period) in hours.chunks(period_hours).enumerate() {
             let compute_mean = |get_value: fn(&HourResult) -> f64| {
                 period.iter().map(get_value).sum::<f64>() / period.len() as f64
@@ -196,25 +203,32 @@ fn resize_slices(peers: &mut [ModelPeer]) -> u64 {
         .collect();
     let coverage = list_coverage(peers);
     let resize_slice = |(index, peer): (usize, &mut ModelPeer)| {
-        let successors = (1..=usize::from(REPLICATION)).map(|rank| Successor {
-            distance: positions[(index + rank) % positions.len()].wrapping_sub(peer.position),
-            reach: RING_LENGTH,
-            machine: rank,
-        });
-        let required_length = compute_required_length(successors, REPLICATION, RING_LENGTH);
-        let missing = round_outward(peer.position, required_length).subtract(peer.get_slice());
-        let find_index =
-            |address: Address| coverage.partition_point(|(start, _)| *start <= address.into()) - 1;
-        let holder_count = missing
-            .flat_map(AddressRange::split_at_zero)
-            .flat_map(|range| {
-                &coverage[find_index(range.start())..=find_index(range.end().wrapping_sub(1))]
-            })
-            .map(|(_, count)| *count as usize)
+        let (position, slice) = (peer.position, peer.get_slice());
+        let compute_length = |machine_count: u8| {
+            let successors = (1..=usize::from(machine_count)).map(|rank| Successor {
+                distance: positions[(index + rank) % positions.len()].wrapping_sub(position),
+                reach: RING_LENGTH,
+                machine: rank,
+            });
+            compute_required_length(successors, machine_count, RING_LENGTH)
+        };
+        let count_holders_outside_slice = |range: AddressRange| {
+            range
+                .subtract(slice)
+                .flat_map(AddressRange::split_at_zero)
+                .flat_map(|missing| count_holders(&coverage, missing))
+        };
+        let threshold = compute_repair_threshold(REPLICATION);
+        let holder_counts =
+            count_holders_outside_slice(AddressRange::new(position, compute_length(threshold)));
+        let repair_length = compute_repair_length(position, holder_counts, threshold)
+            .max(compute_length(MIN_WRITABLE_MACHINE_COUNT as u8));
+        let holder_count = count_holders_outside_slice(round_outward(position, repair_length))
+            .map(|(_, holder_count)| holder_count)
             .min();
         let grace_period =
-            compute_grace_period(peer.position, holder_count.unwrap_or(usize::MAX), false);
-        peer.resize_slice(required_length, grace_period)
+            compute_grace_period(position, holder_count.unwrap_or(usize::MAX), false);
+        peer.resize_slice(compute_length(REPLICATION), repair_length, grace_period)
     };
     peers
         .iter_mut()
@@ -222,6 +236,23 @@ fn resize_slices(peers: &mut [ModelPeer]) -> u64 {
         .enumerate()
         .map(resize_slice)
         .sum()
+}
+
+/// Splits `range`, which does not wrap, into parts, each with its holder count in `coverage`.
+fn count_holders(
+    coverage: &[(u64, i32)],
+    range: AddressRange,
+) -> impl Iterator<Item = (AddressRange, usize)> {
+    let start = u64::from(range.start());
+    let end = start + range.length();
+    let find_index = |address| coverage.partition_point(|(first, _)| *first <= address) - 1;
+    (find_index(start)..=find_index(end - 1)).map(move |index| {
+        let (address, holder_count) = coverage[index];
+        let part_start = address.max(start);
+        let part_end = coverage.get(index + 1).map_or(end, |next| next.0.min(end));
+        let part = AddressRange::new(part_start as Address, part_end - part_start);
+        (part, holder_count as usize)
+    })
 }
 
 /// The mean and the minimum number of online holders over all addresses.

@@ -174,6 +174,45 @@ fn write_is_saved_soon_after_three_of_five_holders_fail() {
 }
 
 #[test]
+fn failures_are_repaired_only_where_an_address_lacks_holders() {
+    run_simulation(6, async |simulation| {
+        simulation.set_replication(12);
+        let peers = simulation.add_peers(60).await;
+        let records = simulation.create_records(300, 10);
+        peers[0].save_records(&records).await;
+        sleep(Duration::from_secs(60)).await;
+        let list_slices = |peer_count: usize| -> Vec<_> {
+            let statuses = peers[..peer_count]
+                .iter()
+                .map(|peer| peer.peer().get_status());
+            statuses.map(|status| status.slice).collect()
+        };
+        let count_min_holders = |peer_count| {
+            let slices = list_slices(peer_count);
+            let count_holders = |record: &VerifiedRecord| {
+                (slices.iter())
+                    .filter(|slice| slice.contains(record.address()))
+                    .count()
+            };
+            records.iter().map(count_holders).min().unwrap()
+        };
+
+        let initial_slices = list_slices(58);
+        peers[58..].iter().for_each(|peer| peer.kill());
+        sleep(Duration::from_secs(700)).await;
+        assert_eq!(list_slices(58), initial_slices);
+
+        peers[20..58].iter().for_each(|peer| peer.kill());
+        assert!(count_min_holders(20) < 10);
+        sleep(Duration::from_secs(700)).await;
+        assert!(count_min_holders(20) >= 10);
+        for peer in &peers[..20] {
+            assert_eq!(peer.count_missing_records(&records), 0);
+        }
+    });
+}
+
+#[test]
 fn author_with_the_last_copies_of_its_saved_records_cannot_leave() {
     run_simulation(5, async |simulation| {
         let peers = simulation.add_peers(4).await;
