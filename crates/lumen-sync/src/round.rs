@@ -10,7 +10,7 @@ use crate::lthash::LtHash;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
-const PROTOCOL_VERSION: u8 = 3;
+const PROTOCOL_VERSION: u8 = 4;
 /// No round sends or accepts a larger message.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_COUNT: usize = 256;
@@ -239,17 +239,27 @@ impl Round {
         check_limit("excluded records", request.excluded.len(), max_count)?;
         self.snapshot.restrict_ranges(request.range, self.own_range);
         self.apply_handshake(&request);
-        let is_equal = self.compute_final_digest() == request.digest;
+        let is_equal = self.has_digest_of(&request);
         let excluded = self.exclude_own_arrivals(
             if is_equal { &[] } else { proposed },
             max_count - request.excluded.len(),
         );
-        let response = self.create_handshake(excluded);
+        let mut response = self.create_handshake(excluded);
+        let is_agreed = self.has_digest_of(&request) || self.snapshot.ranges.is_empty();
+        let is_range_unchanged = self.own_range.contains_range(request.range);
+        if is_range_unchanged {
+            response.range = AddressRange::FULL;
+        }
+        let is_time_bound_unchanged = response.time_bound == request.time_bound;
+        if is_time_bound_unchanged {
+            response.time_bound = Timestamp::MAX;
+        }
+        let is_scope_unchanged =
+            is_range_unchanged && is_time_bound_unchanged && response.excluded.is_empty();
+        if is_scope_unchanged && !is_agreed {
+            response.digest = None;
+        }
         response.write_to(writer);
-        let is_agreed = response.digest == request.digest || self.snapshot.ranges.is_empty();
-        let is_scope_unchanged = self.own_range.contains_range(request.range)
-            && response.time_bound == request.time_bound
-            && response.excluded.is_empty();
         // A narrower scope can only remove records from the initiator's set.
         let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
         writer.write_flag(has_verdict);
@@ -269,7 +279,7 @@ impl Round {
         self.snapshot
             .restrict_ranges(self.own_range, response.range);
         self.apply_handshake(&response);
-        let is_agreed = self.compute_final_digest() == response.digest;
+        let is_agreed = self.has_digest_of(&response);
         if self.snapshot.ranges.is_empty() && !is_agreed {
             return Err(RoundError::Malformed);
         }
@@ -339,12 +349,19 @@ impl Round {
     }
 
     fn create_handshake(&self, excluded: Vec<u64>) -> Handshake {
+        let count = self.snapshot.create_root_region().count();
         Handshake {
             range: self.own_range,
             time_bound: self.snapshot.time_bound,
             excluded,
-            count: self.snapshot.create_root_region().count(),
-            digest: self.compute_final_digest(),
+            count,
+            digest: (count > 0).then(|| self.compute_final_digest()),
         }
+    }
+
+    fn has_digest_of(&self, remote: &Handshake) -> bool {
+        let compute_empty_digest = || LtHash::EMPTY.compute_digest(self.snapshot.salt);
+        let digest = (remote.digest).or_else(|| (remote.count == 0).then(compute_empty_digest));
+        digest == Some(self.compute_final_digest())
     }
 }
