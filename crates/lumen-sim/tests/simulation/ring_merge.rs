@@ -227,15 +227,15 @@ fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
 }
 
 #[test]
-fn slices_with_sufficient_holders_grow_only_after_minutes() {
+fn slices_in_a_suspected_partition_grow_only_after_minutes() {
     run_simulation(5, async |simulation| {
         let peers = create_network(&simulation, 24).await;
         let sum_slice_lengths = || -> u64 {
-            let statuses = peers[4..].iter().map(|peer| peer.peer().get_status());
+            let statuses = peers[10..].iter().map(|peer| peer.peer().get_status());
             statuses.map(|status| status.slice.length()).sum()
         };
         let initial_length = sum_slice_lengths();
-        peers[..4].iter().for_each(SimulatedPeer::kill);
+        peers[..10].iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(280)).await;
         assert_eq!(sum_slice_lengths(), initial_length);
         sleep(Duration::from_secs(380)).await;
