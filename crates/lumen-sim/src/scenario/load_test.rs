@@ -68,6 +68,9 @@ pub struct LoadTest {
     /// checker's convergence time starts at the heal.
     #[arg(long, default_value_t = 0)]
     pub healed_seconds: u64,
+    /// Further writes per second at the busiest author. Among 40,000 peers, it takes about 200.
+    #[arg(long, default_value_t = 0)]
+    pub busy_author_rate: u16,
     /// The number of peers that are killed under load and restart 20 s later, besides the churn.
     #[arg(long, default_value_t = 300)]
     pub returns: usize,
@@ -288,8 +291,14 @@ impl LoadRun<'_> {
         let Self {
             cluster, metrics, ..
         } = self;
+        let extra_rate = f64::from(self.options.busy_author_rate) / f64::from(self.options.peers);
+        let write_rate = WRITES_PER_PEER_SECOND + extra_rate;
         let write_record = async || {
-            let peer = &peers[workload::draw_zipf_index(cluster, peers.len())];
+            let peer = if extra_rate > 0.0 && cluster.draw_bool(extra_rate / write_rate) {
+                &peers[0]
+            } else {
+                &peers[workload::draw_zipf_index(cluster, peers.len())]
+            };
             if peer.is_online() {
                 metrics.add_write(workload::measure_write(cluster, peer).await);
             }
@@ -301,11 +310,7 @@ impl LoadRun<'_> {
             }
         };
         tokio::join!(
-            self.run_poisson_process(
-                WRITES_PER_PEER_SECOND * write_factor,
-                duration,
-                write_record
-            ),
+            self.run_poisson_process(write_rate * write_factor, duration, write_record),
             self.run_poisson_process(READS_PER_PEER_SECOND, duration, read_record)
         );
     }
