@@ -180,26 +180,38 @@ impl Store {
 
     /// Blocks for a scan of all receipts. The own records saved at or after `since`, in ID order.
     pub fn list_saved_writes(&self, since: Timestamp) -> Result<Vec<IdPrefix>, StoreError> {
-        let receipts = self.catalog.read().receipts.clone();
-        Ok(receipts
-            .iter_after(None)
-            .filter(|(_, receipt)| receipt.saved_at >= since)
-            .map(|(id, _)| id)
-            .collect())
+        Ok(self.list_saved_writes_after(since.., None, usize::MAX))
     }
 
-    /// Blocks for a scan of all receipts. The last `max_count` own records saved within `period`.
-    pub fn list_latest_saved_writes(
+    /// Blocks for a scan of the receipts. Up to `limit` own records after `after` that were saved
+    /// within `period`, in ID order.
+    pub fn list_saved_writes_after(
         &self,
-        period: std::ops::Range<Timestamp>,
-        max_count: usize,
+        period: impl std::ops::RangeBounds<Timestamp>,
+        after: Option<IdPrefix>,
+        limit: usize,
     ) -> Vec<IdPrefix> {
+        let receipts = self.catalog.read().receipts.clone();
+        receipts
+            .iter_after(after)
+            .filter(|(_, receipt)| period.contains(&receipt.saved_at))
+            .map(|(id, _)| id)
+            .take(limit)
+            .collect()
+    }
+
+    /// Blocks for a scan of all receipts. The last `max_count` own records saved at or after
+    /// `since`, oldest first.
+    pub fn list_latest_saved_writes(&self, since: Timestamp, max_count: usize) -> Vec<IdPrefix> {
         let receipts = self.catalog.read().receipts.clone();
         let mut latest = std::collections::BTreeSet::new();
         for (id, receipt) in receipts.iter_after(None) {
-            if period.contains(&receipt.saved_at) {
-                // The last byte spreads the records of one batch over the ring.
-                latest.insert((receipt.saved_at, id.0[15], id));
+            // The last byte spreads the records of one batch over the ring.
+            let key = (receipt.saved_at, id.0[15], id);
+            if receipt.saved_at >= since
+                && (latest.len() < max_count || latest.first() < Some(&key))
+            {
+                latest.insert(key);
             }
             if latest.len() > max_count {
                 latest.pop_first();

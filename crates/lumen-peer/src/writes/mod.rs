@@ -7,6 +7,7 @@
 
 mod admission;
 mod attempt;
+mod audit;
 mod client;
 mod collection;
 mod coordinated;
@@ -19,6 +20,7 @@ mod push_buffer;
 mod queue;
 mod recheck;
 mod replica;
+mod slice_copies;
 mod submission;
 mod tally;
 
@@ -106,6 +108,8 @@ pub(crate) struct Writes {
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
     recheck_schedule: Mutex<RecheckSchedule>,
+    /// Signals that the ring lacks a saved record, so that all saves of the last day need a recheck.
+    renewal_needed: Notify,
     push_buffer: PushBuffer,
     /// Uncompressed records from other peers, until they are stored.
     incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
@@ -123,6 +127,7 @@ impl Default for Writes {
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
             recheck_schedule: Mutex::default(),
+            renewal_needed: Notify::new(),
             push_buffer: PushBuffer::default(),
             incoming_budget: ByteBudget::default(),
             forwarding_budget: ByteBudget::default(),
@@ -154,4 +159,5 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
     executor.spawn_detached(dispatch::run_retry_loop(node.clone()));
     executor.spawn_detached(replica::run_push_loop(node.clone()));
     executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
+    executor.spawn_detached(audit::run_audit_loop(node.clone()));
 }

@@ -8,14 +8,15 @@ use futures::StreamExt;
 use lumen_core::{ChunkState, IdPrefix, Timestamp};
 use lumen_store::{StateFiles, Store, StoreError};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::QUORUM_MACHINE_COUNT;
 use super::TARGET_MACHINE_COUNT;
 use super::attempt::{ATTEMPT_TIMEOUT, Attempt};
 use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
-use super::message::Batch;
-use crate::membership::{Freshness, Holders};
+use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
+use super::slice_copies::SliceCopies;
+use crate::membership::{Freshness, Holders, Neighborhood};
 use crate::node::Node;
 
 /// How long the author waits for acknowledgements beyond the quorum, and for those of a check.
@@ -23,24 +24,23 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Under saturation it waits this many queuing delays longer, or every save would cause a recheck.
 const ACKNOWLEDGEMENT_QUEUING_DELAY_FACTOR: u32 = 8;
 /// The pause before the first pass, which keeps it out of catch-up.
-const INITIAL_DELAY: Duration = Duration::from_secs(20);
+pub(super) const INITIAL_DELAY: Duration = Duration::from_secs(20);
 const PASS_INTERVAL: Duration = Duration::from_secs(120);
-/// A pass waits at most this long for saturation to end.
 const MAX_SATURATION_WAIT: Duration = Duration::from_secs(120);
 const SATURATION_POLL_INTERVAL: Duration = Duration::from_secs(15);
 /// Older saves are not read from the store again.
-const MAX_RENEWAL_AGE: Duration = Duration::from_hours(24);
+pub(super) const MAX_RENEWAL_AGE: Duration = Duration::from_hours(24);
 /// Stores the checkpoint: a network time before which no saved record needs a recheck.
 const CHECKPOINT_FILE: &str = "recheck";
 const CHECKPOINT_FORMAT_VERSION: u16 = 1;
-/// A checkpoint lies this far before its pass, because network time can move back by minutes.
-const CHECKPOINT_MARGIN: Duration = Duration::from_secs(600);
+/// Network time can move back by minutes, so a checkpoint lies this far before its pass.
+pub(super) const NETWORK_TIME_MARGIN: Duration = Duration::from_secs(600);
 /// A smaller advance of the checkpoint is not stored.
 const MIN_CHECKPOINT_ADVANCE: Duration = Duration::from_secs(300);
 /// The most IDs kept in memory between passes, and the most that a pass groups at once.
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
-/// The record that [`is_older_save_missing`] checks is one of this many latest saves.
-const SAMPLE_CANDIDATE_COUNT: usize = 32;
+/// From this many records in the own slice, a round per holder costs less than their IDs.
+const MIN_RECONCILED_RECORD_COUNT: usize = MAX_REQUEST_RECORD_COUNT;
 const MAX_CONCURRENT_GROUP_COUNT: usize = 8;
 /// A check costs about as much as a write, and after a partition or an overload all authors check
 /// at once. So the pauses between the neighborhoods of a pass add up to this.
@@ -117,7 +117,6 @@ fn schedule_underreplicated(node: &Node, holders: &Holders, mut counts: Vec<(IdP
 pub(super) async fn run_recheck_loop(node: Arc<Node>) {
     let mut neighborhood_changes = node.membership.watch_neighborhood();
     let mut connectivity = None;
-    let mut unchanged_until = Instant::now();
     sleep(INITIAL_DELAY).await;
     let mut checkpoint = read_checkpoint(&node).await;
     (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
@@ -125,18 +124,10 @@ pub(super) async fn run_recheck_loop(node: Arc<Node>) {
         let _ = neighborhood_changes
             .wait_for(|current| current.is_known && !current.neighbors.is_empty())
             .await;
-        let deadline = Instant::now() + MAX_SATURATION_WAIT;
-        while node.network.is_saturated() && Instant::now() < deadline {
-            sleep(SATURATION_POLL_INTERVAL).await;
-        }
-        let current = get_connectivity(&node);
-        let changed_after = std::mem::replace(&mut unchanged_until, Instant::now());
+        wait_for_saturation_end(&node).await;
+        let current = get_connectivity(&node.membership.get_neighborhood());
         let has_connectivity_changed = connectivity.replace(current) != Some(current);
-        let mut work = (node.writes.recheck_schedule.lock()).take_due_ids(has_connectivity_changed);
-        if has_connectivity_changed && Box::pin(is_older_save_missing(&node, changed_after)).await {
-            set_checkpoint(&node, &mut checkpoint, Timestamp::MIN).await;
-            work.includes_recent_saves = true;
-        }
+        let work = (node.writes.recheck_schedule.lock()).take_due_ids(has_connectivity_changed);
         let started_at = node.membership.get_network_time();
         if let Err(error) = Box::pin(run_pass(&node, &work, checkpoint)).await {
             tracing::warn!(%error, "saved writes could not be listed for the recheck");
@@ -145,11 +136,21 @@ pub(super) async fn run_recheck_loop(node: Arc<Node>) {
         if node.writes.recheck_schedule.lock().has_finished_work(&work) {
             set_checkpoint(&node, &mut checkpoint, started_at).await;
         }
-        sleep(PASS_INTERVAL).await;
+        if timeout(PASS_INTERVAL, node.writes.renewal_needed.notified())
+            .await
+            .is_ok()
+        {
+            set_checkpoint(&node, &mut checkpoint, Timestamp::MIN).await;
+            (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
+        }
     }
 }
 
 impl RecheckSchedule {
+    pub fn add_due_ids(&mut self, ids: impl IntoIterator<Item = IdPrefix>) {
+        self.due.add_ids(ids);
+    }
+
     /// Whether every scheduled record was added after `work` was taken.
     fn has_finished_work(&self, work: &IdSet) -> bool {
         !work.includes_recent_saves
@@ -170,8 +171,7 @@ impl RecheckSchedule {
 }
 
 /// A value that changes when further holders may have become reachable.
-fn get_connectivity(node: &Node) -> (u64, u64, bool) {
-    let neighborhood = node.membership.get_neighborhood();
+pub(super) fn get_connectivity(neighborhood: &Neighborhood) -> (u64, u64, bool) {
     (
         neighborhood.epoch,
         neighborhood.merge_count,
@@ -179,34 +179,12 @@ fn get_connectivity(node: &Node) -> (u64, u64, bool) {
     )
 }
 
-/// Checks one record saved before `end`. If its holders lack it, the author may have come from a
-/// partition that it did not suspect, and one check avoids rechecking a whole day otherwise.
-async fn is_older_save_missing(node: &Arc<Node>, end: Instant) -> bool {
-    let now = node.membership.get_network_time();
-    let period = now.saturating_sub(MAX_RENEWAL_AGE)..now.saturating_sub(end.elapsed());
-    let ids = node
-        .run_store_job(move |store| store.list_latest_saved_writes(period, SAMPLE_CANDIDATE_COUNT))
-        .await;
-    // Sync delivers the records in the own slice, so the farthest one is the likeliest to be missing.
-    let slice_start = node.slice.get_slice().range().start();
-    let Some(id) = ids
-        .into_iter()
-        .max_by_key(|id| id.address().wrapping_sub(slice_start))
-    else {
-        return false;
-    };
-    let Ok(holders) = node
-        .membership
-        .find_holders(id.address(), Freshness::Fresh)
-        .await
-    else {
-        return true;
-    };
-    let check = Attempt::start(node, &holders, Batch::from_ids(vec![id]));
-    let counts = check.collect_machine_counts(ATTEMPT_TIMEOUT).await;
-    counts
-        .iter()
-        .any(|(_, count)| *count < QUORUM_MACHINE_COUNT)
+/// Returns after at most [`MAX_SATURATION_WAIT`].
+pub(super) async fn wait_for_saturation_end(node: &Node) {
+    let deadline = Instant::now() + MAX_SATURATION_WAIT;
+    while node.network.is_saturated() && Instant::now() < deadline {
+        sleep(SATURATION_POLL_INTERVAL).await;
+    }
 }
 
 async fn read_checkpoint(node: &Node) -> Timestamp {
@@ -221,7 +199,7 @@ async fn read_checkpoint(node: &Node) -> Timestamp {
 /// `Timestamp::MIN` resets the checkpoint.
 /// Call it when no record that was scheduled before `pass_started_at` needs a recheck.
 async fn set_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at: Timestamp) {
-    let time = pass_started_at.saturating_sub(CHECKPOINT_MARGIN);
+    let time = pass_started_at.saturating_sub(NETWORK_TIME_MARGIN);
     if (*checkpoint..checkpoint.saturating_add(MIN_CHECKPOINT_ADVANCE)).contains(&time) {
         return;
     }
@@ -234,23 +212,48 @@ async fn set_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at
 }
 
 async fn run_pass(node: &Arc<Node>, work: &IdSet, checkpoint: Timestamp) -> Result<(), StoreError> {
-    recheck_records(node, &Vec::from_iter(work.ids.iter().copied())).await;
+    let mut recent_ids = Vec::new();
     if work.includes_recent_saves {
         let now = node.membership.get_network_time();
         let since = checkpoint.clamp(
             now.saturating_sub(MAX_RENEWAL_AGE),
-            now.saturating_sub(CHECKPOINT_MARGIN),
+            now.saturating_sub(NETWORK_TIME_MARGIN),
         );
-        let mut ids = node
+        recent_ids = node
             .run_store_job(move |store| store.list_saved_writes(since))
             .await?;
-        ids.retain(|id| !work.ids.contains(id));
-        ids.sort_unstable();
+        recent_ids.retain(|id| !work.ids.contains(id));
+    }
+    for mut ids in [Vec::from_iter(work.ids.iter().copied()), recent_ids] {
+        recheck_own_slice(node, &mut ids).await;
         for page in ids.chunks(MAX_SCHEDULED_COUNT) {
             recheck_records(node, page).await;
         }
     }
     Ok(())
+}
+
+/// If many of `ids` lie in the own slice, rechecks those by rounds and removes them.
+async fn recheck_own_slice(node: &Arc<Node>, ids: &mut Vec<IdPrefix>) {
+    let range = node.slice.get_slice().range();
+    let is_in_slice = move |id: &&IdPrefix| range.contains(id.address());
+    if ids.iter().filter(is_in_slice).count() < MIN_RECONCILED_RECORD_COUNT {
+        return;
+    }
+    let index = node.store.get_index();
+    let copies = Arc::new(SliceCopies::reconcile_range(node, range).await);
+    for page in ids.chunks(MAX_REQUEST_RECORD_COUNT) {
+        let page = Vec::from_iter(page.iter().filter(is_in_slice).copied());
+        let (job_node, index, copies) = (node.clone(), index.clone(), copies.clone());
+        let schedule_page = move || {
+            let machine_id = &job_node.config.machine_id;
+            let entries = page.iter().filter_map(|id| index.get(id));
+            let counts = entries.map(|entry| (entry.id, copies.count_machines(&entry, machine_id)));
+            schedule_underreplicated(&job_node, &copies.holders, counts.collect());
+        };
+        node.executor().run_compute_job(schedule_page).await;
+    }
+    ids.retain(|id| !is_in_slice(&id));
 }
 
 /// Rechecks the ascending `ids`, one range of the size of a neighborhood at a time.
