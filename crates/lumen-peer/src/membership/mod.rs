@@ -35,7 +35,7 @@ use std::time::Duration;
 
 pub(crate) use extent::MAX_REQUIRED_PEERS;
 use futures::future::join_all;
-pub use holders::{Freshness, Holders};
+pub use holders::{Freshness, Holders, SettledHolders};
 use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
 use lumen_net::{NetError, Network, NetworkSecret, Stream, Task, Ticket};
 use lumen_store::StoreError;

@@ -9,9 +9,11 @@ use super::message::Absence;
 
 /// The machines that must confirm an absence, unless the recorded holder set is smaller.
 const CONFIRMING_MACHINE_COUNT: usize = 3;
+/// The answers of all but this many machines include a replica of every write quorum.
+const MAX_REDUNDANT_MACHINE_COUNT: usize = 2;
 
 /// The holders of one address, each with its machine ID and its answer so far.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct AbsenceTally(BTreeMap<PeerId, (Arc<str>, Option<Absence>)>);
 
 impl AbsenceTally {
@@ -29,7 +31,7 @@ impl AbsenceTally {
         let mut inconclusive_count = 0;
         for (machine_id, absence) in self.0.values() {
             match absence {
-                Some(Absence::Confirmed(authority)) => {
+                Some(Absence::Confirmed(authority, _)) => {
                     confirming_machines.insert(machine_id);
                     recorded_machine_count =
                         authority.recorded_machine_count.max(recorded_machine_count);
@@ -42,6 +44,38 @@ impl AbsenceTally {
         confirming_machines.len() >= recorded_machine_count.min(CONFIRMING_MACHINE_COUNT)
             && 3 * inconclusive_count <= self.0.len()
     }
+
+    /// Whether the silent holders cannot have the only copies of a saved record. Each must be
+    /// settled at 3 confirming machines, so that it brings nothing from another ring, and those
+    /// that have not yet failed a neighbor's probe must be fewer than a write quorum.
+    pub fn are_silent_holders_redundant(&self) -> bool {
+        let mut unsuspected_machines = BTreeSet::new();
+        for (peer_id, (machine_id, absence)) in &self.0 {
+            if absence.is_some() || self.is_reported(*peer_id, |is_suspected| is_suspected) {
+                continue;
+            }
+            if !self.is_reported(*peer_id, |_| true) {
+                return false;
+            }
+            unsuspected_machines.insert(machine_id);
+        }
+        unsuspected_machines.len() <= MAX_REDUNDANT_MACHINE_COUNT
+    }
+
+    /// Whether enough machines report `peer_id` as settled, with a suspicion that satisfies `predicate`.
+    fn is_reported(&self, peer_id: PeerId, predicate: fn(bool) -> bool) -> bool {
+        let position = peer_id.position();
+        let machines = self
+            .0
+            .values()
+            .filter_map(|(machine_id, absence)| match absence {
+                Some(Absence::Confirmed(_, settled)) => {
+                    predicate(*settled.get(&position)?).then_some(machine_id)
+                }
+                _ => None,
+            });
+        BTreeSet::from_iter(machines).len() >= CONFIRMING_MACHINE_COUNT
+    }
 }
 
 #[cfg(test)]
@@ -50,9 +84,10 @@ mod tests {
     use crate::slice::AbsenceAuthority;
 
     fn confirm_absence(recorded_machine_count: usize) -> Option<Absence> {
-        Some(Absence::Confirmed(AbsenceAuthority {
+        let authority = AbsenceAuthority {
             recorded_machine_count,
-        }))
+        };
+        Some(Absence::Confirmed(authority, BTreeMap::new()))
     }
 
     /// Each character of a string is one holder's machine ID.
@@ -63,7 +98,7 @@ mod tests {
                 tally.set_answer(
                     PeerId([tally.0.len() as u8; 32]),
                     &machine_id.to_string().into(),
-                    *absence,
+                    absence.clone(),
                 );
             }
         }
@@ -78,6 +113,32 @@ mod tests {
             ("cde", Some(Absence::Unconfirmed))
         ]));
         assert!(!is_proven(&[]));
+    }
+
+    #[test]
+    fn silent_holders_are_redundant_if_settled_and_fewer_than_a_write_quorum() {
+        // Each silent holder is unsettled (`None`), or settled and suspected or not.
+        let are_redundant = |confirming_count: u8, silent_holders: &[Option<bool>]| {
+            let mut tally = AbsenceTally::default();
+            let mut settled = BTreeMap::new();
+            for (number, is_suspected) in (confirming_count..).zip(silent_holders) {
+                let peer_id = PeerId([number; 32]);
+                tally.set_answer(peer_id, &number.to_string().into(), None);
+                settled.extend(is_suspected.map(|is_suspected| (peer_id.position(), is_suspected)));
+            }
+            for number in 0..confirming_count {
+                let authority = AbsenceAuthority {
+                    recorded_machine_count: 12,
+                };
+                let absence = Some(Absence::Confirmed(authority, settled.clone()));
+                tally.set_answer(PeerId([number; 32]), &number.to_string().into(), absence);
+            }
+            tally.are_silent_holders_redundant()
+        };
+        assert!(are_redundant(3, &[Some(false), Some(false), Some(true)]));
+        assert!(!are_redundant(3, &[Some(false); 3]));
+        assert!(!are_redundant(3, &[Some(false), None]));
+        assert!(!are_redundant(2, &[Some(true)]));
     }
 
     #[test]

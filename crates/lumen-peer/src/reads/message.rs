@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::holder_selection::report_failure;
-use crate::membership::PeerRecord;
+use crate::membership::{PeerRecord, SettledHolders};
 use crate::node::Node;
 use crate::slice::AbsenceAuthority;
 
@@ -46,9 +46,9 @@ pub(super) enum GetResponse {
 }
 
 /// What a holder's lack of a record means.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Absence {
-    Confirmed(AbsenceAuthority),
+    Confirmed(AbsenceAuthority, SettledHolders),
     /// The holder is not complete or not recently reconciled at the address.
     Unconfirmed,
     PartitionSuspected,

@@ -33,6 +33,8 @@ const SATURATED_RETRY_DELAY: Duration = Duration::from_secs(2);
 const CACHED_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long silent holders are awaited even if the others prove the absence.
 const SILENT_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for redundant holders, from the proof of the absence. It allows one retransmission.
+const REDUNDANT_HOLDER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns the first copy of the record that verifies.
 pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record, ReadError> {
@@ -144,11 +146,16 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
     };
     let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT;
     let mut unanswered_count = holders.len();
+    let mut proven_at = None;
     loop {
         let next = if is_not_found(&tally, unanswered_count) {
-            timeout_at(silence_deadline, requests.next())
-                .await
-                .unwrap_or(None)
+            let proven_at = *proven_at.get_or_insert_with(Instant::now);
+            let deadline = if tally.are_silent_holders_redundant() {
+                silence_deadline.min(proven_at + REDUNDANT_HOLDER_TIMEOUT)
+            } else {
+                silence_deadline
+            };
+            timeout_at(deadline, requests.next()).await.unwrap_or(None)
         } else {
             requests.next().await
         };
@@ -160,7 +167,17 @@ async fn ask_all_holders(node: &Node, id: RecordId) -> Result<Record, ReadError>
             }
             Some((_, None)) => {}
             None if is_not_found(&tally, unanswered_count) => return Err(ReadError::NotFound),
-            None => return Err(ReadError::Unavailable),
+            None => {
+                let neighborhood = node.membership.get_neighborhood();
+                tracing::debug!(
+                    ?id,
+                    neighborhood.is_merging,
+                    neighborhood.is_partition_suspected,
+                    ?tally,
+                    "the absence is not proven"
+                );
+                return Err(ReadError::Unavailable);
+            }
         }
     }
 }

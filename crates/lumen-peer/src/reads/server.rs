@@ -74,7 +74,10 @@ pub(super) async fn read_local_record(
     Some(Err(
         match node.slice.get_absence_authority(id.address(), version) {
             _ if is_handoff_pending => Absence::HandoffPending,
-            Some(authority) => Absence::Confirmed(authority),
+            Some(authority) => Absence::Confirmed(
+                authority,
+                node.membership.list_settled_holders(id.address()),
+            ),
             None if node.membership.get_neighborhood().is_partition_suspected => {
                 Absence::PartitionSuspected
             }

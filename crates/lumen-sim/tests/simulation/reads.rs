@@ -155,6 +155,29 @@ fn returning_peer_reads_missed_records_at_once() {
 }
 
 #[test]
+fn miss_waits_longer_for_a_silent_holder_that_is_new() {
+    run_simulation(7, async |simulation| {
+        simulation
+            .network()
+            .set_default_link_profile(LinkProfile::HOME);
+        let peers = simulation.add_peers(8).await;
+        sleep(Duration::from_secs(110)).await;
+        let new_peers = simulation.add_peers(1).await;
+        sleep(Duration::from_secs(5)).await;
+        for (holder, expected_seconds) in [(&peers[1], 0.5..1.5), (&new_peers[0], 2.0..3.5)] {
+            holder.kill();
+            let started_at = Instant::now();
+            assert_eq!(
+                peers[0].peer().read_record(UNKNOWN_ID).await,
+                Err(ReadError::NotFound)
+            );
+            let seconds = started_at.elapsed().as_secs_f64();
+            assert!(expected_seconds.contains(&seconds), "seconds is {seconds}");
+        }
+    });
+}
+
+#[test]
 fn isolated_peer_reports_unavailable_and_uncovered_ranges() {
     run_simulation(4, async |simulation| {
         let peers = simulation.add_peers(6).await;
