@@ -34,7 +34,7 @@ const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
 const DIAL_MARGIN: Duration = Duration::from_millis(300);
 /// With eight of its own round trips, how long a connected holder is awaited if it is not redundant.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Replaces [`STALL_TIMEOUT`] in the one retry after a stall.
+/// Replaces [`STALL_TIMEOUT`] in the retries after a stall.
 const RETRY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the extension that a holder gains by delaying its acknowledgements.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(3);
@@ -215,7 +215,7 @@ impl CrossCheck<'_> {
     ) -> Result<Verdict, StoreError> {
         let busy_deadline = Instant::now() + BUSY_TIMEOUT;
         let mut failure_count = 0;
-        let mut has_stalled = false;
+        let (mut has_stalled, mut has_redialed) = (false, false);
         while failure_count < MAX_ATTEMPT_COUNT {
             let dial = tokio::select! {
                 biased;
@@ -229,14 +229,16 @@ impl CrossCheck<'_> {
                 Err(_) => return Ok(Verdict::Offline),
                 Ok(()) => match self.run_round(holder, range, has_stalled).await {
                     Ok(RoundEnd::Finished) => return Ok(Verdict::Reconciled),
-                    Ok(RoundEnd::Stalled(_)) if has_stalled => break,
-                    // A change of the own address can silence all connections at once.
+                    Ok(RoundEnd::Stalled(_)) if has_redialed => break,
+                    // A change of the own address can silence all connections at once. Under
+                    // saturation a dial is costly, so the connection gets a second round first.
                     Ok(RoundEnd::Stalled(duration)) => {
-                        has_stalled = true;
                         let network = &self.node.network;
-                        if !network.is_saturated() {
+                        if has_stalled || !network.is_saturated() {
                             network.close_stalled_connections(&holder.peer_id(), duration);
+                            has_redialed = true;
                         }
+                        has_stalled = true;
                     }
                     Err(SyncError::Store(error)) => return Err(error),
                     Err(SyncError::Net(NetError::Timeout | NetError::Protocol(_))) => break,
