@@ -41,7 +41,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             state.view.saturation_delay = compute_saturation_delay(queuing_delay);
             state.expire_timers();
             // A link that is about to be dropped still gets what its comparison found.
-            let pushes = state.links.start_pushes();
+            let pushes = (state.links).start_pushes(state.own.peer_id(), &state.view, state.now);
             let deselected_ids =
                 (state.links).select_links(state.own.position, &state.view, state.now);
             (

@@ -24,6 +24,8 @@ const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(25);
 /// detected in log n timeouts.
 const MONITORS_PER_FAILURE: usize = 3;
 const RECENT_FAILURE_PERIOD: Duration = Duration::from_secs(20);
+/// Pushes to a link wait once a heartbeat has been unanswered for this long.
+const UNRESPONSIVE_LINK_TIMEOUT: Duration = Duration::from_millis(600);
 /// The bound on links, beyond which further subscriptions are ignored.
 const MAX_LINKS: usize = 96;
 
@@ -38,6 +40,8 @@ struct Link {
     subscribed_at: Option<Instant>,
     /// `None` if a heartbeat is due at once.
     heartbeat_sent_at: Option<Instant>,
+    /// When the first heartbeat after `heard_at` was sent.
+    unanswered_since: Option<Instant>,
     is_probe_requested: bool,
     is_heartbeat_running: bool,
     is_push_running: bool,
@@ -48,6 +52,14 @@ struct Link {
 impl Link {
     fn was_heard_within(&self, period: Duration, now: Instant) -> bool {
         self.heard_at.is_some_and(|time| now - time < period)
+    }
+
+    /// `member` is the remote side's entry in the view.
+    fn is_unresponsive(&self, member: Option<&Member>, now: Instant) -> bool {
+        (self.unanswered_since).is_some_and(|time| now - time >= UNRESPONSIVE_LINK_TIMEOUT)
+            || (member.is_some_and(Member::has_failed)
+                && !self.was_heard_within(MONITOR_INTERVAL, now)
+                && self.heard_at < member.map(|member| member.changed_at))
     }
 
     fn is_heartbeat_due(&self, now: Instant) -> bool {
@@ -187,6 +199,8 @@ impl Links {
         if let Some(link) = self.links.get_mut(&peer_id) {
             link.known_range = Some(known_range);
             link.heard_at = Some(now);
+            link.unanswered_since = None;
+            self.has_pending_work |= !link.queued_peers.is_empty();
         }
     }
 
@@ -224,6 +238,7 @@ impl Links {
                 link.is_heartbeat_running = true;
                 link.is_probe_requested = false;
                 link.heartbeat_sent_at = Some(now);
+                link.unanswered_since.get_or_insert(now);
                 *peer_id
             })
             .collect()
@@ -280,14 +295,30 @@ impl Links {
 
     /// Removes and returns the subjects of the next push to each link that has none running. Each
     /// push needs a call of [`Self::finish_push`].
-    pub fn start_pushes(&mut self) -> Vec<(PeerId, Vec<PeerId>)> {
+    ///
+    /// An unresponsive link gets only the entries with which either end refutes a suspicion. In a
+    /// partition, every suspicion would otherwise be sent to every unreachable link.
+    pub fn start_pushes(
+        &mut self,
+        own_id: PeerId,
+        view: &View,
+        now: Instant,
+    ) -> Vec<(PeerId, Vec<PeerId>)> {
         let links = self.links.iter_mut();
         links
             .filter(|(_, link)| !link.is_push_running && !link.queued_peers.is_empty())
-            .map(|(peer_id, link)| {
-                link.is_push_running = true;
-                let subject_ids = std::iter::from_fn(|| link.queued_peers.pop_first());
-                (*peer_id, subject_ids.take(MAX_PUSH_ENTRIES).collect())
+            .filter_map(|(&peer_id, link)| {
+                let is_unresponsive = link.is_unresponsive(view.get_member(peer_id), now);
+                let is_due = |subject_id: &PeerId| {
+                    !is_unresponsive || [own_id, peer_id].contains(subject_id)
+                };
+                let subject_ids = Vec::from_iter(
+                    link.queued_peers
+                        .extract_if(.., is_due)
+                        .take(MAX_PUSH_ENTRIES),
+                );
+                link.is_push_running = !subject_ids.is_empty();
+                link.is_push_running.then_some((peer_id, subject_ids))
             })
             .collect()
     }
