@@ -24,7 +24,7 @@ use lumen_store::StoreError;
 use lumen_sync::{RegionIndex, RoundError};
 use parking_lot::Mutex;
 pub(crate) use responder::handle_stream;
-pub(crate) use rounds::{run_background_round, run_round, sync_with_peer};
+pub(crate) use rounds::{run_background_round, run_probed_round, run_round, sync_with_peer};
 use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::Notify;

@@ -32,6 +32,19 @@ pub(crate) async fn run_round(
     run_monitored_round(node, peer, range, kind, &RoundMonitor::new(), false).await
 }
 
+/// Like a `Full` [`run_round`], with a probe first, so that agreement needs no connection.
+pub(crate) async fn run_probed_round(
+    node: &Arc<Node>,
+    peer: &PeerRecord,
+    range: AddressRange,
+) -> Result<RoundOutcome, SyncError> {
+    let (monitor, has_path) = (
+        RoundMonitor::new(),
+        node.network.has_datagram_path(&peer.address),
+    );
+    run_monitored_round(node, peer, range, RoundKind::Full, &monitor, has_path).await
+}
+
 /// Like [`run_round`], with short timeouts, for callers that can turn to another holder. A probe
 /// comes first, so that agreement needs no connection.
 pub(crate) async fn run_background_round(

@@ -22,6 +22,13 @@ struct Announcement {
     remaining_budget: Duration,
 }
 
+impl Announcement {
+    fn applies_at(&self, now: Instant) -> bool {
+        !self.range.is_empty()
+            && now - self.received_at < ANNOUNCEMENT_LIFETIME.min(self.remaining_budget)
+    }
+}
+
 /// The latest announcement of each sender.
 #[derive(Default)]
 pub(super) struct Announcements(BTreeMap<PeerId, Announcement>);
@@ -57,10 +64,25 @@ impl Announcements {
 
     /// Whether an announcement that applies at `now` overlaps `range`.
     pub fn overlaps_range(&self, range: AddressRange, now: Instant) -> bool {
-        self.0.values().any(|announcement| {
-            let lifetime = ANNOUNCEMENT_LIFETIME.min(announcement.remaining_budget);
-            announcement.range.overlaps(range) && now - announcement.received_at < lifetime
-        })
+        (self.0.values())
+            .any(|announcement| announcement.range.overlaps(range) && announcement.applies_at(now))
+    }
+
+    /// The sender, range and arrival time of each announcement that applies at `now`.
+    pub fn list_applying(&self, now: Instant) -> Vec<(PeerId, AddressRange, Instant)> {
+        (self.0.iter())
+            .filter(|(_, announcement)| announcement.applies_at(now))
+            .map(|(sender_id, announcement)| {
+                (*sender_id, announcement.range, announcement.received_at)
+            })
+            .collect()
+    }
+
+    /// Cancels the announcement of `sender_id`, unless another has arrived since `received_at`.
+    pub fn cancel_unchanged(&mut self, sender_id: PeerId, received_at: Instant, now: Instant) {
+        if (self.0.get(&sender_id)).is_some_and(|latest| latest.received_at == received_at) {
+            self.set_range(sender_id, AddressRange::EMPTY, now);
+        }
     }
 }
 
@@ -78,6 +100,8 @@ mod tests {
         assert!(announcements.overlaps_range(range, now));
         assert!(!announcements.overlaps_range(range.complement(), now));
         assert!(!announcements.overlaps_range(range, now + ANNOUNCEMENT_LIFETIME));
+        announcements.cancel_unchanged(SENDER_ID, now - Duration::from_secs(1), now);
+        assert!(announcements.overlaps_range(range, now));
         announcements.set_range(SENDER_ID, AddressRange::EMPTY, now);
         assert!(!announcements.overlaps_range(AddressRange::FULL, now));
     }

@@ -11,11 +11,13 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, stream};
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_store::{Origin, Store};
+use lumen_sync::RegionIndex;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::announcements::ANNOUNCEMENT_LIFETIME;
-use super::protocol::announce_pending_range;
+use super::protocol::{announce_pending_range, request_handoff_state};
+use super::ring_map::RingMap;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
 
@@ -25,6 +27,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(ANNOUNCEMENT_LIFETIME.as_
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const CONCURRENT_LOOKUP_COUNT: usize = 16;
 const CONCURRENT_REQUEST_COUNT: usize = 64;
+/// The age at which a holder may verify an announcement, and the pause between two verifications.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Each holder at which an announcement may apply, with the range that it has acknowledged.
 type Recipients = Mutex<BTreeMap<PeerId, (Arc<PeerRecord>, Option<AddressRange>)>>;
@@ -40,6 +44,49 @@ pub(super) async fn run_announcement_loop(node: Arc<Node>) {
             () = Box::pin(announce_until_delivered(&node, &recipients)) => request.notified().await,
         }
     }
+}
+
+/// The holder's side: while announcements withhold answers, asks their senders whether they still
+/// apply. A partition can lose a cancellation, and a restarted sender has forgotten its recipients.
+pub(super) async fn run_verification_loop(node: Arc<Node>) {
+    loop {
+        node.slice.verification_request.notified().await;
+        let mut due = (node.slice.announcements.lock()).list_applying(Instant::now());
+        due.retain(|(.., received_at)| received_at.elapsed() >= VERIFICATION_INTERVAL);
+        let verifications: Vec<_> = (due.into_iter())
+            .map(|(sender_id, range, time)| verify_announcement(&node, sender_id, range, time))
+            .collect();
+        let verifications = stream::iter(verifications).buffer_unordered(CONCURRENT_LOOKUP_COUNT);
+        tokio::join!(biased; verifications.collect::<()>(), sleep(VERIFICATION_INTERVAL));
+    }
+}
+
+async fn verify_announcement(
+    node: &Node,
+    sender_id: PeerId,
+    range: AddressRange,
+    received_at: Instant,
+) {
+    if let Some(sender) = node.membership.find_peer(sender_id).await
+        && let Ok(false) = request_handoff_state(node, &sender, range).await
+    {
+        (node.slice.announcements.lock()).cancel_unchanged(sender_id, received_at, Instant::now());
+    }
+}
+
+/// Whether this peer would announce a part of `range`, or cannot tell yet.
+pub(super) async fn has_undelivered_replicas(node: &Node, range: AddressRange) -> bool {
+    let (is_sized, ranges) = {
+        let state = node.slice.lock_state();
+        (state.is_sized, state.undelivered_ranges.clone())
+    };
+    let index = node.store.get_index();
+    let find_replica = move || {
+        iter_replica_addresses(&index, &ranges, range)
+            .next()
+            .is_some()
+    };
+    !is_sized || node.executor().run_compute_job(find_replica).await
 }
 
 async fn announce_until_delivered(node: &Node, recipients: &Recipients) {
@@ -81,14 +128,21 @@ async fn announce_until_delivered(node: &Node, recipients: &Recipients) {
 async fn list_undelivered_addresses(node: &Node) -> Vec<Address> {
     let ranges = node.slice.lock_state().undelivered_ranges.clone();
     let index = node.store.get_index();
-    let list_addresses = move || {
-        (ranges.iter_range(AddressRange::FULL))
-            .flat_map(|(range, ())| index.iter_range(range))
-            .filter(|entry| Store::get_origin(entry) == Origin::Replica)
-            .map(|entry| entry.id.address())
-            .collect()
-    };
+    let list_addresses =
+        move || iter_replica_addresses(&index, &ranges, AddressRange::FULL).collect();
     node.executor().run_compute_job(list_addresses).await
+}
+
+/// The addresses of the replicas that lie in both `ranges` and `bounds`.
+fn iter_replica_addresses(
+    index: &RegionIndex,
+    ranges: &RingMap<()>,
+    bounds: AddressRange,
+) -> impl Iterator<Item = Address> {
+    (ranges.iter_range(bounds))
+        .flat_map(|(range, ())| index.iter_range(range))
+        .filter(|entry| Store::get_origin(entry) == Origin::Replica)
+        .map(|entry| entry.id.address())
 }
 
 /// Yields the holders of the ascending `addresses`, and some of their neighbors. A failed look-up

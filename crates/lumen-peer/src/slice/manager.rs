@@ -137,6 +137,7 @@ pub(crate) struct SliceManager {
     slice: watch::Sender<Slice>,
     pub(super) announcements: Mutex<Announcements>,
     pub(super) announcement_request: Notify,
+    pub(super) verification_request: Notify,
     pub(super) persistence_request: Notify,
     persistence_lock: tokio::sync::Mutex<()>,
 }
@@ -192,6 +193,7 @@ impl SliceManager {
             slice: watch::Sender::default(),
             announcements: Mutex::default(),
             announcement_request: Notify::new(),
+            verification_request: Notify::new(),
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),
         };
@@ -365,9 +367,11 @@ impl SliceManager {
     /// Whether another peer has announced replicas in `range` that no holder may have yet. Call it
     /// before the look-up.
     pub fn is_handoff_pending(&self, range: AddressRange) -> bool {
-        self.announcements
-            .lock()
-            .overlaps_range(range, Instant::now())
+        let is_pending = (self.announcements.lock()).overlaps_range(range, Instant::now());
+        if is_pending {
+            self.verification_request.notify_one();
+        }
+        is_pending
     }
 
     /// Returns the chunks in which the store lost records to `syncing`.

@@ -43,4 +43,6 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
         .spawn_detached(handoff::run_handoff_loop(node.clone()));
     node.executor()
         .spawn_detached(announcer::run_announcement_loop(node.clone()));
+    node.executor()
+        .spawn_detached(announcer::run_verification_loop(node.clone()));
 }

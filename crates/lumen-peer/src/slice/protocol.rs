@@ -8,12 +8,17 @@ use lumen_net::{NetError, Service, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::announcer::has_undelivered_replicas;
 use super::holder_set::{HolderHistory, HolderSet};
 use super::resizing::estimate_density;
 use crate::membership::PeerRecord;
 use crate::node::Node;
 
-const MAX_REQUEST_BYTES: usize = 16;
+/// A history request with more ranges names the whole ring instead.
+const MAX_HISTORY_RANGE_COUNT: usize = 64;
+const MAX_REQUEST_BYTES: usize = 16 * MAX_HISTORY_RANGE_COUNT;
+/// About 25 holders. A longer history takes one more round trip.
+const EXPECTED_HISTORY_BYTES: usize = 1500;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most holders, summed over all sets, in a history response.
 const MAX_HISTORY_HOLDER_COUNT: usize = 16_384;
@@ -22,11 +27,13 @@ const MAX_HISTORY_HOLDER_COUNT: usize = 16_384;
 enum Request {
     /// Answered with the disk bytes per address, as an `f64`.
     Density,
-    /// Answered with a [`HistoryResponse`].
-    History,
+    /// Answered with a [`HistoryResponse`] that omits the sets and holders outside these ranges.
+    History(Vec<AddressRange>),
     /// The sender has replicas pending handoff in this range. It replaces the sender's previous
     /// range. Answered with `true`.
     PendingHandoff(AddressRange),
+    /// Answered with whether the receiver's `PendingHandoff` for this range still applies.
+    HandoffState(AddressRange),
 }
 
 type HistoryResponse = Vec<(AddressRange, Arc<HolderSet>)>;
@@ -53,13 +60,18 @@ pub(super) async fn request_density(node: &Node, peer: &PeerRecord) -> Result<f6
 pub(super) async fn request_history(
     node: &Node,
     peer: &PeerRecord,
+    mut ranges: &[AddressRange],
 ) -> Result<HolderHistory, NetError> {
+    if ranges.len() > MAX_HISTORY_RANGE_COUNT {
+        ranges = &[AddressRange::FULL];
+    }
     let response: HistoryResponse = node
         .network
-        .send_request(
+        .send_short_request(
             &peer.address,
             Service::Slice,
-            &Request::History,
+            &Request::History(ranges.to_vec()),
+            EXPECTED_HISTORY_BYTES,
             REQUEST_TIMEOUT,
         )
         .await?;
@@ -85,11 +97,28 @@ pub(super) async fn announce_pending_range(
     peer: &PeerRecord,
     range: AddressRange,
 ) -> Result<bool, NetError> {
+    request_boolean(node, peer, Request::PendingHandoff(range)).await
+}
+
+/// Returns whether `peer` may still have undelivered replicas in `range`.
+pub(super) async fn request_handoff_state(
+    node: &Node,
+    peer: &PeerRecord,
+    range: AddressRange,
+) -> Result<bool, NetError> {
+    request_boolean(node, peer, Request::HandoffState(range)).await
+}
+
+async fn request_boolean(
+    node: &Node,
+    peer: &PeerRecord,
+    request: Request,
+) -> Result<bool, NetError> {
     node.network
         .send_short_request(
             &peer.address,
             Service::Slice,
-            &Request::PendingHandoff(range),
+            &request,
             size_of::<bool>(),
             REQUEST_TIMEOUT,
         )
@@ -110,13 +139,33 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
             (node.slice.announcements.lock()).set_range(stream.remote_id, range, Instant::now());
             stream.sender.send_message(&true).await
         }
-        Request::History => {
+        Request::HandoffState(range) => {
+            let is_pending = has_undelivered_replicas(node, range).await;
+            stream.sender.send_message(&is_pending).await
+        }
+        Request::History(ranges) => {
             let history = node.slice.lock_state().persisted.history.clone();
-            let response: HistoryResponse = history
-                .iter_range(AddressRange::FULL)
-                .map(|(range, set)| (range, set.clone()))
-                .collect();
-            stream.sender.send_message(&response).await
+            stream
+                .sender
+                .send_message(&select_history(&history, &ranges))
+                .await
         }
     }
+}
+
+fn select_history(history: &HolderHistory, ranges: &[AddressRange]) -> HistoryResponse {
+    let is_requested = |part: AddressRange| ranges.iter().any(|range| range.overlaps(part));
+    let select_holders = |(range, set): (AddressRange, &Arc<HolderSet>)| {
+        let holders = (set.holders.iter())
+            .filter(|holder| holder.complete_range.intersect(range).any(is_requested));
+        let set = HolderSet {
+            recorded_at: set.recorded_at,
+            holders: holders.cloned().collect(),
+        };
+        (range, Arc::new(set))
+    };
+    (history.iter_range(AddressRange::FULL))
+        .filter(|(range, _)| is_requested(*range))
+        .map(select_holders)
+        .collect()
 }

@@ -13,8 +13,10 @@ use super::holder_set::HolderHistory;
 use super::protocol::request_history;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
-use crate::ranges::{iter_complete_ranges, split_at_boundaries, subtract_ranges};
-use crate::replication::{RoundKind, run_round};
+use crate::ranges::{
+    iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries, subtract_ranges,
+};
+use crate::replication::run_probed_round;
 
 /// How often an incomplete slice is checked for ranges without a complete holder.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,6 +44,16 @@ struct Evidence {
 }
 
 impl Evidence {
+    fn new(node: &Node, epoch: u64, ranges: Vec<AddressRange>) -> Self {
+        Self {
+            version: node.slice.get_version(),
+            started_at: Instant::now(),
+            epoch,
+            ranges,
+            reports: BTreeMap::new(),
+        }
+    }
+
     fn is_valid_for(&self, epoch: u64, ranges: &[AddressRange]) -> bool {
         let is_covered =
             |range: &AddressRange| self.ranges.iter().any(|own| own.contains_range(*range));
@@ -95,30 +107,49 @@ pub(super) async fn run_recovery_loop(node: Arc<Node>) {
         if neighborhood.is_merging {
             retry_interval = POLL_INTERVAL;
         }
-        if ranges
-            .iter()
-            .any(|&range| slice.get_lowest_state(range) == Some(ChunkState::Syncing))
-        {
+        let syncing_ranges =
+            subtract_ranges(ranges.clone(), iter_acknowledging_ranges(slice.chunks()));
+        if syncing_ranges == ranges {
             retry_interval = POLL_INTERVAL;
             evidence = None;
+        } else if neighborhood.is_known && !syncing_ranges.is_empty() {
+            // A cut-off group grows in many steps, which must not repeat the earlier rounds.
+            let evidence =
+                evidence.insert(Evidence::new(&node, neighborhood.epoch, syncing_ranges));
+            Box::pin(recover_ranges(
+                &node,
+                &neighborhood,
+                evidence,
+                Instant::now(),
+            ))
+            .await;
+            continue;
         }
         evidence.take_if(|evidence| {
             ranges.is_empty() || !evidence.is_valid_for(neighborhood.epoch, &ranges)
         });
-        if neighborhood.is_known && !ranges.is_empty() && attempted_at.elapsed() >= retry_interval {
-            let evidence = evidence.get_or_insert_with(|| Evidence {
-                version: node.slice.get_version(),
-                started_at: Instant::now(),
-                epoch: neighborhood.epoch,
-                ranges: Vec::new(),
-                reports: BTreeMap::new(),
-            });
+        if neighborhood.is_known
+            && !ranges.is_empty()
+            && (attempted_at.elapsed() >= retry_interval
+                || has_majority_timeout_expired(&node, attempted_at))
+        {
+            let evidence = evidence
+                .get_or_insert_with(|| Evidence::new(&node, neighborhood.epoch, Vec::new()));
             evidence.ranges = ranges;
             Box::pin(recover_ranges(&node, &neighborhood, evidence, attempted_at)).await;
             attempted_at = Instant::now();
             retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
         }
     }
+}
+
+/// Whether the [`MAJORITY_TIMEOUT`] of a chunk has expired after `time`.
+fn has_majority_timeout_expired(node: &Node, time: Instant) -> bool {
+    let chunks = node.slice.lock_state().chunks.list_incomplete_chunks();
+    chunks.into_iter().any(|(chunk, entered_at)| {
+        chunk.state == ChunkState::Partial
+            && (time..=Instant::now()).contains(&(entered_at + MAJORITY_TIMEOUT))
+    })
 }
 
 async fn recover_ranges(
@@ -143,7 +174,7 @@ async fn recover_ranges(
         history: node.slice.lock_state().persisted.history.clone(),
     };
     reports.insert(node.identity.peer_key.peer_id(), own_report);
-    add_former_holders(node, &mut reports).await;
+    add_former_holders(node, ranges, &mut reports).await;
 
     let unreconciled_ranges =
         list_unreconciled_ranges(&node.membership.get_neighborhood(), &reports);
@@ -248,12 +279,21 @@ async fn collect_reports(
 
 /// Adds the recorded holders that are online neighbors but no longer cover the ranges, so that one
 /// that has released them does not count as missing.
-async fn add_former_holders(node: &Node, reports: &mut BTreeMap<PeerId, StoreReport>) {
+async fn add_former_holders(
+    node: &Node,
+    ranges: &[AddressRange],
+    reports: &mut BTreeMap<PeerId, StoreReport>,
+) {
     let holder_sets = reports
         .values()
         .flat_map(|report| report.history.iter_range(AddressRange::FULL));
     let recorded_ids: BTreeSet<PeerId> = holder_sets
         .flat_map(|(_, set)| &set.holders)
+        .filter(|holder| {
+            ranges
+                .iter()
+                .any(|range| range.overlaps(holder.complete_range))
+        })
         .map(|holder| holder.peer_id)
         .collect();
     let neighborhood = node.membership.get_neighborhood();
@@ -261,7 +301,7 @@ async fn add_former_holders(node: &Node, reports: &mut BTreeMap<PeerId, StoreRep
     for peer in &neighborhood.neighbors {
         if recorded_ids.contains(&peer.peer_id()) && !reports.contains_key(&peer.peer_id()) {
             attempts.push(async move {
-                let history = request_history(node, peer).await.ok()?;
+                let history = request_history(node, peer, ranges).await.ok()?;
                 Some((
                     peer.peer_id(),
                     StoreReport {
@@ -282,16 +322,21 @@ async fn reconcile_with_holder(
 ) -> Option<(PeerId, StoreReport)> {
     let version = node.slice.get_version();
     let mut reconciled_ranges = Vec::new();
-    for &range in ranges {
-        if range.overlaps(peer.slice.range()) {
-            let outcome = run_round(node, peer, range, RoundKind::Full).await.ok()?;
-            node.slice.get_reconciliation_time(version, &outcome)?;
-            reconciled_ranges.extend(outcome.remote_chunks.iter().map(|chunk| chunk.range));
-        }
+    let mut round_ranges = ranges.to_vec();
+    round_ranges.retain(|range| range.overlaps(peer.slice.range()));
+    // One round serves all ranges, unless it would fetch the same records as a catch-up.
+    let slice = node.slice.get_slice();
+    if round_ranges.len() > 1 && slice.get_lowest_state(slice.range()) > Some(ChunkState::Syncing) {
+        round_ranges = vec![slice.range()];
+    }
+    for range in round_ranges {
+        let outcome = run_probed_round(node, peer, range).await.ok()?;
+        node.slice.get_reconciliation_time(version, &outcome)?;
+        reconciled_ranges.extend(outcome.remote_chunks.iter().map(|chunk| chunk.range));
     }
     reconciled_ranges.first()?;
     // The history is requested last, so a store that was lost meanwhile does not count as intact.
-    let history = request_history(node, peer).await.ok()?;
+    let history = request_history(node, peer, ranges).await.ok()?;
     Some((
         peer.peer_id(),
         StoreReport {

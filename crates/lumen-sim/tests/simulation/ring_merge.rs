@@ -227,6 +227,66 @@ fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
 }
 
 #[test]
+fn announcements_end_soon_after_their_cancellations_are_lost() {
+    run_simulation(2, async |simulation| {
+        simulation.set_replication(5);
+        let peers = create_network(&simulation, 50).await;
+        let (readers, group) = peers.split_at(45);
+        let network = simulation.network();
+        network.partition_machines(45..50, Direction::Both);
+        sleep(Duration::from_secs(120)).await;
+        let mut records = simulation.create_records(620, 2000);
+        let unsaved_records = records.split_off(600);
+        group[0].save_records(&records).await;
+        group.iter().for_each(SimulatedPeer::kill);
+        network.heal_partitions();
+        for peer in group {
+            let profile = LinkProfile {
+                upload_bytes_per_second: Some(30_000),
+                ..LinkProfile::HOME
+            };
+            network.set_link_profile(peer.machine(), profile);
+            peer.start().await;
+        }
+        let count_unavailable_reads = async || {
+            let reader = readers[0].peer();
+            let reads = unsaved_records
+                .iter()
+                .map(|record| reader.read_record(record.id()));
+            let results = join_all(reads).await.into_iter();
+            results
+                .filter(|result| *result != Err(ReadError::NotFound))
+                .count()
+        };
+        sleep(Duration::from_secs(5)).await;
+        group.iter().for_each(SimulatedPeer::kill);
+
+        // An offline sender may still have the only copies.
+        for _ in 0..2 {
+            sleep(Duration::from_secs(30)).await;
+            assert!(count_unavailable_reads().await > unsaved_records.len() / 2);
+        }
+        // The restarted senders have no replica left for which they would find the recipients.
+        readers[0].save_records(&records).await;
+        for peer in group {
+            network.set_link_profile(peer.machine(), LinkProfile::HOME);
+        }
+        network.partition_machines(45..50, Direction::Both);
+        let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
+        for peer in &group[1..] {
+            peer.start().await.store().delete_records(&ids).unwrap();
+            peer.shut_down().await;
+        }
+        network.heal_partitions();
+        join_all(group.iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_secs(15)).await;
+        count_unavailable_reads().await;
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(count_unavailable_reads().await, 0);
+    });
+}
+
+#[test]
 fn slices_in_a_suspected_partition_grow_only_after_minutes() {
     run_simulation(5, async |simulation| {
         let peers = create_network(&simulation, 24).await;
