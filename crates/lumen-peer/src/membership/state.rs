@@ -251,10 +251,13 @@ impl State {
         std::iter::once(&self.own).chain(self.view.iter_online())
     }
 
-    /// The online peers that both this peer and one with `remote_range` must know.
+    /// The alive peers that both this peer and one with `remote_range` must know. Suspected ones are
+    /// left out, because they expire at a different time in each view.
     pub fn iter_shared(&self, remote_range: AddressRange) -> impl Iterator<Item = &Member> {
         self.iter_online().filter(move |member| {
-            member.is_relevant_to(remote_range) && member.is_relevant_to(self.view.known_range())
+            !member.has_failed()
+                && member.is_relevant_to(remote_range)
+                && member.is_relevant_to(self.view.known_range())
         })
     }
 

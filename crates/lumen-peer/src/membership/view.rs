@@ -80,9 +80,8 @@ impl Member {
         matches!(self.liveness, Liveness::Alive | Liveness::Suspected)
     }
 
-    /// Differs between an alive and a suspected member, so that a comparison finds a missed suspicion.
     pub fn fingerprint(&self) -> Fingerprint {
-        self.signed.fingerprint() ^ Fingerprint::from(self.has_failed())
+        self.signed.fingerprint()
     }
 
     pub fn has_failed(&self) -> bool {
