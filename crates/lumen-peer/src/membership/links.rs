@@ -330,3 +330,31 @@ impl Links {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unresponsive_link_gets_other_entries_only_after_it_answers() {
+        let [own_id, link_id, other_id] = [1, 2, 3].map(|number| PeerId([number; 32]));
+        let (mut links, view, start) = (Links::default(), View::new(0), Instant::now());
+        links.request_probe(link_id, start);
+        assert_eq!(links.start_heartbeats(start), [link_id]);
+        for subject_id in [own_id, link_id, other_id] {
+            links.queue_for_all(subject_id);
+        }
+        let now = start + UNRESPONSIVE_LINK_TIMEOUT;
+        assert_eq!(
+            links.start_pushes(own_id, &view, now),
+            [(link_id, vec![own_id, link_id])]
+        );
+        links.finish_push(link_id);
+        assert_eq!(links.start_pushes(own_id, &view, now), []);
+        links.record_response(link_id, AddressRange::FULL, now);
+        assert_eq!(
+            links.start_pushes(own_id, &view, now),
+            [(link_id, vec![other_id])]
+        );
+    }
+}
