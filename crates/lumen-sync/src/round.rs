@@ -82,6 +82,7 @@ pub struct Round {
     snapshot: Snapshot,
     discovery: Discovery,
     message_count: usize,
+    remote_record_count: usize,
     /// The hash of the snapshot and of the received records.
     hash: Box<LtHash>,
 }
@@ -174,6 +175,12 @@ impl Round {
         self.snapshot.time_bound
     }
 
+    /// The size that the other side declared for its snapshot, known after the first
+    /// `handle_message`. It sends at most this many records.
+    pub fn remote_record_count(&self) -> usize {
+        self.remote_record_count
+    }
+
     /// The salted root digest of the snapshot plus the received records.
     pub fn compute_final_digest(&self) -> [u8; 16] {
         self.hash.compute_digest(self.snapshot.salt)
@@ -186,6 +193,7 @@ impl Round {
             snapshot: Snapshot::new(input.index, input.range, input.admission_limit),
             discovery: Discovery::default(),
             message_count: 0,
+            remote_record_count: 0,
             hash: Box::new(LtHash::EMPTY),
         }
     }
@@ -327,6 +335,7 @@ impl Round {
     }
 
     fn apply_handshake(&mut self, remote: &Handshake) {
+        self.remote_record_count = remote.count;
         self.snapshot.time_bound = self.snapshot.time_bound.min(remote.time_bound);
         self.snapshot.exclude_records(&remote.excluded);
         *self.hash = self.snapshot.compute_hash();

@@ -31,6 +31,8 @@ enum Behavior {
     Sign {
         payload_bytes: usize,
     },
+    /// Declares 30 records. Then offers and sends large, newly signed ones without end.
+    OfferAndSign,
 }
 
 fn create_id_in_range(simulation: &Simulation, range: AddressRange) -> IdPrefix {
@@ -40,11 +42,11 @@ fn create_id_in_range(simulation: &Simulation, range: AddressRange) -> IdPrefix 
     id
 }
 
-fn create_batch_in_range(
+fn create_record_in_range(
     simulation: &Simulation,
     range: AddressRange,
     payload_bytes: usize,
-) -> Frame {
+) -> VerifiedRecord {
     let sign_record = || {
         VerifiedRecord::sign(
             &simulation.create_key(),
@@ -53,14 +55,17 @@ fn create_batch_in_range(
         )
         .unwrap()
     };
-    let record = std::iter::repeat_with(sign_record)
+    std::iter::repeat_with(sign_record)
         .find(|record| range.contains(record.address()))
-        .unwrap();
+        .unwrap()
+}
+
+fn create_batch(record: &VerifiedRecord) -> Frame {
     Frame::Batch(Batch {
         record_count: 1,
         record_bytes: record.bytes().len() as u32,
         remaining_count: 0,
-        encoded_records: encode_batch([&*record]),
+        encoded_records: encode_batch([&**record]),
     })
 }
 
@@ -72,9 +77,16 @@ async fn serve_round(
 ) -> Result<(), NetError> {
     let create_ids =
         |id_count| (0..id_count).map(|_| create_id_in_range(simulation, request.range));
-    let input = create_round_input(create_ids(1000).map(|id| (id, Timestamp(0))));
+    let declared_count = if behavior == Behavior::OfferAndSign {
+        30
+    } else {
+        1000
+    };
+    let create_record =
+        |payload_bytes| create_record_in_range(simulation, request.range, payload_bytes);
+    let input = create_round_input(create_ids(declared_count).map(|id| (id, Timestamp(0))));
     accept_round(&mut stream.sender, &request, input).await?;
-    let repeated_batch = create_batch_in_range(simulation, request.range, 100);
+    let repeated_batch = create_batch(&create_record(100));
     loop {
         if behavior == Behavior::Split {
             stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
@@ -90,8 +102,18 @@ async fn serve_round(
             Behavior::Split => &Frame::Reconciliation(Bytes::from_static(SPLIT_MESSAGE)),
             Behavior::Offer => &Frame::Offer(create_ids(64).collect()),
             Behavior::Repeat => &repeated_batch,
-            Behavior::Sign { payload_bytes } => {
-                &create_batch_in_range(simulation, request.range, payload_bytes)
+            Behavior::Sign { payload_bytes } => &create_batch(&create_record(payload_bytes)),
+            Behavior::OfferAndSign => {
+                let record = create_record(8000);
+                if request.uses_offers() {
+                    let offer = Frame::Offer(vec![record.id().prefix()]);
+                    stream.sender.send_message(&offer).await?;
+                    while !matches!(
+                        stream.receiver.receive_message(MAX_FRAME_BYTES).await?,
+                        Frame::Selection(_)
+                    ) {}
+                }
+                &create_batch(&record)
             }
         };
         stream.sender.send_message(frame).await?;
@@ -184,4 +206,22 @@ fn honest_sources_replace_two_holders_that_send_new_records_quickly() {
         2,
         30,
     );
+}
+
+#[test]
+fn honest_sources_replace_a_quorum_that_sends_unrequested_records_quickly() {
+    for mock_count in [3, 8] {
+        check_catch_up(
+            Behavior::Sign {
+                payload_bytes: 8000,
+            },
+            mock_count,
+            30,
+        );
+    }
+}
+
+#[test]
+fn honest_sources_replace_holders_that_offer_more_records_than_they_declared() {
+    check_unproductive_holders(Behavior::OfferAndSign);
 }

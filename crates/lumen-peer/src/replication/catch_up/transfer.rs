@@ -49,6 +49,10 @@ const RESTART_MARGIN: Duration = Duration::from_millis(200);
 const STRAGGLER_MARGIN: Duration = Duration::from_millis(50);
 /// A source is slow if it stalls, or if a unit has this many times the longest duration so far left.
 const SLOW_SOURCE_FACTOR: u32 = 3;
+/// It is also slow once its unit has taken this many times the longest finished one, plus the margin.
+/// That holds for any number of active sources, because many slow ones fill no downlink.
+const OUTLIER_FACTOR: u32 = 8;
+const OUTLIER_MARGIN: Duration = Duration::from_secs(5);
 /// The download limiter delays reads for up to this long after a burst.
 const MAX_THROTTLE_DURATION: Duration = Duration::from_secs(30);
 
@@ -309,11 +313,16 @@ impl Transfer<'_> {
             .any(|unit| unit.abort_handle.is_aborted());
         if let Some((remaining_wait, index, idle_count)) = slowest
             && !is_preempting
-            && self.count_active_sources() < SATURATING_SOURCE_COUNT
         {
             let unit = &self.running[index];
+            let is_outlier = !self.finished.is_empty()
+                && unit.started_at.elapsed()
+                    > OUTLIER_FACTOR * self.longest_unit_duration + OUTLIER_MARGIN;
+            if !is_outlier && self.count_active_sources() >= SATURATING_SOURCE_COUNT {
+                return;
+            }
             let usual_duration = self.longest_unit_duration.max(unit.started_at.elapsed());
-            if remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
+            if is_outlier || remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
                 self.slow_sources.insert(unit.peer_id);
                 self.preempt_unit(index, SATURATING_SOURCE_COUNT);
             } else {

@@ -27,6 +27,17 @@ pub(super) async fn receive_frames(
     let mut offer_sender = Some(offer_sender);
     let mut remote_summary = None;
     let (mut message_count, mut has_offers) = (0, false);
+    let needs_selection =
+        session.send_queue.lock().uses_offers() && session.purpose != Purpose::Handoff;
+    // Without this bound, newly signed records could prolong a round. A handoff declares no count.
+    let declared_count = session.with_round(Round::remote_record_count).await;
+    let mut remaining_count = declared_count.unwrap_or(usize::MAX);
+    let mut count_snapshot_records = |record_count: usize| {
+        remaining_count = remaining_count.checked_sub(record_count).ok_or_else(|| {
+            SyncError::from_violation("the peer sends more records than its snapshot declares")
+        })?;
+        Ok::<_, SyncError>(())
+    };
     loop {
         if offer_sender.is_none()
             && let Some(summary) = remote_summary
@@ -47,12 +58,22 @@ pub(super) async fn receive_frames(
             }
             (Frame::Offer(ids), Some(offer_sender)) => {
                 ids.iter().try_for_each(|id| session.check_range(*id))?;
+                count_snapshot_records(ids.len())?;
                 session.count_discovery_bytes(size_of_val(&ids[..]));
                 if ids.len() > MAX_OFFER_ID_COUNT || offer_sender.try_send(ids).is_err() {
                     return Err(SyncError::from_violation("too many offered IDs"));
                 }
             }
             (Frame::Batch(batch), Some(_)) => {
+                let record_count = batch.record_count as usize;
+                if needs_selection {
+                    session
+                        .send_queue
+                        .lock()
+                        .count_received_records(record_count)?;
+                } else {
+                    count_snapshot_records(record_count)?;
+                }
                 session
                     .monitor
                     .add_received_batch(wait, batch.record_count, batch.remaining_count);

@@ -28,6 +28,8 @@ pub(super) struct SendQueue {
     unoffered_entries: VecDeque<IndexEntry>,
     unanswered_offers: VecDeque<Vec<IndexEntry>>,
     unsent_entries: VecDeque<IndexEntry>,
+    /// The records that this side has selected and not yet received.
+    requested_count: usize,
     batched_bytes: usize,
     batched_bytes_since_step: usize,
     is_discovery_finished: bool,
@@ -60,10 +62,24 @@ impl SendQueue {
 
     /// Queues the answer to an offer, with one flag per offered ID.
     pub fn add_selection(&mut self, flags: &[bool]) {
+        self.requested_count += flags.iter().filter(|is_selected| **is_selected).count();
         let pack_byte =
             |bits: &[bool]| bits.iter().rfold(0, |byte, bit| byte << 1 | u8::from(*bit));
         self.control_frames
             .push_back(Frame::Selection(flags.chunks(8).map(pack_byte).collect()));
+    }
+
+    /// Fails if the remote side sends more records than were selected from its offers.
+    pub fn count_received_records(&mut self, record_count: usize) -> Result<(), SyncError> {
+        self.requested_count =
+            (self.requested_count.checked_sub(record_count)).ok_or_else(|| {
+                SyncError::from_violation("a batch has records that were not requested")
+            })?;
+        Ok(())
+    }
+
+    pub fn uses_offers(&self) -> bool {
+        self.uses_offers
     }
 
     pub fn add_summary(&mut self, summary: Summary) {
