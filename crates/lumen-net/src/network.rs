@@ -183,13 +183,7 @@ impl Network {
 
     /// `None` without an open connection.
     pub fn get_round_trip_time(&self, peer_id: &PeerId) -> Option<Duration> {
-        let connection = self
-            .state
-            .pool
-            .lock()
-            .get_preferred_connection(peer_id)?
-            .clone();
-        Some(connection.transport.get_round_trip_time())
+        self.state.get_round_trip_time(peer_id)
     }
 
     /// Reports the duration of a small request on a stream that its receiver answers from memory.

@@ -48,6 +48,11 @@ impl NetworkState {
         self.pool.lock().get_preferred_connection(peer_id).is_some()
     }
 
+    pub fn get_round_trip_time(&self, peer_id: &PeerId) -> Option<Duration> {
+        let connection = self.pool.lock().get_preferred_connection(peer_id)?.clone();
+        Some(connection.transport.get_round_trip_time())
+    }
+
     pub async fn open_stream(
         self: &Arc<Self>,
         address: &PeerAddress,

@@ -24,6 +24,9 @@ const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// A peer that is silent at this retransmission may have a firewall that admits only QUIC.
 const FALLBACK_RETRANSMISSION_COUNT: u32 = 3;
+/// With two round trips, how long a peer that receives no datagrams waits for a connected one.
+const EARLY_FALLBACK_MARGIN: Duration = Duration::from_millis(30);
+const EARLY_FALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Beyond this, padding would cost more datagrams than asking for the rest of the response.
 const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 
@@ -140,6 +143,23 @@ impl<'a> Request<'a> {
                 && network.exchanges.paths.lock().try_start_dial())
     }
 
+    /// Returns once the own datagram port is probably blocked: no datagram arrives from any peer,
+    /// although this one is connected or another has answered on a stream.
+    async fn wait_for_blocked_port(&self) {
+        let (paths, started_at) = (&self.network.exchanges.paths, Instant::now());
+        while paths.lock().iter_senders().next().is_none()
+            && started_at.elapsed() < FALLBACK_RETRANSMISSION_COUNT * MIN_RETRANSMISSION_DELAY
+        {
+            let is_late = (self.network.get_round_trip_time(&self.key.remote_id))
+                .is_some_and(|time| started_at.elapsed() >= 2 * time + EARLY_FALLBACK_MARGIN);
+            if is_late || paths.lock().is_blocking_likely() {
+                return;
+            }
+            sleep(EARLY_FALLBACK_POLL_INTERVAL).await;
+        }
+        std::future::pending().await
+    }
+
     /// Returns the response frame, from datagrams or else from `stream_request`.
     async fn fetch_response(
         &self,
@@ -160,6 +180,7 @@ impl<'a> Request<'a> {
         let mut timer = pin!(sleep(compute_delay(0)));
         let mut retransmission_count = 0;
         let mut stream_request = pin!(stream_request);
+        let mut blocked_port = pin!(self.wait_for_blocked_port());
         let mut has_reply = false;
         let mut uses_stream =
             !exchanges.is_recent_sender(&peer_id) && exchanges.paths.lock().is_blocking_likely();
@@ -185,6 +206,10 @@ impl<'a> Request<'a> {
                         exchanges.paths.lock().mark_blocked(peer_id);
                     }
                     return result;
+                }
+                () = &mut blocked_port, if !uses_stream => {
+                    uses_stream = true;
+                    continue;
                 }
                 () = &mut timer => {
                     match response_origin {

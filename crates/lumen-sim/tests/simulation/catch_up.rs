@@ -317,3 +317,13 @@ fn shutdown_during_the_cross_check_completes_nothing() {
         assert_ne!(peer.get_status().state, ChunkState::Complete);
     });
 }
+
+#[test]
+fn blocked_datagram_port_costs_no_timeout() {
+    run_simulation(14, async |simulation| {
+        let fixture = Fixture::create(simulation, 50).await;
+        (fixture.simulation.network()).block_datagrams(fixture.returning.machine());
+        fixture.returning.start().await;
+        assert!(fixture.wait_for_catch_up().await < Duration::from_millis(1200));
+    });
+}
