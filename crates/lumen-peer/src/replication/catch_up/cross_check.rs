@@ -6,16 +6,18 @@
 //! below `Complete` count too: they may have acknowledged the write as `Partial`, or before a restart.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use lumen_core::{AddressRange, ChunkState};
 use lumen_net::NetError;
 use lumen_store::StoreError;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::check_counts::{CheckCounts, REDUNDANT_HOLDER_COUNT, Verdict};
 use super::sources::{MAX_SOURCE_COUNT, Sources, connect_peer, get_median_round_trip_time};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
@@ -26,8 +28,6 @@ use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::{Refusal, SyncError};
 
-/// This many holders can be skipped without missing a saved write.
-const REDUNDANT_HOLDER_COUNT: usize = 2;
 /// With two round trips, how long a stalled holder is awaited if it is redundant.
 const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
 /// With eight round trips, the age at which a dial counts as failed. It may stem from the transfer.
@@ -86,47 +86,11 @@ pub(super) async fn cross_check_ranges(
     Ok(())
 }
 
-/// How the check of one holder ended.
-enum Verdict {
-    Reconciled,
-    /// It did not answer a dial.
-    Offline,
-    /// It was not needed, or was connected and did not finish a round.
-    Skipped,
-}
-
 /// How a round ended without an error.
 enum RoundEnd {
     Finished,
     /// Nothing arrived for this long, so either the holder or only the connection has failed.
     Stalled(Duration),
-}
-
-/// The number of checks in each state.
-#[derive(Debug, Default)]
-struct CheckCounts {
-    running: usize,
-    /// Those of the running checks that are in a round.
-    in_round: usize,
-    reconciled: usize,
-    offline: usize,
-    skipped: usize,
-    /// Whether a round fetched a record that the transfer's source lacked.
-    has_found_record: bool,
-}
-
-impl CheckCounts {
-    fn are_running_checks_redundant(&self) -> bool {
-        self.running + self.skipped <= REDUNDANT_HOLDER_COUNT
-    }
-
-    /// If few holders answer, this peer is more likely slow than all the others offline. If those
-    /// that answer differ, writes are not reaching every holder, so the silent ones can matter.
-    fn can_abandon_dials(&self) -> bool {
-        self.in_round == 0
-            && !self.has_found_record
-            && 2 * self.reconciled >= self.running + self.offline + self.skipped
-    }
 }
 
 struct CrossCheck<'a> {
@@ -143,28 +107,34 @@ impl CrossCheck<'_> {
         ranges: &[AddressRange],
         sources: &Sources,
     ) -> Result<(), StoreError> {
-        let mut checks = Vec::new();
+        let (mut checks, mut scopes) = (Vec::new(), Vec::new());
         for holder in holders {
             let chunks = clip_chunks(holder.slice.chunks(), ranges);
             let dial_started_at = sources.get_dial_start(&holder.peer_id());
             for range in merge_ranges(chunks.iter().map(|chunk| chunk.range)) {
-                checks.push(self.check_holder(holder, range, dial_started_at));
+                let scope = (holder.machine_id.clone(), range);
+                scopes.push(scope.clone());
+                let check = self.check_holder(holder, range, dial_started_at);
+                checks.push(check.map_ok(move |verdict| (scope, verdict)));
             }
         }
-        self.counts
-            .send_modify(|counts| counts.running = checks.len());
+        (self.counts).send_modify(|counts| counts.start_checks(scopes));
         let mut verdicts = stream::iter(checks).buffer_unordered(MAX_SOURCE_COUNT);
-        while let Some(verdict) = verdicts.next().await.transpose()? {
-            self.counts.send_modify(|counts| {
-                counts.running -= 1;
-                match verdict {
-                    Verdict::Reconciled => counts.reconciled += 1,
-                    Verdict::Offline => counts.offline += 1,
-                    Verdict::Skipped => counts.skipped += 1,
+        let mut overdue_timer = pin!(sleep(self.get_dial_timeout()).fuse());
+        loop {
+            tokio::select! {
+                biased;
+                result = verdicts.next() => {
+                    let Some((scope, verdict)) = result.transpose()? else { return Ok(()) };
+                    self.counts.send_modify(|counts| counts.finish_check(scope, verdict));
                 }
-            });
+                () = &mut overdue_timer => self.counts.send_modify(CheckCounts::mark_overdue),
+            }
         }
-        Ok(())
+    }
+
+    fn get_dial_timeout(&self) -> Duration {
+        8 * self.round_trip_time + DIAL_MARGIN
     }
 
     /// `dial_started_at` is when an unanswered dial to `holder` began. A holder without a connection
@@ -323,7 +293,7 @@ impl CrossCheck<'_> {
 
     /// Never returns while a late dial may be this peer's fault; the network's own timeout applies.
     async fn wait_for_dial_timeout(&self, dial_started_at: Instant) {
-        sleep_until(dial_started_at + 8 * self.round_trip_time + DIAL_MARGIN).await;
+        sleep_until(dial_started_at + self.get_dial_timeout()).await;
         self.wait_for_counts(CheckCounts::can_abandon_dials).await;
         if self.node.network.is_saturated() {
             std::future::pending().await

@@ -4,6 +4,7 @@
 //! write that was saved on 3 other holders moments ago, so `cross_check` then compares the result
 //! with the other holders. Only then do the ranges become complete.
 
+mod check_counts;
 mod cross_check;
 mod sources;
 mod transfer;
