@@ -44,7 +44,7 @@ impl Attempt {
             batch.ids.clone(),
         )));
         let (update_sender, updates) = watch::channel(());
-        let sender = BatchSender {
+        let mut sender = BatchSender {
             node: node.clone(),
             ranked_holders: rank_holders(node, holders),
             batch,
@@ -60,6 +60,7 @@ impl Attempt {
             {
                 sender.send_directly().boxed()
             } else {
+                sender.rank_coordinators();
                 sender.send_through_coordinators().boxed()
             };
             let _ = timeout_at(sender.deadline, sending).await;

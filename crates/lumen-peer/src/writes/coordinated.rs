@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, abortable, join, join_all};
-use lumen_net::NetError;
+use futures::future::{BoxFuture, abortable, join_all, join3};
+use lumen_net::{NetError, Network};
+use rand::seq::SliceRandom;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
 use super::client::{request_all_acknowledgements, send_request};
 use super::forwarding::can_acknowledge;
+use super::late_coordinators::Timeliness;
 use super::message::{Response, Targets};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 
@@ -28,6 +30,32 @@ const LARGE_BODY_HEDGE_DELAY: Duration = Duration::from_secs(6);
 const LARGE_BODY_ACCEPT_MARGIN: Duration = Duration::from_millis(400);
 
 impl BatchSender {
+    /// Reorders the holders so that a failed or slow one delays few short batches.
+    pub(super) fn rank_coordinators(&mut self) {
+        let (node, uses_datagrams) = (&*self.node, self.can_use_datagrams());
+        // Under saturation any holder can be late.
+        if !self.batch.is_short() || node.network.is_saturated() {
+            return;
+        }
+        let holders = &mut self.ranked_holders;
+        // An exchange gains nothing from a connection, so the few connected holders are not preferred.
+        let is_preferred = if uses_datagrams {
+            node.environment.with_rng(|rng| holders.shuffle(rng));
+            Network::is_recent_peer
+        } else {
+            Network::is_connected
+        };
+        holders.sort_by_cached_key(|peer| {
+            let peer_id = &peer.peer_id();
+            let timeliness = node.writes.late_coordinators.lock().get_timeliness(peer_id);
+            (
+                timeliness == Timeliness::Silent,
+                !is_preferred(&node.network, peer_id),
+                timeliness,
+            )
+        });
+    }
+
     /// Ends once the stream of every coordinator has ended.
     pub(super) async fn send_through_coordinators(&self) {
         let indices = (0..self.batch.ids.len()).collect();
@@ -82,11 +110,31 @@ impl BatchSender {
         // The channel closes when the request ends, which ends both waits of the hedge.
         let (accepted_sender, mut is_accepted) = watch::channel(false);
         let indices = &indices;
+        let has_quorum = move || {
+            let tally = self.tally.lock();
+            indices.iter().all(|&index| tally.has_quorum(index))
+        };
+        let (started_at, is_timed) = (Instant::now(), self.batch.is_short());
+        let mut request_end = is_accepted.clone();
+        let lateness_check = async {
+            let limit = node.writes.late_coordinators.lock().get_latency_limit();
+            let _ = timeout(limit, request_end.wait_for(|_| false)).await;
+            if is_timed && !has_quorum() {
+                (node.writes.late_coordinators.lock()).mark_silent(coordinator.peer_id());
+            }
+        };
         let request = async move {
             let handle_response = |response| match response {
                 Response::Accepted => drop(accepted_sender.send(true)),
                 Response::Acknowledged(acknowledgement) => {
-                    self.count_acknowledgement(acknowledgement, indices)
+                    let awaits_quorum = is_timed && !has_quorum();
+                    self.count_acknowledgement(acknowledgement, indices);
+                    let has_reached_quorum = awaits_quorum && has_quorum();
+                    let mut late_coordinators = node.writes.late_coordinators.lock();
+                    late_coordinators.record_response(&coordinator.peer_id());
+                    if has_reached_quorum {
+                        late_coordinators.add_latency(started_at.elapsed());
+                    }
                 }
             };
             let result = if is_single_frame {
@@ -119,21 +167,23 @@ impl BatchSender {
         };
         let (request, request_handle) = abortable(request);
         let hedge = async {
-            let mut remaining_count = coordinator_count - 1;
-            if timeout(accept_delay, is_accepted.changed()).await.is_ok() {
+            let is_silent = if timeout(accept_delay, is_accepted.changed()).await.is_ok() {
                 let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
+                // An exchange has no `Accepted`.
+                is_single_frame && !node.network.is_recent_peer(&coordinator.peer_id())
             } else {
                 report_failure(node, coordinator.peer_id(), &NetError::Timeout);
                 if is_large {
                     request_handle.abort();
                 }
-                if rank < MAX_REPLACED_COORDINATOR_COUNT && !node.network.is_saturated() {
-                    remaining_count = coordinator_count;
-                }
-            }
+                true
+            };
+            let is_replaced =
+                is_silent && rank < MAX_REPLACED_COORDINATOR_COUNT && !node.network.is_saturated();
+            let remaining_count = coordinator_count - usize::from(!is_replaced);
             self.send_records(indices.clone(), rank + 1, remaining_count)
                 .await;
         };
-        join(request.map(drop), hedge).await;
+        join3(request.map(drop), hedge, lateness_check).await;
     }
 }

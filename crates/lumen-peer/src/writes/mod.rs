@@ -15,6 +15,7 @@ mod direct;
 mod dispatch;
 mod forwarding;
 mod grouping;
+mod late_coordinators;
 mod message;
 mod push_buffer;
 mod queue;
@@ -32,6 +33,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use self::admission::Admission;
+use self::late_coordinators::LateCoordinators;
 use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
 use self::recheck::RecheckSchedule;
@@ -103,6 +105,7 @@ pub(crate) struct Writes {
     submission_permits: Semaphore,
     admission: Admission,
     attempt_permits: Semaphore,
+    late_coordinators: Mutex<LateCoordinators>,
     queue: Mutex<SendQueue>,
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
@@ -123,6 +126,7 @@ impl Default for Writes {
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             admission: Admission::default(),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
+            late_coordinators: Mutex::default(),
             queue: Mutex::default(),
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
