@@ -208,3 +208,45 @@ pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
         cluster.start_peer(peer).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+    use crate::{Direction, run_simulation};
+
+    /// Whether a new peer joins although its only contact departs, unreached, after `delay`.
+    fn joins_after_departure(delay: Duration) -> bool {
+        run_simulation(1, async |simulation| {
+            let scenario = Scenario::from_seed(1);
+            let cluster = Cluster::new(&simulation, &scenario);
+            let contact = simulation.add_peers(3).await.remove(0);
+            let mut ticket = contact.peer().create_ticket();
+            ticket.contacts.truncate(1);
+            let peer = simulation.create_peer(simulation.allocate_machine());
+            peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+            cluster.partition_machines(&[peer.machine()], Direction::Both);
+            peer.start().await;
+            let departure = async {
+                sleep(delay).await;
+                contact.kill();
+                cluster.heal_partitions();
+                sleep(Duration::from_secs(60)).await;
+            };
+            tokio::select! {
+                biased;
+                () = departure => {}
+                () = reconnect_groups_after_departures(&cluster) => {}
+            }
+            !peer.peer().get_status().slice.is_empty()
+        })
+    }
+
+    #[test]
+    fn departure_of_the_last_contact_causes_a_new_ticket_only_within_the_merge_time() {
+        assert!(joins_after_departure(Duration::from_secs(4)));
+        assert!(!joins_after_departure(
+            RING_MERGE_TIME + Duration::from_secs(1)
+        ));
+    }
+}
