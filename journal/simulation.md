@@ -172,7 +172,7 @@ ring may have to find it instead.
 
 Seed 224 showed the first case in an uncommitted build. A stale ring and the main ring, neither withholding absence, merged 35 s after the
 heal. Empty peers had joined the ring of the opposite side within a second, and the checker, which assigns sides by machine, ended the
-exception then. It is left that strict, so such a run fails.
+exception then. That was an error in the checker; see seed 229860 below.
 
 ## Catch-up, writes and slow seeds at `c6aee06`
 
@@ -205,8 +205,8 @@ under the target, but not 212413. It would need rounds to report records beyond 
 
 ## Two `not_found` results before a ring merge, at `a968398`
 
-Seeds 229860 and 220956 fail Integrity and are not fixed. In both, the read ends after the heal but before the reader's ring and the
-record's ring have found each other, so the exception of P3 applies. The checker reports them because it assigns sides by machine,
+Seeds 229860 and 220956 failed Integrity. In both, the read ends after the heal but before the reader's ring and the
+record's ring have found each other, so the exception of P3 applies. The checker reported them because it assigned sides by machine,
 although a peer without a ring joins whichever ring its contacts are in. In both traces, only `is_unaware_of` prevents the excuse.
 
 **229860 is the case of seed 224.** A stale group saved the record. Of its 4 peers, only peer 8 kept its disk.
@@ -228,8 +228,10 @@ One change was built and discarded: discovery also probes each contact that resp
 from the heal on, it started the merge of 220956 0.8 s earlier, and both seeds failed at the same times. Peers 13 and 35 each had responses from
 only one ring.
 
-The checker is unchanged. To match P3, it would have to assign sides by ring: the exception ends 3 s after the neighbor lists connect
-the reader to one of the record's peers, and still at most 2 minutes past the heal. That is not built.
+Since 4c6ebcf, the history has the connected components of the neighbor lists, and the exception also lasts until 3 s after the reader
+and one of the record's peers have shared one. A reader that has joined the other side's ring is excused only if all members from that
+side would be. Judging it by its own machine would not hold it to the suspicion of those members, which is what seeds 9465 and 218094
+were about. With only the test changes applied to `a968398`, both seeds pass with identical traces. They show separate rings until after each read.
 
 ## Offline coordinators and a lost last contact at `a968398`
 
@@ -241,14 +243,15 @@ count toward the limit. A saturated author keeps the old limit, because more hed
 The replay has the same 5 timeouts and then saves the batch in 4.6 s; late writes fall from 16 to 0. A directed test fails without
 the fix. A short batch sent by exchange has no `Accepted`, so 5 offline coordinators still cost it an attempt.
 
-**220639, a scenario error, still fails.** Peer 12 started with an empty disk at 632.6 s, during a partition. Three of its ticket's
+**220639, a scenario error.** Peer 12 started with an empty disk at 632.6 s, during a partition. Three of its ticket's
 4 contacts were already gone for good. The fourth, peer 14, was on the other side, so no peer ever learned of peer 12. The partition
 healed at 768.6 s, and churn removed peer 14 at 772.7 s, between two discovery retries, which back off to 30 s.
 
 No address survived, so the last assumption of P2 does not hold. But `reconnect_groups` tests that assumption only at the heal, while
 churn continues, so it gave peer 12 no new ticket. With the final churn delayed by 60 s as an experiment, peer 12 has its slice 18 s after
-the heal and the seed passes. Faster retries would only narrow the interval. The scenario should test the assumption again after
-each departure. Neither it nor the checker was changed, and the seed is not a regression seed.
+the heal and the seed passes. Faster retries would only narrow the interval. Since 9feab68, the scenario tests the assumption again after
+each departure in the first 2 minutes. A contact that lasts longer should have been used, so its loss earns no ticket. The seed's trace
+is identical up to the new ticket, and it passes.
 
 ## Three CatchUp failures at `a968398`
 
@@ -266,6 +269,30 @@ a passing seed proves little. Each cause therefore has a directed test that fail
 Waiting until membership reports silent holders as offline was not built. It would not fix 224648, whose replicas were in no view of
 the main ring, and it would delay every catch-up that has 3 dead neighbors.
 
+## The target of 180 s cannot be met together with P4
+
+Ten of the seeds `230000..240000` converged in over 180 s at `1385bc6`. In each, a record is saved within the limit of P4, but the median
+clock of the healed network is 185 to 240 s slow. The second column is computed from each history: the first second after the load at
+which the median of the online machines admits every saved record. For the last column, an uncommitted build ran gossip cycles every 4 s
+instead of up to 40 s from the heal on, which approximates rounds timed for the moment of admission.
+
+| Seed | Admissible, s | Converged, s | With 4 s cycles, s |
+|---|---|---|---|
+| 232947 | 213 | 233 | 220 |
+| 234723 | 196 | 220 | 204 |
+| 237080 | 188 | 195 | 187 |
+| 235025 | 187 | 217 | 195 |
+| 239889 | 186 | 204 | 196 |
+| 236184 | 177 | 198 | 183 |
+| 233074 | 176 | 203 | 182 |
+| 236411 | 173 | 198 | 183 |
+| 234563 | 151 | 186 | 161 |
+| 235356 | 146 | 200 | 158 |
+
+In five seeds, P4 alone forbids convergence within 180 s. Ten times the gossip brings two seeds under the target and lowers the maximum by 13 s,
+so it was dropped. Only admitting such records early would meet the target, for example on the replicas' signed acknowledgements,
+and P4 applies to every ingest path. Counted from admissibility, these seeds converge within 54 s.
+
 ## Failures per campaign
 
 Each campaign used new seeds, after fixes for the previous one.
@@ -275,6 +302,4 @@ Each campaign used new seeds, after fixes for the previous one.
 | 1a07146 | `200000..203000` | 28 |
 | c6aee06 | `210000..220000` | 4 |
 | a968398 | `220000..230000` | 7 |
-| 1385bc6 | `230000..240000` | 2: 232221 (CatchUp) and 232350 (Integrity), neither traced |
-
-A guess for 232350: its partition lasts 25 hours, and a chunk that has been `partial` for 24 hours becomes complete regardless.
+| 1385bc6 | `230000..240000` | 2: 232221 (CatchUp) and 232350 (Integrity), [both product bugs](completeness-and-absence.md) |

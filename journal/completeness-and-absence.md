@@ -1,0 +1,51 @@
+# Rings and ranges without a history
+
+## Problem
+
+Two of the seeds `230000..240000` failed at `1385bc6`. In both, peers that had never reached the holders of a range acted as if they had.
+All figures here are from simulation, unless marked as arithmetic.
+
+## A second ring of peers that never joined
+
+Seed 232221 failed CatchUp. The first guess was the cross-check, but the traced passes had skipped at most 2 holders. The replicas were in
+no view of the main ring. Half of the peers had stopped 1.6 s into a join, which left all 4 contacts of its ticket offline. That peer
+invited others, they answered each other's look-ups, and the rule for a restart of the whole network let them claim the whole ring.
+At 4 machines they saved writes.
+
+| Option | Result |
+|---|---|
+| Such peers never claim the whole ring (c0be4d6) | The seed's trace is unchanged up to the claim, and it passes. But 1 of about 700 runs with dense faults lost every member, and its 19 new peers then waited forever. |
+| They claim it after 5 minutes (ff5782c) | Kept. It covers contacts that restart. Seed 300140 then formed the second ring after that time. |
+| A ticket lists 8 contacts instead of 4 (81cbff3) | Kept. If half of the peers stop, 1 ticket in 256 has no contact left, instead of 1 in 16 (arithmetic). Tickets are almost twice as long. |
+
+A peer whose contacts are all gone cannot join under any protocol, so this remains possible. P2 and `complete` exclude it by their assumptions.
+The checker does not: outside partitions it takes all online peers for one ring, and such a run fails.
+
+## `not_found` after 24 hours
+
+In seed 232350, 6 of 20 peers were cut off for 25 hours and grew over ranges that none of them had held. After 24 hours as `partial`,
+those became `complete`, and 12 s later a read of an old record was `not_found`.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Not built. It only postpones the wrong answer. |
+| No timeout | Not built. After a real loss, nobody could ever hand off that range. |
+| The peer that reaches the timeout vetoes absence | Not built. The other holders catch up from the first one, so the veto would depend on one peer. |
+| The range gets no holder set, and catch-up inherits that (6429287) | Chosen. It adds 1 byte to a round and changes no disk format. The seed then has 2 more `unavailable` reads, and 2 fewer `not_found`. |
+
+The price: if every store of a range is lost for good, misses there stay `unavailable` and listings name it as uncovered. Both are true.
+
+One store with the history still suffices after 24 hours. Requiring a majority forever was not built: a network of two peers that loses
+one during a restart would never confirm an absence again.
+
+## The same rules for recovery
+
+A range becomes `complete` by catch-up or by recovery. Comparing the two showed that recovery lacked two conditions that catch-up
+has. No seed had failed on them. Each got a directed test, which failed before 81b2625.
+
+| Missing condition | Test |
+|---|---|
+| A round does not count if a slow clock has excluded past timestamps. | `rounds_that_a_slow_clock_limits_complete_no_recovery` |
+| At most 2 online holders are left out. A quorum counts only complete holders, but `partial` ones save writes too. | `sole_recorded_holder_waits_for_three_partial_holders` |
+
+One difference remains, by reading: a store restored from an old image still has a holder set, so it counts toward a majority.
