@@ -54,9 +54,6 @@ const MIN_TIME_SPLIT_DIFFERENCE: usize = 256;
 /// Counts do not show whether a two-sided difference is recent, so that split often saves nothing.
 const MIN_TWO_SIDED_TIME_SPLIT_DIFFERENCE: f64 = 2048.0;
 const MAX_TIME_SPLIT_DEPTH: usize = 3;
-/// Looking for a gap before any split can add a round trip, which the transfer of this many records
-/// outlasts.
-const MIN_ROOT_GAP_DIFFERENCE: usize = 4096;
 
 /// What is known about a region in which both sides have records.
 pub(crate) struct Mismatch {
@@ -119,21 +116,7 @@ pub(crate) fn choose_plan(
         return Plan::List;
     }
     match *cause {
-        Cause::Fingerprint if region.depth == 0 => {
-            let min_surplus = MIN_ROOT_GAP_DIFFERENCE.max(count / FULL_SCAN_RECORDS_PER_DIFFERENCE);
-            if count > remote_count + min_surplus {
-                // The time moments alone let the other side find a gap.
-                Plan::Histogram { part_count: 1 }
-            } else {
-                plan_root(snapshot, region, count_difference)
-            }
-        }
-        Cause::Fingerprint if region.depth == 1 => {
-            match (histograms.as_ref()).and_then(|pair| pair.find_gap(snapshot, region)) {
-                Some(split) => Plan::Split(split, vec![Plan::Summary]),
-                None => plan_root(snapshot, region, count_difference),
-            }
-        }
+        Cause::Fingerprint if region.depth == 0 => plan_root(snapshot, region, count_difference),
         Cause::Fingerprint => {
             if let Some(split) = choose_time_split(snapshot, region, mismatch, two_sided) {
                 Plan::Split(split, vec![Plan::Summary])
