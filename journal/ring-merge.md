@@ -61,7 +61,8 @@ of the missing addresses.
 | 5 to 10 minutes at a coverage of 6 or more | 9.4 | 0.6 | 9.1 |
 
 Outside partitions, waiting at 8 machines lowered the slice model's minimum coverage from 9 to 7. The threshold there is 10, which
-gives 8. Never growing while coverage suffices would break the rule that the 12 nearest machines cover an address.
+gives 8. Never growing while coverage suffices would break the rule that the 12 nearest machines cover an address. That rule was
+[later relaxed](slice-hysteresis.md#growing-only-where-holders-are-missing).
 
 ## Rechecks and gossip
 
