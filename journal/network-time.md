@@ -31,3 +31,10 @@ Other commits lie between the columns. Of 200 further seeds that all skew every 
 There, 7 of 20 clocks are 4 minutes slow, a record dated +4:59 is saved, and then half of the peers stop. The timing fits
 survivors whose median is 4 minutes slow: P4 would forbid them that record for 163 s, and gossip takes the rest. Medians
 can also still differ between distant parts of a large ring. A holder's `future_timestamp` is retried, so that only delays a write.
+
+## A clock that is corrected offline
+
+A forward jump that no sample explains within 10 s counts as a suspend, which advances all samples. In a simulated run with dense
+faults, a cut-off peer's clock went from an hour slow to right. Its network time was then an hour ahead of every clock, and it accepted
+a record dated +3,045 s. Such a jump now advances network time only up to the own clock. The price: after a real suspend, a peer with
+a slow clock is slow until its first sample, as after a start without a connection.

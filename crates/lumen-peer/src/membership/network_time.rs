@@ -296,9 +296,9 @@ impl NetworkTime {
         let suspend_us = (self.unexplained_jump.as_ref())
             .filter(|jump| now - jump.detected_at >= JUMP_TIMEOUT)
             .map_or(0, |jump| jump.length_us);
-        let offset_us = self
-            .compute_median_us(self.own_offset_us.saturating_sub(suspend_us))
-            .saturating_add(suspend_us);
+        // The jump may instead have corrected a slow clock, so it counts only up to the own clock.
+        let median_us = self.compute_median_us(self.own_offset_us.saturating_sub(suspend_us));
+        let offset_us = (self.own_offset_us).clamp(median_us, median_us.saturating_add(suspend_us));
         Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
     }
 }

@@ -96,6 +96,21 @@ fn write_after_a_suspend_has_the_current_time_before_the_link_is_up() {
 }
 
 #[test]
+fn slow_clock_that_is_corrected_offline_does_not_advance_network_time() {
+    run_simulation(3, async |simulation| {
+        let peer = simulation.add_peers(5).await.remove(0);
+        let clock = simulation.get_clock(peer.machine());
+        clock.set_offset_us(-3_600_000_000);
+        sleep(Duration::from_secs(60)).await;
+        (simulation.network()).partition_machines([peer.machine()], Direction::Both);
+        clock.set_offset_us(0);
+        sleep(TIMEOUT).await;
+        let error_us = peer.peer().get_status().network_time_us - simulation.get_true_time().0;
+        assert!(error_us.abs() < 1_000_000, "error_us = {error_us}");
+    });
+}
+
+#[test]
 fn saved_write_stays_saved_after_its_own_copy_is_damaged() {
     run_simulation(4, async |simulation| {
         let peers = simulation.add_peers(4).await;
