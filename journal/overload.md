@@ -68,4 +68,5 @@ the previous section, whose backlog can arrive as one request. The simulated ove
 - The concurrency limit starts at one request and doubles per round trip, so an author that goes from idle to 196 writes/s queues
   for seconds. In a simulation of 40,000 peers, that probably caused 900 failed writes with design 4. With design 6, 3 of 178,582 failed.
 - At an offline peer, a write that arrives while another is pending can wait 12 s, or its timeout, before it is stored.
-- In the first run on separate machines, 7 machines outlived all others and still sent 2,000 datagrams/s 100 s later. Not traced.
+- In the first run on separate machines, 7 machines outlived all others and still sent 2,000 datagrams/s 100 s later.
+  [fault-recovery.md](fault-recovery.md#datagrams-of-a-cut-off-group) has the likely cause.

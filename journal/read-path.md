@@ -23,6 +23,28 @@ five with a smaller side of at least 40% gave no `not_found`, and no `unavailabl
 peers cut off, which is below the threshold for suspecting a partition, 37 of the 100 reads before the heal and 1 in the
 next 10 s gave `not_found`: the exception for a partition that cannot be told from churn.
 
+## The wait for a dead holder
+
+`not_found` had a p99 of 2.3 s on 4,000 real peers. A miss waited 2 s for every silent holder, and a dead peer stays in the views for
+about 22 s. With 22 holders, that affects 2.7% of the misses at 20% churn per hour, and 68% after 5% of the machines die (arithmetic).
+Found reads were suspected too, wrongly: the load simulation reports one p99 for all reads, of which 2% are misses.
+
+| Option | Verdict |
+|---|---|
+| Wait 1 s for everyone | Not built. A firewalled holder is dialed only after 1.6 s, and can be the first peer seen from another ring. |
+| Skip suspected holders | Not built. Suspicion covers only the last 10 of the 22 s. |
+| Wait 0.5 s for holders that 3 machines have known for 100 s, if fewer than a write quorum are unsuspected (79806b0) | Kept. It adds about 6 B per holder to a response. |
+
+Simulated, 400 peers, about 2,000 misses in 100 s, with 5% of the machines dying halfway:
+
+| Seeds 1, 2, 3 | Before | After |
+|---|---|---|
+| Misses over 1.5 s | 380, 336, 354 | 10, 25, 19 |
+| p99 of misses | 2.25, 2.49, 2.65 s | 1.07, 2.08, 1.48 s |
+| p99 of found reads | 0.41, 0.41, 0.49 s | 0.41, 0.41, 0.48 s |
+
+Three silent machines can be a record's whole write quorum, and a new holder can come from another ring, so both still get 2 s.
+
 ## A listing compares several holders
 
 A save needs 3 holders, so any one holder can still lack a record that was saved a moment ago. The first version (1cf60e7)
