@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::LogEntry;
@@ -43,6 +44,27 @@ impl LogCursor {
     }
 }
 
+enum Verdict {
+    ValidRecord(IdPrefix),
+    ValidControlEntry,
+    Damaged,
+}
+
+/// Returns the offsets of `item` and what they hold.
+fn check_item(item: LogItem) -> (Range<u64>, Verdict) {
+    let frame = match item {
+        LogItem::Gap(range) => return (range, Verdict::Damaged),
+        LogItem::Frame(frame) => frame,
+    };
+    let verdict = match frame.entry {
+        LogEntry::Control(_) => Verdict::ValidControlEntry,
+        entry => (entry.into_record()).map_or(Verdict::Damaged, |record| {
+            Verdict::ValidRecord(record.id().prefix())
+        }),
+    };
+    (frame.offset..frame.offset + frame.length, verdict)
+}
+
 impl Store {
     /// Blocks. Verifies about `max_bytes` from `cursor`; returns the next cursor, or `None` at the end.
     pub fn scrub_log(
@@ -55,24 +77,31 @@ impl Store {
             if report.checked_bytes >= max_bytes.max(1) {
                 return Ok((report, Some(cursor)));
             }
+            let (mut valid_ids, mut valid_offsets) = (Vec::new(), Vec::new());
             let mut damaged_ranges = Vec::new();
             for item in scan_log_file(
                 &self.log_files,
                 cursor.file_number,
                 cursor.offset..file_length,
             ) {
-                let (range, is_valid) = self.check_item(cursor.file_number, item?, &mut report);
+                let (range, verdict) = check_item(item?);
                 cursor.offset = range.end;
                 report.checked_bytes += range.end - range.start;
-                if !is_valid {
-                    damaged_ranges.push(range);
+                match verdict {
+                    Verdict::ValidRecord(id) => {
+                        valid_ids.push(id);
+                        valid_offsets.push(range.start);
+                    }
+                    Verdict::ValidControlEntry => {}
+                    Verdict::Damaged => damaged_ranges.push(range),
                 }
                 if report.checked_bytes >= max_bytes {
                     break;
                 }
             }
             let record_count = self.discard_ranges(cursor.file_number, &damaged_ranges) as u64;
-            report.checked_record_count += record_count;
+            report.checked_record_count += record_count
+                + self.count_indexed_records(cursor.file_number, &valid_ids, &valid_offsets);
             report.damaged_record_count += record_count;
         }
         Ok((report, None))
@@ -94,26 +123,15 @@ impl Store {
         Some(file.length)
     }
 
-    /// Returns the offsets of `item` and whether it is valid. Counts a valid, indexed record.
-    fn check_item(
-        &self,
-        file_number: u32,
-        item: LogItem,
-        report: &mut ScrubReport,
-    ) -> (Range<u64>, bool) {
-        let frame = match item {
-            LogItem::Gap(range) => return (range, false),
-            LogItem::Frame(frame) => frame,
-        };
-        let range = frame.offset..frame.offset + frame.length;
-        let LogEntry::Record { id, .. } = &frame.entry else {
-            return (range, true);
-        };
-        let position = self.catalog.read().get_location(id).map(Location::position);
-        let is_valid = frame.entry.into_record().is_some();
-        report.checked_record_count +=
-            u64::from(is_valid && position == Some((file_number, range.start)));
-        (range, is_valid)
+    /// Counts the records that the index locates at their `offsets`. One look-up for all of them
+    /// overlaps the cache misses, which otherwise take half of the time in a large store.
+    fn count_indexed_records(&self, file_number: u32, ids: &[IdPrefix], offsets: &[u64]) -> u64 {
+        let catalog = self.catalog.read();
+        (catalog.get_locations(ids).zip(offsets))
+            .filter(|&(location, &offset)| {
+                location.map(Location::position) == Some((file_number, offset))
+            })
+            .count() as u64
     }
 
     /// Removes the entries in the damaged `ranges` of a file. Returns the number of records.
