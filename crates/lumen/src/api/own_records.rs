@@ -54,11 +54,12 @@ fn read_page(
     parameters: &WriteListParameters,
 ) -> Result<(Vec<Record>, Option<IdPrefix>), StoreError> {
     let cursor = parameters.cursor.unwrap_or(IdPrefix([0; 16]));
+    let end_address = (parameters.last_address).map_or(RING_LENGTH, |last| u64::from(last) + 1);
     let index = store.get_index();
     let mut matches = index
         .iter_range(AddressRange::new(
             cursor.address(),
-            RING_LENGTH - u64::from(cursor.address()),
+            end_address.saturating_sub(cursor.address().into()),
         ))
         .filter(|entry| entry.id >= cursor && Store::get_origin(entry) == Origin::Own)
         .filter(|entry| !parameters.pending || store.is_write_pending(&entry.id));

@@ -145,6 +145,9 @@ pub struct WriteListParameters {
     /// The previous page's next cursor.
     #[param(value_type = Option<String>)]
     pub cursor: Option<IdPrefix>,
+    /// The highest address to list, for walking parts of the ring in parallel.
+    #[param(value_type = Option<u32>)]
+    pub last_address: Option<Address>,
     /// List only the records that are not yet saved.
     pub pending: bool,
 }

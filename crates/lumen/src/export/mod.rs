@@ -17,7 +17,7 @@ use self::encoding::write_json_line;
 use self::partial_file::PartialFile;
 pub(crate) use self::table::CSV_METADATA_COLUMNS;
 use self::table::CsvColumns;
-pub(crate) use self::walk::RingWalk;
+pub(crate) use self::walk::{Listing, RingWalk};
 use crate::api::{ListParameters, RecordPage};
 use crate::client::Client;
 use crate::record_file::write_entry;
@@ -57,13 +57,13 @@ impl ExportQuery {
         } = *self;
         RingWalk::new(
             client,
-            ListParameters {
+            Listing::Network(ListParameters {
                 since_us,
                 until_us,
                 author,
                 cursor,
                 ..ListParameters::default()
-            },
+            }),
         )
     }
 }

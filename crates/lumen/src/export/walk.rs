@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use lumen_core::{Address, IdPrefix, RING_LENGTH, Record};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::api::{ListParameters, MAX_PAGE_RECORDS, RecordPage};
+use crate::api::{ListParameters, MAX_PAGE_RECORDS, RecordPage, WriteListParameters};
 use crate::client::{Client, ClientError, retry_while_overloaded};
 
 const CONCURRENT_REQUEST_COUNT: usize = 12;
@@ -25,10 +25,49 @@ struct PageRequest {
     response: AbortOnDropHandle<Result<RecordPage<Record>, ClientError>>,
 }
 
+/// The records that a walk lists.
+#[derive(Clone)]
+pub(crate) enum Listing {
+    /// Those of the network that match the filters, from their `cursor` on.
+    Network(ListParameters),
+    /// Those written through the peer; with `pending`, only the unsaved ones.
+    Writes { pending: bool },
+}
+
+impl Listing {
+    async fn request_page(
+        &self,
+        client: &Client,
+        cursor: IdPrefix,
+        last_address: Address,
+    ) -> Result<RecordPage<Record>, ClientError> {
+        let (cursor, last_address) = (Some(cursor), Some(last_address));
+        match *self {
+            Self::Network(ref filters) => {
+                let parameters = ListParameters {
+                    cursor,
+                    last_address,
+                    limit: Some(MAX_PAGE_RECORDS),
+                    ..*filters
+                };
+                client.list_records(&parameters).await
+            }
+            Self::Writes { pending } => {
+                let parameters = WriteListParameters {
+                    cursor,
+                    last_address,
+                    pending,
+                };
+                client.list_writes(&parameters).await
+            }
+        }
+    }
+}
+
 /// Yields each matching record once. The peer has verified them.
 pub(crate) struct RingWalk {
     client: Client,
-    filters: ListParameters,
+    listing: Listing,
     /// In ID order.
     requests: VecDeque<PageRequest>,
     /// The lowest ID beyond all requests; `None` at the end of the ring.
@@ -39,12 +78,15 @@ pub(crate) struct RingWalk {
 }
 
 impl RingWalk {
-    /// Starts at `filters.cursor`.
-    pub fn new(client: &Client, filters: ListParameters) -> Self {
+    pub fn new(client: &Client, listing: Listing) -> Self {
+        let cursor = match &listing {
+            Listing::Network(filters) => filters.cursor,
+            Listing::Writes { .. } => None,
+        };
         Self {
             client: client.clone(),
-            unrequested_cursor: filters.cursor.or(Some(IdPrefix([0; 16]))),
-            filters,
+            unrequested_cursor: cursor.or(Some(IdPrefix([0; 16]))),
+            listing,
             requests: VecDeque::new(),
             range_length: INITIAL_RANGE_LENGTH,
             retry_duration: Duration::ZERO,
@@ -94,15 +136,9 @@ impl RingWalk {
     }
 
     fn start_request(&self, cursor: IdPrefix, last_address: Address) -> PageRequest {
-        let client = self.client.clone();
-        let parameters = ListParameters {
-            cursor: Some(cursor),
-            last_address: Some(last_address),
-            limit: Some(MAX_PAGE_RECORDS),
-            ..self.filters
-        };
+        let (client, listing) = (self.client.clone(), self.listing.clone());
         let task = tokio::spawn(async move {
-            retry_while_overloaded(|| client.list_records(&parameters)).await
+            retry_while_overloaded(|| listing.request_page(&client, cursor, last_address)).await
         });
         PageRequest {
             cursor,

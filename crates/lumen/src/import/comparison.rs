@@ -13,10 +13,10 @@ use super::history::{EarlierVersion, ImportHistory};
 use super::{
     DuplicateCheck, ImportOptions, SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
 };
-use crate::api::{ListParameters, WriteListParameters};
+use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
 use crate::data_directory::is_author_key_imported;
-use crate::export::RingWalk;
+use crate::export::{Listing, RingWalk};
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;
@@ -89,11 +89,27 @@ async fn compare_rows(
     progress: &ProgressBar,
 ) -> anyhow::Result<(ImportPlan, Vec<RowDigest>)> {
     start_phase(progress, "Comparing", RING_LENGTH);
-    let mut published_rows = list_local_rows(client, digester, false, progress).await?;
-    let pending_rows = list_local_rows(client, digester, true, progress).await?;
+    let mut published_rows = list_rows(
+        client,
+        Listing::Writes { pending: false },
+        digester,
+        progress,
+    )
+    .await?;
+    let pending_rows = list_rows(
+        client,
+        Listing::Writes { pending: true },
+        digester,
+        progress,
+    )
+    .await?;
     if checks_network {
         start_phase(progress, "Searching the network", RING_LENGTH);
-        published_rows.extend(list_network_rows(client, digester, progress).await?);
+        let listing = Listing::Network(ListParameters {
+            author: Some(digester.author),
+            ..ListParameters::default()
+        });
+        published_rows.extend(list_rows(client, listing, digester, progress).await?);
     }
     block_in_place(|| {
         let digests = digester.digest_file(&file.entries)?;
@@ -166,40 +182,14 @@ fn check_equal_rows(
     )
 }
 
-async fn list_local_rows(
+async fn list_rows(
     client: &Client,
-    digester: &mut RowDigester<'_>,
-    pending: bool,
-    progress: &ProgressBar,
-) -> anyhow::Result<Vec<PublishedRow>> {
-    let mut rows = Vec::new();
-    let mut cursor = None;
-    loop {
-        let page = client
-            .list_writes(&WriteListParameters { cursor, pending })
-            .await?;
-        rows.extend(block_in_place(|| digester.digest_records(&page.records)));
-        cursor = page.next_cursor;
-        match cursor {
-            Some(cursor) => progress.set_position(cursor.address().into()),
-            None => return Ok(rows),
-        }
-    }
-}
-
-async fn list_network_rows(
-    client: &Client,
+    listing: Listing,
     digester: &mut RowDigester<'_>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Vec<PublishedRow>> {
     let mut rows = Vec::new();
-    let mut walk = RingWalk::new(
-        client,
-        ListParameters {
-            author: Some(digester.author),
-            ..ListParameters::default()
-        },
-    );
+    let mut walk = RingWalk::new(client, listing);
     while let Some(page) = walk.read_page().await? {
         if let Some(range) = page.uncovered_ranges.first() {
             return Err(ClientError::Uncovered(*range)).context(

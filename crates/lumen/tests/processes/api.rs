@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use bytes::Bytes;
 use hyper::Method;
-use lumen::api::{DecodedRecord, ListParameters, RecordPage};
+use lumen::api::{DecodedRecord, ListParameters, RecordPage, WriteListParameters};
 use lumen::client::Client;
 use lumen_core::{Record, RecordId, append_to_record_stream};
 use serde_json::json;
@@ -203,5 +203,25 @@ async fn listing_pages_through_the_filtered_records_of_the_whole_ring() -> Resul
         ..Default::default()
     };
     assert_eq!(list_all_pages(client, filter).await?, records);
+    Ok(())
+}
+
+#[tokio::test]
+async fn write_listing_includes_the_cursor_and_the_last_address() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let client = cluster.get_client(0);
+    save_records(client, &create_records(0..10)).await?;
+    let ids = client.list_local_ids().await?;
+    for (first_index, last_index, expected_ids) in [(2, 6, &ids[2..=6]), (6, 2, &[])] {
+        let parameters = WriteListParameters {
+            cursor: Some(ids[first_index].prefix()),
+            last_address: Some(ids[last_index].prefix().address()),
+            pending: false,
+        };
+        let page = client.list_writes(&parameters).await?;
+        let listed_ids = BTreeSet::from_iter(page.records.iter().map(Record::id));
+        assert_eq!(Vec::from_iter(listed_ids), expected_ids);
+        assert_eq!(page.next_cursor, None);
+    }
     Ok(())
 }
