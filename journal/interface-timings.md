@@ -85,14 +85,36 @@ The batch resubmits a tenth of the records, and at most 40,000.
 
 ## What grows
 
-From 200,000 to 2 million records, CPU time grew at most 13-fold, except for a scrub (17 and 19-fold) and the export of records (16-fold). Those
-were not profiled; each is one run. These calls cost in proportion to what is stored, not to their result:
+From 200,000 to 2 million records, CPU time grew at most 13-fold, except for a scrub (17 and 19-fold) and the export of records (16-fold). Each
+is one run; [both were then fixed](#scrub-export-and-a-one-row-import). These calls cost in proportion to what is stored, not to their result:
 
 - An import of one row reads every own record, at 13 to 16 µs and about 65 B each. That is the price of having no ledger; see
   [import-duplicates.md](import-duplicates.md). Requesting the next page while one is digested was tried: a repeated import of 200,000 rows took
   2.4, 3.8 and 3.9 s against 2.4, 4.7 and 2.7 s, and 20 MiB more, so it was reverted.
 - A listing by author reads every record at every holder, because the index has no author. One page took 2 s at both large sizes.
 - A listing by time, the pending writes and the region counts scan the index, at under 0.05 µs per record and peer.
+
+## Scrub, export and a one-row import
+
+Real processes, 4 peers on tmpfs, at a load average of 45 to 75. Each version alternated with the previous one, 3 runs each. Cells are CPU µs per
+stored record, for the command and all peers.
+
+| Command | Version | 200,000 records | 2 million |
+|---|---|--:|--:|
+| `scrub` | One index look-up per record | 1.8 to 2.2 | 2.4 to 3.0 |
+| | One batched look-up per step | 1.5 to 1.8 | 1.8 to 2.0 |
+| `export --format records` | One allocation per record read | 16.6 to 17.8 | 16.9 to 18.7 |
+| | Reads share allocations of 64 KiB | 11.0 to 12.4 | 11.6 to 12.2 |
+| `import --dry-run`, 1 row | One page at a time | 10.4 to 13.1 | 12.8 to 13.2, in 20 to 24 s |
+| | 12 concurrent pages | 12.5 to 14.0 | 11.9 to 15.7, in 11 s |
+| | Also shared allocations | 12.0 to 13.1 | 11.9 to 13.1, in 9.3 to 9.6 s |
+
+- No algorithm was superlinear. At 2 million records, half of a scrub was cache misses in the index. Its second row also includes a faster leaf search.
+- The export's 16-fold growth did not recur: the first repetition gave 10 to 13-fold. Its profile showed `malloc` and waits for the lock of the peer's single heap.
+- Feeding the row digest's SipHash in blocks instead of characters gained nothing measurable, and was reverted.
+- A one-row import still reads every own record. A row's digest depends on the columns and notations of the imported file, so no index of digests
+  is valid for all files. A cache for the last set of columns was not built: it needs its own file and two API calls, and a fault in it would publish
+  duplicates that cannot be deleted.
 
 ## Input past a limit
 

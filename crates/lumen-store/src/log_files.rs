@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 
 use crate::file_system::remove_file_if_present;
@@ -81,11 +81,22 @@ impl LogFiles {
     /// Reads `range`, or the part of it that exists. A missing file is empty, and unreadable pages
     /// are zeros, so that both fail the frame checksums like any other damage.
     pub fn read_range(&self, file_number: u32, range: Range<u64>) -> io::Result<Bytes> {
+        self.read_range_into(file_number, range, &mut BytesMut::new())
+    }
+
+    /// Like `read_range`, but takes the result's memory from the capacity of the empty `block`.
+    pub fn read_range_into(
+        &self,
+        file_number: u32,
+        range: Range<u64>,
+        block: &mut BytesMut,
+    ) -> io::Result<Bytes> {
         let file = match self.open_file(file_number) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
             result => result?,
         };
-        let mut buffer = vec![0; range.end.saturating_sub(range.start) as usize];
+        block.resize(range.end.saturating_sub(range.start) as usize, 0);
+        let mut buffer = block.split();
         let mut result = file.read_exact_at(&mut buffer, range.start);
         if result.is_err() {
             buffer.truncate(file.get_length()?.saturating_sub(range.start) as usize);

@@ -5,6 +5,7 @@
 
 use std::io;
 
+use bytes::BytesMut;
 use lumen_core::{IdPrefix, Record, RecordId};
 use lumen_sync::IndexEntry;
 use parking_lot::RwLock;
@@ -19,6 +20,9 @@ use crate::{Store, StoreError, WriteState};
 const MAX_MERGED_GAP_BYTES: u64 = 1024;
 /// Only frames that start in the same aligned block of this size share one read.
 const MERGED_BLOCK_BYTES: u64 = 64 << 10;
+/// Short reads share allocations of up to this size. One allocation per record would take a third of
+/// an export's CPU time.
+const MAX_SHARED_BYTES: usize = 64 << 10;
 
 impl Store {
     /// Blocks. Checks the hash; a damaged record leaves the index and gives `None`.
@@ -29,6 +33,7 @@ impl Store {
 
     /// Blocks. Like `read_record`, in any order, omitting absent and damaged records. Entries may
     /// come from an old snapshot. Sorting entries by `location` before batching lets reads merge.
+    /// The records share allocations, so a caller that keeps only a few should copy them.
     pub fn read_records(&self, entries: &[IndexEntry]) -> Result<Vec<Record>, StoreError> {
         let ids = entries.iter().map(|entry| entry.id).collect();
         Ok(read_indexed_records(&self.log_files, &self.catalog, ids)?)
@@ -79,13 +84,22 @@ pub(crate) fn read_indexed_records(
         ids.clear();
         targets.sort_unstable_by_key(|(_, location)| location.0);
         let mut failed_targets = Vec::new();
+        let mut block = BytesMut::new();
+        let mut remaining_count = targets.len();
         for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1)) {
             let (file_number, start_offset) = run[0].1.position();
             let end_offset = run
                 .iter()
                 .map(|(_, location)| location.enclosing_range().end)
                 .fold(0, u64::max);
-            let buffer = log_files.read_range(file_number, start_offset..end_offset)?;
+            let length = (end_offset - start_offset) as usize;
+            if block.capacity() < length {
+                let shared_bytes = (length * remaining_count / run.len()).min(MAX_SHARED_BYTES);
+                block = BytesMut::with_capacity(length.max(shared_bytes));
+            }
+            remaining_count -= run.len();
+            let buffer =
+                log_files.read_range_into(file_number, start_offset..end_offset, &mut block)?;
             for &(id, location) in run {
                 let frame = decode_frame(
                     &buffer,

@@ -129,6 +129,12 @@ fn scan_store(store: &Store, request: &ScanRequest) -> Result<(IdPrefix, Vec<Rec
     entries.sort_unstable_by_key(|entry| entry.location);
     let mut records = store.read_records(&entries)?;
     records.retain(|record| request.matches_record(record));
+    if records.len() < entries.len() / 2 {
+        // Copies release the allocations that these records share with the omitted ones.
+        let copy_record =
+            |record: Record| Record::decode(record.bytes().to_vec().into()).unwrap_or(record);
+        records = records.into_iter().map(copy_record).collect();
+    }
     records.sort_unstable_by_key(Record::id);
     let mut batch_bytes = 0;
     let fitting = records.iter().take(max_record_count).take_while(|record| {
