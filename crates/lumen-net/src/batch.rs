@@ -31,37 +31,43 @@ enum Format {
 struct Header {
     format: Format,
     record_count: usize,
-    author_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Entry {
-    author_index: usize,
+    /// 0 for the next unused author of the author column, or the index of a used one plus 1.
+    author_reference: usize,
     /// The wrapping difference from the previous record's timestamp.
     timestamp_delta: i64,
-    payload_length: usize,
+    /// The difference from the previous record's payload length.
+    payload_length_delta: isize,
 }
 
 /// Encodes records of at most [`MAX_BATCH_BYTES`] in total as column-split zstd, keeping their order.
 pub fn encode_batch<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes {
     let records: Vec<&Record> = records.into_iter().collect();
-    let mut author_indexes = HashMap::new();
+    let mut author_references = HashMap::new();
     let (mut entries, mut authors) = (Vec::new(), Vec::new());
     let mut signatures = Vec::with_capacity(records.len() * SIGNATURE_BYTES);
     let mut payloads =
         Vec::with_capacity(records.iter().map(|record| record.payload().len()).sum());
-    let mut previous_timestamp = 0;
+    let (mut previous_timestamp, mut previous_length) = (0, 0);
     for record in &records {
-        let author_index = *author_indexes.entry(record.author()).or_insert_with(|| {
+        let author_reference = author_references
+            .get(&record.author())
+            .copied()
+            .unwrap_or(0);
+        if author_reference == 0 {
             authors.push(record.author().0);
-            authors.len() - 1
-        });
+            author_references.insert(record.author(), authors.len());
+        }
+        let (timestamp, length) = (record.timestamp().0, record.payload().len() as isize);
         let entry = Entry {
-            author_index,
-            timestamp_delta: record.timestamp().0.wrapping_sub(previous_timestamp),
-            payload_length: record.payload().len(),
+            author_reference,
+            timestamp_delta: timestamp.wrapping_sub(previous_timestamp),
+            payload_length_delta: length - previous_length,
         };
-        previous_timestamp = record.timestamp().0;
+        (previous_timestamp, previous_length) = (timestamp, length);
         append_value(&mut entries, &entry);
         signatures.extend_from_slice(record.signature().0.as_flattened());
         payloads.extend_from_slice(record.payload());
@@ -73,7 +79,6 @@ pub fn encode_batch<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes 
     let header = Header {
         format,
         record_count: records.len(),
-        author_count: authors.len(),
     };
     let mut header_bytes = Vec::new();
     append_value(&mut header_bytes, &header);
@@ -93,18 +98,26 @@ pub fn encode_batch<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes 
 pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Bytes>, NetError> {
     let header: Header = take_value(&mut batch)?;
     check_limit("record_count", header.record_count, MAX_RECORD_COUNT)?;
-    check_limit("author_count", header.author_count, header.record_count)?;
     let mut entries = Vec::new();
-    let mut payload_bytes = 0;
+    let (mut author_count, mut payload_bytes) = (0, 0);
+    let (mut timestamp, mut payload_length) = (0_i64, 0_usize);
     let fixed_bytes = header.record_count * MIN_RECORD_BYTES;
     for _ in 0..header.record_count {
         let entry: Entry = take_value(&mut batch)?;
-        check_limit("payload_length", entry.payload_length, MAX_PAYLOAD_BYTES)?;
-        payload_bytes += entry.payload_length;
+        check_limit("author_reference", entry.author_reference, author_count)?;
+        let author_index = entry
+            .author_reference
+            .checked_sub(1)
+            .unwrap_or(author_count);
+        author_count += usize::from(entry.author_reference == 0);
+        timestamp = timestamp.wrapping_add(entry.timestamp_delta);
+        payload_length = payload_length.wrapping_add_signed(entry.payload_length_delta);
+        check_limit("payload_length", payload_length, MAX_PAYLOAD_BYTES)?;
+        payload_bytes += payload_length;
         check_limit("decoded size", fixed_bytes + payload_bytes, MAX_BATCH_BYTES)?;
-        entries.push(entry);
+        entries.push((author_index, timestamp, payload_length));
     }
-    let authors = take_arrays::<AUTHOR_BYTES>(&mut batch, header.author_count)?;
+    let authors = take_arrays::<AUTHOR_BYTES>(&mut batch, author_count)?;
     let signatures = take_arrays::<SIGNATURE_BYTES>(&mut batch, header.record_count)?;
     let payloads = match header.format {
         Format::RawPayloads => Cow::Borrowed(batch),
@@ -121,21 +134,16 @@ pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Bytes>, NetError> {
 
     let mut output = BytesMut::with_capacity(fixed_bytes + payload_bytes);
     let mut records = Vec::with_capacity(entries.len());
-    let (mut timestamp, mut payload_offset) = (0_i64, 0);
-    for (entry, signature) in entries.iter().zip(signatures) {
-        let author = authors.get(entry.author_index).ok_or_else(|| {
-            describe_violation(format!(
-                "author_index {} is out of range",
-                entry.author_index
-            ))
-        })?;
-        timestamp = timestamp.wrapping_add(entry.timestamp_delta);
+    let mut payload_offset = 0;
+    for ((author_index, timestamp, payload_length), signature) in
+        entries.into_iter().zip(signatures)
+    {
         output.put_u8(RECORD_VERSION);
-        output.put_slice(author);
+        output.put_slice(&authors[author_index]);
         output.put_i64(timestamp);
-        output.put_slice(&payloads[payload_offset..][..entry.payload_length]);
+        output.put_slice(&payloads[payload_offset..][..payload_length]);
         output.put_slice(signature);
-        payload_offset += entry.payload_length;
+        payload_offset += payload_length;
         records.push(output.split().freeze());
     }
     Ok(records)
