@@ -25,6 +25,9 @@ const LOCAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(2);
 /// A path counts as saturated for this long after it last delayed the sender or lost a burst.
 const SATURATION_PERIOD: Duration = Duration::from_secs(2);
 const MIN_LOST_BURST_BYTES: u64 = 3 * 1200;
+/// BBR probes for more bandwidth only every 2 to 3 s. Pacing this much faster lets the window
+/// govern instead, so that a connection takes over the share of one that has finished.
+const PACING_HEADROOM_FACTOR: f64 = 1.5;
 
 fn create_bbr(now: Instant, mtu: u16) -> Box<dyn Controller> {
     let mut config = Bbr3Config::default();
@@ -42,6 +45,7 @@ impl ControllerFactory for AdaptiveControllerFactory {
             mtu,
             is_local: false,
             saturated_until: now,
+            lossy_until: None,
         })
     }
 }
@@ -54,6 +58,8 @@ struct AdaptiveController {
     mtu: u16,
     is_local: bool,
     saturated_until: Instant,
+    /// The end of the [`SATURATION_PERIOD`] of a lost burst, until it has passed.
+    lossy_until: Option<Instant>,
 }
 
 /// Implements notification methods by passing them to the inner controller.
@@ -105,6 +111,7 @@ impl Controller for AdaptiveController {
         if self.is_local {
             return;
         }
+        self.lossy_until.take_if(|end| now >= *end);
         self.delay_limit.finish_acknowledgement(now, in_flight);
         if !is_app_limited {
             self.saturated_until = now + SATURATION_PERIOD;
@@ -130,6 +137,7 @@ impl Controller for AdaptiveController {
     ) {
         if is_persistent || is_ecn || lost_bytes >= MIN_LOST_BURST_BYTES {
             self.saturated_until = now + SATURATION_PERIOD;
+            self.lossy_until = Some(self.saturated_until);
         }
         self.inner.on_congestion_event(
             now,
@@ -164,7 +172,12 @@ impl Controller for AdaptiveController {
     }
 
     fn metrics(&self) -> ControllerMetrics {
-        self.inner.metrics()
+        let mut metrics = self.inner.metrics();
+        // A short queue drops packets before the delay limit applies.
+        if let (Some(rate), None) = (&mut metrics.pacing_rate, self.lossy_until) {
+            *rate = (*rate as f64 * PACING_HEADROOM_FACTOR) as u64;
+        }
+        metrics
     }
 
     fn initial_window(&self) -> u64 {
@@ -186,6 +199,24 @@ impl Controller for AdaptiveController {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pacing_has_no_headroom_for_a_period_after_a_lost_burst() {
+        let has_headroom = |controller: &dyn Controller| {
+            let controller = controller.clone_box().into_any();
+            let controller: &AdaptiveController = controller.downcast_ref().unwrap();
+            controller.metrics().pacing_rate > controller.inner.metrics().pacing_rate
+        };
+        let now = Instant::now();
+        let mut controller = Arc::new(AdaptiveControllerFactory).build(now, 1200);
+        controller.on_congestion_event(now, now, false, false, 1200, 0);
+        assert!(has_headroom(&*controller));
+        controller.on_congestion_event(now, now, false, false, MIN_LOST_BURST_BYTES, 1);
+        controller.on_end_acks(now + SATURATION_PERIOD / 2, 0, false, Some(2));
+        assert!(!has_headroom(&*controller));
+        controller.on_end_acks(now + SATURATION_PERIOD, 0, false, Some(3));
+        assert!(has_headroom(&*controller));
+    }
 
     #[test]
     fn small_window_is_kept_only_while_the_path_is_saturated() {
