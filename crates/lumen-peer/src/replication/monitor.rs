@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_core::IdPrefix;
 use lumen_net::TrafficMeter;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
@@ -27,6 +28,7 @@ const MIN_ACTIVITY_BYTES: u64 = 1000;
 const ACTIVE_CONNECTION_TOLERANCE: u32 = 8;
 /// New records count as progress in units of this size, an eighth of the smallest full batch.
 const PRODUCTIVE_RECORD_BYTES: usize = 16 << 10;
+const MAX_RECEIVED_ID_COUNT: usize = 64;
 
 /// Shared by a round and its scheduler.
 pub(super) struct RoundMonitor {
@@ -55,6 +57,8 @@ struct State {
     remaining_count: u32,
     records_sent: u64,
     records_received: u64,
+    /// The first stored records.
+    received_ids: Vec<IdPrefix>,
 }
 
 /// When the connection was last seen to deliver bytes. On a congested link a whole frame can take
@@ -135,6 +139,18 @@ impl RoundMonitor {
             drop(state);
             self.reset_unproductive_wait();
         }
+    }
+
+    pub fn add_received_ids(&self, ids: impl Iterator<Item = IdPrefix>) {
+        let received_ids = &mut self.state.lock().received_ids;
+        received_ids.extend(ids.take(MAX_RECEIVED_ID_COUNT - received_ids.len()));
+    }
+
+    /// `None` if there are over [`MAX_RECEIVED_ID_COUNT`], or some are not stored.
+    pub fn get_received_ids(&self) -> Option<Vec<IdPrefix>> {
+        let state = self.state.lock();
+        (state.received_ids.len() as u64 == state.records_received)
+            .then(|| state.received_ids.clone())
     }
 
     pub fn reset_unproductive_wait(&self) {

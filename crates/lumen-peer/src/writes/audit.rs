@@ -10,19 +10,18 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, ChunkState, IdPrefix, Timestamp};
-use lumen_net::NetError;
 use rand::RngExt;
 use tokio::time::sleep;
 
 use super::QUORUM_MACHINE_COUNT;
 use super::attempt::{ATTEMPT_TIMEOUT, Attempt};
-use super::client::request_acknowledgement;
+use super::client::list_absent_records;
 use super::message::Batch;
 use super::recheck::{
     INITIAL_DELAY, MAX_RENEWAL_AGE, NETWORK_TIME_MARGIN, get_connectivity, wait_for_saturation_end,
 };
 use crate::holder_selection::{rank_holders, report_failure};
-use crate::membership::{Freshness, Holders, PeerRecord};
+use crate::membership::{Freshness, Holders};
 use crate::node::Node;
 
 /// A merge starts the audits of all authors, so each is delayed by a random time up to this.
@@ -173,7 +172,14 @@ async fn find_missing_records(
             holder.slice.get_state_at(id.address()) == Some(ChunkState::Complete)
         }));
         if !assigned.is_empty() {
-            checks.push(list_absent_records(node, holder, assigned));
+            checks.push(async move {
+                let result = list_absent_records(node, holder, &assigned).await;
+                result.unwrap_or_else(|error| {
+                    report_failure(node, holder.peer_id(), &error);
+                    schedule_recheck(node, assigned);
+                    Vec::new()
+                })
+            });
         }
     }
     schedule_recheck(node, ids);
@@ -186,30 +192,4 @@ async fn find_missing_records(
     (counts.into_iter())
         .filter_map(|(id, count)| (count < QUORUM_MACHINE_COUNT).then_some(id))
         .collect()
-}
-
-/// The `ids` that `holder` declines to acknowledge.
-async fn list_absent_records(
-    node: &Node,
-    holder: &PeerRecord,
-    ids: Vec<IdPrefix>,
-) -> Vec<IdPrefix> {
-    let mut indices = Vec::from_iter(0..ids.len());
-    let batch = Batch::from_ids(ids);
-    let body = batch.encode_body(node, &indices).await;
-    let nonce = node.environment.with_rng(|rng| rng.random());
-    match request_acknowledgement(node, holder, nonce, body).await {
-        // The transport authenticates `holder`, so its signature would prove nothing more.
-        Ok(acknowledgement) => {
-            let stored_indices = acknowledgement.select_indices(&indices);
-            indices.retain(|index| stored_indices.binary_search(index).is_err());
-            indices.into_iter().map(|index| batch.ids[index]).collect()
-        }
-        Err(NetError::Closed) => batch.ids,
-        Err(error) => {
-            report_failure(node, holder.peer_id(), &error);
-            schedule_recheck(node, batch.ids);
-            Vec::new()
-        }
-    }
 }

@@ -327,3 +327,17 @@ fn blocked_datagram_port_costs_no_timeout() {
         assert!(fixture.wait_for_catch_up().await < Duration::from_millis(1200));
     });
 }
+
+#[test]
+fn push_in_flight_causes_no_wait_for_dead_holders() {
+    run_simulation(15, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.sources[7..].iter().for_each(SimulatedPeer::kill);
+        fixture.missing = fixture.simulation.create_records(20, 100);
+        append_records(&fixture.sources[..3], &fixture.missing);
+        fixture.returning.start().await;
+        sleep(Duration::from_secs(1)).await;
+        append_records(&fixture.sources[3..7], &fixture.missing);
+        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
+    });
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lumen_core::AddressRange;
+use lumen_core::{AddressRange, IdPrefix};
 
 /// This many holders of an address can be skipped without missing a saved write.
 pub(super) const REDUNDANT_HOLDER_COUNT: usize = 2;
@@ -29,8 +29,10 @@ pub(super) struct CheckCounts {
     pub reconciled: usize,
     offline: usize,
     skipped: Vec<CheckScope>,
-    /// Whether a round fetched a record that the transfer's source lacked.
-    pub has_found_record: bool,
+    /// The records that rounds fetched and that the transfer's source is not known to have by now.
+    pub found_ids: BTreeSet<IdPrefix>,
+    /// Whether rounds fetched further records, too many to list.
+    has_unlisted_records: bool,
     /// Whether the running checks have had the time that a reachable holder needs.
     is_overdue: bool,
     is_redundant: bool,
@@ -45,6 +47,13 @@ impl CheckCounts {
     pub fn mark_overdue(&mut self) {
         self.is_overdue = true;
         self.update_redundancy();
+    }
+
+    /// `received_ids` is `None` if the round received too many records to list.
+    pub fn finish_round(&mut self, received_ids: Option<Vec<IdPrefix>>) {
+        self.in_round -= 1;
+        self.has_unlisted_records |= received_ids.is_none();
+        self.found_ids.extend(received_ids.into_iter().flatten());
     }
 
     pub fn finish_check(&mut self, scope: CheckScope, verdict: Verdict) {
@@ -63,10 +72,11 @@ impl CheckCounts {
     }
 
     /// If few holders answer, this peer is more likely slow than all the others offline. If those
-    /// that answer differ, writes are not reaching every holder, so the silent ones can matter.
+    /// that answer keep differing, writes are not reaching every holder, so the silent ones can matter.
     pub fn can_abandon_dials(&self) -> bool {
         self.in_round == 0
-            && !self.has_found_record
+            && self.found_ids.is_empty()
+            && !self.has_unlisted_records
             && 2 * self.reconciled >= self.running.len() + self.offline + self.skipped.len()
     }
 

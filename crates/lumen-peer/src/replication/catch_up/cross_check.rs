@@ -6,11 +6,11 @@
 //! below `Complete` count too: they may have acknowledged the write as `Partial`, or before a restart.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use futures::future::join_all;
+use futures::{StreamExt, TryFutureExt, stream};
 use lumen_core::{AddressRange, ChunkState};
 use lumen_net::NetError;
 use lumen_store::StoreError;
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::check_counts::{CheckCounts, REDUNDANT_HOLDER_COUNT, Verdict};
 use super::sources::{MAX_SOURCE_COUNT, Sources, connect_peer, get_median_round_trip_time};
+use super::transfer::FinishedUnit;
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
 use crate::node::Node;
@@ -27,6 +28,7 @@ use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::{Refusal, SyncError};
+use crate::writes::list_absent_records;
 
 /// With two round trips, how long a stalled holder is awaited if it is redundant.
 const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
@@ -47,22 +49,26 @@ const PRODUCTIVITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 /// With two round trips, how long a probe is awaited before the holder is also dialed.
 const PROBE_MARGIN: Duration = Duration::from_millis(50);
+const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_POLLED_ID_COUNT: usize = 128;
 const MAX_LISTING_COUNT: usize = 4;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Fetches the records in `ranges` that any reachable holder stored before `started_at`.
+/// Fetches the records in `units` that any reachable holder stored before `started_at`.
 pub(super) async fn cross_check_ranges(
     node: &Arc<Node>,
     sources: &mut Sources,
-    ranges: &[AddressRange],
+    units: &[FinishedUnit],
     started_at: Instant,
 ) -> Result<(), StoreError> {
+    let ranges = &merge_ranges(units.iter().map(|unit| unit.range));
     // Records beyond the own admission limit are left out of every round.
     node.membership.wait_for_network_time().await;
     let known_sources = sources.find_sources(ranges);
     let cross_check = CrossCheck {
         node,
+        units,
         started_at,
         round_trip_time: get_median_round_trip_time(&known_sources),
         counts: watch::Sender::default(),
@@ -95,6 +101,7 @@ enum RoundEnd {
 
 struct CrossCheck<'a> {
     node: &'a Arc<Node>,
+    units: &'a [FinishedUnit],
     started_at: Instant,
     round_trip_time: Duration,
     counts: watch::Sender<CheckCounts>,
@@ -120,16 +127,39 @@ impl CrossCheck<'_> {
         }
         (self.counts).send_modify(|counts| counts.start_checks(scopes));
         let mut verdicts = stream::iter(checks).buffer_unordered(MAX_SOURCE_COUNT);
-        let mut overdue_timer = pin!(sleep(self.get_dial_timeout()).fuse());
-        loop {
-            tokio::select! {
-                biased;
-                result = verdicts.next() => {
-                    let Some((scope, verdict)) = result.transpose()? else { return Ok(()) };
-                    self.counts.send_modify(|counts| counts.finish_check(scope, verdict));
-                }
-                () = &mut overdue_timer => self.counts.send_modify(CheckCounts::mark_overdue),
+        let collect_verdicts = async {
+            while let Some((scope, verdict)) = verdicts.next().await.transpose()? {
+                (self.counts).send_modify(|counts| counts.finish_check(scope, verdict));
             }
+            Ok(())
+        };
+        let handle_overdue_checks = async {
+            sleep(self.get_dial_timeout()).await;
+            self.counts.send_modify(CheckCounts::mark_overdue);
+            join_all(self.units.iter().map(|unit| self.poll_source(unit))).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = collect_verdicts => result,
+            result = handle_overdue_checks => result,
+        }
+    }
+
+    /// Forgets the found records that reach the source of `unit`. Their pushes were in flight and
+    /// not lost, and a catch-up that began now would not find them.
+    async fn poll_source(&self, unit: &FinishedUnit) {
+        loop {
+            let mut ids = Vec::from_iter(self.counts.borrow().found_ids.iter().copied());
+            ids.retain(|id| unit.range.contains(id.address()));
+            if (1..=MAX_POLLED_ID_COUNT).contains(&ids.len())
+                && !self.node.network.is_saturated()
+                && let Ok(absent_ids) = list_absent_records(self.node, &unit.source, &ids).await
+            {
+                ids.retain(|id| !absent_ids.contains(id));
+                (self.counts).send_modify(|counts| counts.found_ids.retain(|id| !ids.contains(id)));
+            }
+            sleep(SOURCE_POLL_INTERVAL).await;
         }
     }
 
@@ -276,10 +306,8 @@ impl CrossCheck<'_> {
         self.counts.send_modify(|counts| counts.in_round += 1);
         // A late probe can cancel the round.
         let _guard = scopeguard::guard((), |()| {
-            self.counts.send_modify(|counts| {
-                counts.in_round -= 1;
-                counts.has_found_record |= monitor.get_progress().records_received > 0;
-            })
+            self.counts
+                .send_modify(|counts| counts.finish_round(monitor.get_received_ids()))
         });
         tokio::select! {
             biased;

@@ -56,7 +56,7 @@ async fn run_pass(node: &Arc<Node>, sources: &mut Sources) -> Result<bool, Store
     }
     let transfer_duration = started_at.elapsed();
     let ranges = merge_ranges(units.iter().map(|unit| unit.range));
-    cross_check::cross_check_ranges(node, sources, &ranges, started_at).await?;
+    cross_check::cross_check_ranges(node, sources, &units, started_at).await?;
     // After a shutdown every dial fails locally, so the cross-check has counted online holders as offline.
     if !node.network.is_running() {
         return Ok(false);

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::PROGRESS_CHECK_INTERVAL;
 use super::sources::{Link, Source, Sources, get_median_round_trip_time};
 use super::work_units::UnitBoundaries;
+use crate::membership::PeerRecord;
 use crate::node::Node;
 use crate::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 use crate::replication::frame::Purpose;
@@ -61,13 +62,14 @@ pub(super) struct FinishedUnit {
     pub range: AddressRange,
     /// The slice version from before the round.
     pub version: SliceVersion,
+    pub source: Arc<PeerRecord>,
     pub outcome: RoundOutcome,
 }
 
 struct RunningUnit {
     range: AddressRange,
     version: SliceVersion,
-    peer_id: PeerId,
+    source: Arc<PeerRecord>,
     monitor: Arc<RoundMonitor>,
     abort_handle: AbortHandle,
     /// Since when another source has been free to take the unit.
@@ -218,7 +220,7 @@ impl Transfer<'_> {
         self.running.push(RunningUnit {
             range,
             version: node.slice.get_version(),
-            peer_id: peer.peer_id(),
+            source: peer.clone(),
             monitor: monitor.clone(),
             abort_handle,
             has_idle_source_since: None,
@@ -300,8 +302,8 @@ impl Transfer<'_> {
                 progress.unproductive_wait > UNPRODUCTIVE_STALL_FACTOR * threshold;
             if progress.stall_duration > stall_factor * threshold || is_straggler || is_unproductive
             {
-                self.slow_sources.insert(unit.peer_id);
-                self.sources.record_failure(unit.peer_id);
+                self.slow_sources.insert(unit.source.peer_id());
+                self.sources.record_failure(unit.source.peer_id());
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
             } else if remaining_wait > 2 * threshold && has_fast_idle_source {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
@@ -323,7 +325,7 @@ impl Transfer<'_> {
             }
             let usual_duration = self.longest_unit_duration.max(unit.started_at.elapsed());
             if is_outlier || remaining_wait > SLOW_SOURCE_FACTOR * usual_duration {
-                self.slow_sources.insert(unit.peer_id);
+                self.slow_sources.insert(unit.source.peer_id());
                 self.preempt_unit(index, SATURATING_SOURCE_COUNT);
             } else {
                 self.preempt_unit(index, idle_count.max(2));
@@ -333,9 +335,9 @@ impl Transfer<'_> {
 
     fn preempt_unit(&mut self, index: usize, part_count: usize) {
         let unit = &self.running[index];
-        tracing::debug!(range = ?unit.range, peer_id = ?unit.peer_id, part_count, "preempting a work unit");
+        tracing::debug!(range = ?unit.range, peer_id = ?unit.source.peer_id(), part_count, "preempting a work unit");
         unit.abort_handle.abort();
-        self.sources.record_preemption(unit.peer_id);
+        self.sources.record_preemption(unit.source.peer_id());
         self.boundaries
             .split_unit(unit.range, part_count.min(SATURATING_SOURCE_COUNT) as u64);
     }
@@ -363,11 +365,12 @@ impl Transfer<'_> {
                 self.finished.push(FinishedUnit {
                     range,
                     version: unit.version,
+                    source: unit.source,
                     outcome,
                 });
             }
             Ok(Err(SyncError::Store(error))) => return Err(error),
-            Ok(_) => self.sources.record_failure(unit.peer_id),
+            Ok(_) => self.sources.record_failure(unit.source.peer_id()),
             Err(Aborted) => {}
         }
         Ok(())
@@ -393,14 +396,14 @@ impl Transfer<'_> {
     fn count_rounds(&self, source: &Source) -> usize {
         self.running
             .iter()
-            .filter(|unit| unit.peer_id == source.peer.peer_id())
+            .filter(|unit| unit.source.peer_id() == source.peer.peer_id())
             .count()
     }
 
     fn count_active_sources(&self) -> usize {
         self.running
             .iter()
-            .map(|unit| unit.peer_id)
+            .map(|unit| unit.source.peer_id())
             .collect::<BTreeSet<_>>()
             .len()
     }
