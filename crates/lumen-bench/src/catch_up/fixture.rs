@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lumen::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, start_peers};
 use lumen_core::RecordId;
 use lumen_store::Origin;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -200,8 +201,9 @@ async fn start_network(
     };
     let returning_cores =
         Vec::from_iter(arguments.first_core..arguments.first_core + arguments.core_count);
-    let mut other_cores = Vec::from_iter(0..std::thread::available_parallelism()?.get());
-    other_cores.retain(|core| !returning_cores.contains(core));
+    let allowed_cores = sched_getaffinity(None)?;
+    let mut other_cores = Vec::from_iter(0..CpuSet::MAX_CPU);
+    other_cores.retain(|core| allowed_cores.is_set(*core) && !returning_cores.contains(core));
     let build_peer_spec = |index: usize| {
         let mut peer_spec = spec.build_peer_spec(index);
         // Offsets of up to 4 minutes alternate in sign. The first peers have none, so network time
