@@ -47,7 +47,7 @@ impl Shard {
 
     /// Events of one millisecond run in the order in which they were scheduled.
     pub fn schedule_event(&self, due_at: Instant, event: impl FnOnce() + Send + 'static) {
-        let due_ms = ((due_at - self.start).as_micros() as u64).div_ceil(1000);
+        let due_ms = ((due_at - self.start).as_nanos() as u64).div_ceil(1_000_000);
         let EventQueue {
             events,
             driver_waker,
