@@ -83,6 +83,8 @@ pub struct Round {
     discovery: Discovery,
     message_count: usize,
     remote_record_count: usize,
+    /// Records of the snapshot that the root digest leaves out.
+    omitted_ids: Vec<IdPrefix>,
     /// The hash of the snapshot and of the received records.
     hash: Box<LtHash>,
 }
@@ -90,12 +92,22 @@ pub struct Round {
 impl Round {
     /// Creates the initiator and its first message.
     pub fn initiate(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false)
+        Self::create_initiator(input, options, false, Vec::new())
     }
 
     /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
     pub fn initiate_fallback(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, true)
+        Self::create_initiator(input, options, true, Vec::new())
+    }
+
+    /// Like `initiate`, but `is_agreed` tells whether the other side has exactly the own records
+    /// without the distinct `omitted_ids`. The caller ends the round after the response.
+    pub fn initiate_probe(
+        input: RoundInput,
+        options: RoundOptions,
+        omitted_ids: Vec<IdPrefix>,
+    ) -> (Self, Vec<u8>) {
+        Self::create_initiator(input, options, false, omitted_ids)
     }
 
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
@@ -194,6 +206,7 @@ impl Round {
             discovery: Discovery::default(),
             message_count: 0,
             remote_record_count: 0,
+            omitted_ids: Vec::new(),
             hash: Box::new(LtHash::EMPTY),
         }
     }
@@ -202,6 +215,7 @@ impl Round {
         mut input: RoundInput,
         options: RoundOptions,
         is_fallback: bool,
+        omitted_ids: Vec<IdPrefix>,
     ) -> (Self, Vec<u8>) {
         let proposed = std::mem::take(&mut input.recent_arrivals.proposed);
         let mut round = Self::new(input, Phase::AwaitingResponse);
@@ -210,7 +224,8 @@ impl Round {
         round
             .snapshot
             .restrict_ranges(round.own_range, AddressRange::FULL);
-        *round.hash = round.snapshot.compute_hash();
+        round.omitted_ids = omitted_ids;
+        round.update_hash();
         let max_count = if options.excludes_recent_arrivals {
             MAX_EXCLUDED_COUNT
         } else {
@@ -338,7 +353,16 @@ impl Round {
         self.remote_record_count = remote.count;
         self.snapshot.time_bound = self.snapshot.time_bound.min(remote.time_bound);
         self.snapshot.exclude_records(&remote.excluded);
+        self.update_hash();
+    }
+
+    fn update_hash(&mut self) {
         *self.hash = self.snapshot.compute_hash();
+        for id in &self.omitted_ids {
+            if self.snapshot.contains_record(id) {
+                self.hash.subtract(&LtHash::from_id(id));
+            }
+        }
     }
 
     /// Excludes the covered part of `proposed` if it has at most `max_count` records, and returns
@@ -352,7 +376,9 @@ impl Round {
             return Vec::new();
         }
         for entry in self.snapshot.exclude_records(&short_ids) {
-            self.hash.subtract(&LtHash::from_id(&entry.id));
+            if !self.omitted_ids.contains(&entry.id) {
+                self.hash.subtract(&LtHash::from_id(&entry.id));
+            }
         }
         short_ids
     }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, Chunk, Timestamp};
+use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter};
-use lumen_sync::{RegionIndex, Round, RoundOptions};
+use lumen_sync::{RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
 use super::frame::{Acceptance, Frame, PROTOCOL_VERSION, Purpose, Request, Response};
@@ -46,14 +46,21 @@ impl Initiator<'_> {
         self.record_result(result)
     }
 
-    /// Compares the root digests in one short request. `None` if they differ.
-    pub async fn probe_agreement(&self) -> Result<Option<RoundOutcome>, SyncError> {
-        let result = Box::pin(self.send_probe()).await.transpose();
+    /// Compares the root digests in one short request, the own without `omitted_ids`. `None` if they differ.
+    pub async fn probe_agreement(
+        &self,
+        omitted_ids: Vec<IdPrefix>,
+    ) -> Result<Option<RoundOutcome>, SyncError> {
+        let result = Box::pin(self.send_probe(omitted_ids)).await.transpose();
         result.map(|result| self.record_result(result)).transpose()
     }
 
-    async fn send_probe(&self) -> Result<Option<RoundOutcome>, SyncError> {
-        let (round, message) = self.initiate_round(false).await;
+    async fn send_probe(
+        &self,
+        omitted_ids: Vec<IdPrefix>,
+    ) -> Result<Option<RoundOutcome>, SyncError> {
+        let initiate = |input, options| Round::initiate_probe(input, options, omitted_ids);
+        let (round, message) = self.initiate_round(initiate).await;
         let request = Request {
             is_probe: true,
             ..self.create_request(false, message)
@@ -158,16 +165,14 @@ impl Initiator<'_> {
     }
 
     /// Takes the snapshot, and returns the round with its first message.
-    async fn initiate_round(&self, is_fallback: bool) -> (Round, Bytes) {
+    async fn initiate_round(
+        &self,
+        initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
+    ) -> (Round, Bytes) {
         let input = create_round_input(self.node, self.range, self.purpose);
         let options = RoundOptions {
             salt: self.node.environment.with_rng(|rng| rng.random()),
             excludes_recent_arrivals: self.purpose.get_max_arrival_age().is_some(),
-        };
-        let initiate = if is_fallback {
-            Round::initiate_fallback
-        } else {
-            Round::initiate
         };
         let (round, message) = self
             .node
@@ -223,7 +228,12 @@ impl Initiator<'_> {
         is_fallback: bool,
         round_trips: &mut u32,
     ) -> Result<RemoteState, SyncError> {
-        let (round, message) = self.initiate_round(is_fallback).await;
+        let initiate = if is_fallback {
+            Round::initiate_fallback
+        } else {
+            Round::initiate
+        };
+        let (round, message) = self.initiate_round(initiate).await;
         let (request, acceptance) = self.send_request(stream, is_fallback, message).await?;
         *round_trips += 1;
         let session = self.create_session(&request, Some(round));

@@ -29,6 +29,7 @@ const ACTIVE_CONNECTION_TOLERANCE: u32 = 8;
 /// New records count as progress in units of this size, an eighth of the smallest full batch.
 const PRODUCTIVE_RECORD_BYTES: usize = 16 << 10;
 const MAX_RECEIVED_ID_COUNT: usize = 64;
+const MAX_UPLOADED_ID_COUNT: usize = 1 << 12;
 
 /// Shared by a round and its scheduler.
 pub(super) struct RoundMonitor {
@@ -59,6 +60,8 @@ struct State {
     records_received: u64,
     /// The first stored records.
     received_ids: Vec<IdPrefix>,
+    /// The first records that discovery found the remote peer to lack.
+    uploaded_ids: Vec<IdPrefix>,
 }
 
 /// When the connection was last seen to deliver bytes. On a congested link a whole frame can take
@@ -151,6 +154,15 @@ impl RoundMonitor {
         let state = self.state.lock();
         (state.received_ids.len() as u64 == state.records_received)
             .then(|| state.received_ids.clone())
+    }
+
+    pub fn add_uploaded_ids(&self, ids: impl Iterator<Item = IdPrefix>) {
+        let uploaded_ids = &mut self.state.lock().uploaded_ids;
+        uploaded_ids.extend(ids.take(MAX_UPLOADED_ID_COUNT - uploaded_ids.len()));
+    }
+
+    pub fn take_uploaded_ids(&self) -> Vec<IdPrefix> {
+        std::mem::take(&mut self.state.lock().uploaded_ids)
     }
 
     pub fn reset_unproductive_wait(&self) {

@@ -90,11 +90,12 @@ async fn run_monitored_round(
         purpose,
         monitor,
     };
-    let outcome = if starts_with_probe && let Some(outcome) = initiator.probe_agreement().await? {
-        outcome
-    } else {
-        initiator.run_round(handoff_snapshot).await?
-    };
+    let outcome =
+        if starts_with_probe && let Some(outcome) = initiator.probe_agreement(Vec::new()).await? {
+            outcome
+        } else {
+            initiator.run_round(handoff_snapshot).await?
+        };
     node.slice
         .record_round(version, peer.peer_id(), &kind, &outcome);
     Ok(outcome)

@@ -341,3 +341,22 @@ fn push_in_flight_causes_no_wait_for_dead_holders() {
         assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
     });
 }
+
+#[test]
+fn cross_check_does_not_rediscover_uploaded_records() {
+    for hidden_count in [0, 5] {
+        run_simulation(16, async |simulation| {
+            let mut fixture = Fixture::create(simulation, 0).await;
+            fixture.returning.start().await.set_paused(true);
+            let exclusive = fixture.simulation.create_records(1000, 100);
+            append_records(std::slice::from_ref(&fixture.returning), &exclusive);
+            fixture.missing = fixture.simulation.create_records(hidden_count, 100);
+            append_records(&fixture.sources[..3], &fixture.missing);
+            let peer = fixture.returning.start().await;
+            fixture.wait_for_catch_up().await;
+            let discovery_bytes = peer.get_status().sync.discovery_bytes;
+            println!("discovery_bytes is {discovery_bytes}");
+            assert!(hidden_count > 0 || discovery_bytes < 30 * exclusive.len() as u64);
+        });
+    }
+}

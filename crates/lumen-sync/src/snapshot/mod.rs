@@ -82,6 +82,11 @@ impl Snapshot {
             && self.excluded.binary_search(&to_short_id(id)).is_err()
     }
 
+    /// Whether the snapshot has this record and the round compares it.
+    pub fn contains_record(&self, id: &IdPrefix) -> bool {
+        (self.index.get(id)).is_some_and(|entry| self.covers_record(id, entry.timestamp))
+    }
+
     /// Stops retaining old versions of leaves, all of which a large transfer replaces.
     pub fn release_records(&mut self) {
         self.index = RegionIndex::default();

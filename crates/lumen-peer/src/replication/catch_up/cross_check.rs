@@ -176,7 +176,15 @@ impl CrossCheck<'_> {
         dial_started_at: Option<Instant>,
     ) -> Result<Verdict, StoreError> {
         let network = &self.node.network;
-        if network.is_connected(&holder.peer_id()) || !network.has_datagram_path(&holder.address) {
+        // A probe without these records avoids discovering them again with every holder.
+        let other_units =
+            (self.units.iter()).filter(|unit| unit.source.peer_id() != holder.peer_id());
+        let uploaded_ids = other_units.flat_map(|unit| unit.uploaded_ids.iter().copied());
+        let omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
+        if omitted_ids.is_empty()
+            && (network.is_connected(&holder.peer_id())
+                || !network.has_datagram_path(&holder.address))
+        {
             return self
                 .reconcile_with_holder(holder, range, dial_started_at)
                 .await;
@@ -186,7 +194,7 @@ impl CrossCheck<'_> {
             let monitor = RoundMonitor::new();
             let result = self
                 .create_initiator(holder, range, &monitor)
-                .probe_agreement()
+                .probe_agreement(omitted_ids)
                 .await;
             if !matches!(result, Ok(Some(_))) {
                 probe_failure.notify_one();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, Aborted};
 use futures::stream::FuturesUnordered;
-use lumen_core::{AddressRange, ChunkState, PeerId};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId};
 use lumen_net::Task;
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
@@ -63,6 +63,8 @@ pub(super) struct FinishedUnit {
     /// The slice version from before the round.
     pub version: SliceVersion,
     pub source: Arc<PeerRecord>,
+    /// Own records that `source` lacked, and that the other holders therefore probably lack.
+    pub uploaded_ids: Vec<IdPrefix>,
     pub outcome: RoundOutcome,
 }
 
@@ -366,6 +368,7 @@ impl Transfer<'_> {
                     range,
                     version: unit.version,
                     source: unit.source,
+                    uploaded_ids: unit.monitor.take_uploaded_ids(),
                     outcome,
                 });
             }

@@ -199,6 +199,7 @@ impl Session {
                 .withhold_records(step.records_to_send, withheld)
                 .await?;
         }
+        (self.monitor).add_uploaded_ids(step.records_to_send.iter().map(|entry| entry.id));
         let is_last = self.with_round(Round::is_discovery_finished).await?;
         self.update_send_queue(|queue| queue.add_step(step, is_last));
         Ok(())
