@@ -37,8 +37,6 @@ pub trait File: Send + Sync {
     /// Makes the content and length durable. After an error, unsynced data may be lost even if a
     /// later call succeeds.
     fn sync_data(&self) -> io::Result<()>;
-    /// Hints that `sync_data` will follow, so that the device can start on the earlier writes.
-    fn start_writeback(&self) {}
 }
 
 pub(crate) fn remove_file_if_present(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {

@@ -11,7 +11,7 @@ use crate::catalog::sort_entries;
 use crate::writer::LogWriter;
 
 /// A snapshot of the index waits for up to this many inserts.
-const MAX_RECORDS_PER_LOCK: usize = 2048;
+const MAX_RECORDS_PER_LOCK: usize = 256;
 
 /// Counts the durable replicas that their appends have yet to index.
 #[derive(Default)]

@@ -157,12 +157,4 @@ impl File for OsFile {
     fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()
     }
-
-    #[cfg(target_os = "linux")]
-    fn start_writeback(&self) {
-        use std::os::fd::AsRawFd;
-        // Without a wait flag, the call leaves every writeback error for `sync_data` to report.
-        // SAFETY: the call takes no pointers, and the descriptor is open.
-        unsafe { libc::sync_file_range(self.0.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-    }
 }

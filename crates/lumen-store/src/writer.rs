@@ -95,7 +95,6 @@ impl ActiveFile {
             if buffer.len() >= WRITE_BUFFER_BYTES {
                 self.file
                     .write_all_at(&buffer, end_offset - buffer.len() as u64)?;
-                self.file.start_writeback();
                 buffer.clear();
             }
             let frame = encode_frame(entry, self.file_number, end_offset, &mut buffer);
