@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
 use lumen_net::{FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES, decode_batch};
 use lumen_sync::Round;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Session;
 use super::send_queue::MAX_OFFER_ID_COUNT;
@@ -112,19 +112,24 @@ async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
         .ingest_bytes
         .clone()
         .acquire_many_owned(reserved_bytes)
-        .await;
+        .await
+        .expect("the semaphore is never closed");
     let ingest_guard = session.monitor.start_ingest().await;
     let task_session = session.clone();
     session.node.executor().spawn_detached(async move {
-        if let Err(error) = ingest_batch(&task_session, batch).await {
+        if let Err(error) = ingest_batch(&task_session, batch, permit).await {
             task_session.ingest_error.lock().get_or_insert(error);
         }
-        drop((permit, ingest_guard));
+        drop(ingest_guard);
     });
     Ok(())
 }
 
-async fn ingest_batch(session: &Arc<Session>, batch: Batch) -> Result<(), SyncError> {
+async fn ingest_batch(
+    session: &Arc<Session>,
+    batch: Batch,
+    mut permit: OwnedSemaphorePermit,
+) -> Result<(), SyncError> {
     let node = &session.node;
     node.replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
     let job_session = session.clone();
@@ -138,6 +143,8 @@ async fn ingest_batch(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
         .into_iter()
         .map(|result| result.map(|ingested| get_key(&ingested)))
         .collect::<Result<_, _>>()?;
+    // The records are freed, and the digest queues behind the verification of other batches.
+    drop(permit.split(permit.num_permits() - MIN_RESERVED_BYTES as usize));
     session.add_stored_records(stored).await;
     Ok(())
 }
