@@ -16,8 +16,11 @@ const IP_ADDRESSES: [IpAddr; 2] = [
     IpAddr::V4(Ipv4Addr::LOCALHOST),
     IpAddr::V6(Ipv6Addr::LOCALHOST),
 ];
+const DIAL_INTERVAL: Duration = Duration::from_millis(25);
 const SETTLING_PERIOD: Duration = Duration::from_secs(5);
 const IDLE_PERIOD: Duration = Duration::from_secs(30);
+/// With fewer open connections, the idle phase would understate the CPU time.
+const MIN_OPEN_PERCENT: usize = 99;
 const TRANSFER_COUNT: usize = 8;
 const TRANSFER_BYTES: usize = 50_000_000;
 
@@ -46,18 +49,21 @@ pub async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
         .iter()
         .map(|peer| peer.transport().get_local_address())
         .collect();
-    for (index, peer) in peers.iter().enumerate() {
-        let offsets = (1..arguments.connections_per_peer).step_by(2);
-        try_join_all(offsets.map(|offset| {
-            download_bytes(
-                peer,
-                &addresses[(index + offset) % peer_count],
-                Service::Read,
-                1,
-            )
-        }))
-        .await?;
-    }
+    let connect_peer = async |index: usize| {
+        sleep(DIAL_INTERVAL * index as u32).await;
+        // The pool keeps a connection only if it is needed again after its first seconds.
+        for delay in [Duration::ZERO, SETTLING_PERIOD] {
+            sleep(delay).await;
+            let offsets = (1..arguments.connections_per_peer).step_by(2);
+            try_join_all(offsets.map(|offset| {
+                let address = &addresses[(index + offset) % peer_count];
+                download_bytes(&peers[index], address, Service::Read, 1)
+            }))
+            .await?;
+        }
+        anyhow::Ok(())
+    };
+    try_join_all((0..peer_count).map(connect_peer)).await?;
     sleep(SETTLING_PERIOD).await;
     let idling = async {
         sleep(IDLE_PERIOD).await;
@@ -68,7 +74,12 @@ pub async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
         .iter()
         .map(|peer| peer.get_connected_peers().len())
         .sum();
-    println!("{} connections stayed open", open_count / 2);
+    let expected_count = peer_count * (arguments.connections_per_peer / 2);
+    anyhow::ensure!(
+        open_count / 2 >= expected_count * MIN_OPEN_PERCENT / 100,
+        "only {} of {expected_count} connections stayed open",
+        open_count / 2
+    );
 
     let transfers = (0..TRANSFER_COUNT).map(|pair| {
         download_bytes(
