@@ -21,6 +21,8 @@ pub struct Event {
 }
 
 /// An observation. Record the start of a fault before injecting it, and its end after removing it.
+///
+/// Stored histories identify a variant by its index, so new variants go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's comment describes its fields")]
@@ -51,9 +53,6 @@ pub enum Observation {
     /// Optional: with `RingsChanged`, it ends the exception of P3 before the rings' 2 minutes to
     /// merge are over.
     Reconnected { peer_id: PeerId },
-    /// The connected components of the online peers after a heal. Two peers are adjacent if either
-    /// lists the other as a neighbor. Optional.
-    RingsChanged { rings: Vec<BTreeSet<PeerId>> },
     /// The clock of `machine` is now true time plus `offset_us`. The default is 0.
     ClockSet {
         machine: MachineName,
@@ -119,6 +118,9 @@ pub enum Observation {
         peer_id: PeerId,
         inventory: Inventory,
     },
+    /// The connected components of the online peers after a heal. Two peers are adjacent if either
+    /// lists the other as a neighbor. Optional.
+    RingsChanged { rings: Vec<BTreeSet<PeerId>> },
 }
 
 /// The response to a write.
