@@ -14,7 +14,7 @@ At 4 machines they saved writes.
 
 | Option | Result |
 |---|---|
-| Such peers never claim the whole ring (c0be4d6) | The seed's trace is unchanged up to the claim, and it passes. But 1 of about 700 runs with dense faults lost every member, and its 19 new peers then waited forever. |
+| Such peers never claim the whole ring (c0be4d6) | The seed's trace is unchanged up to the claim, and it passes. But 1 of about 700 runs with dense faults lost every member, and its 19 new peers then waited forever, as did those of seeds 1277007, 1471029 and 1583052. |
 | They claim it after 5 minutes (ff5782c) | Kept. It covers contacts that restart. Seed 300140 then formed the second ring after that time. |
 | A ticket lists 8 contacts instead of 4 (81cbff3) | Kept. If half of the peers stop, 1 ticket in 256 has no contact left, instead of 1 in 16 (arithmetic). Tickets are almost twice as long. |
 

@@ -162,13 +162,14 @@ a directed test that fails without the fix.
 | 5874, `4936473` | One peer of a stale group restarted with a new ticket, whose ring answered first. It probed only the ticket's contacts, so its group stayed a ring for 90 s and answered `not_found`. | A new ticket also probes the stored contacts that are absent from the view. Convergence fell from 104 to 25 s. |
 | 218094, `c6aee06` | New peers with empty disks, on the majority's machines, reached the minority 9 s before the majority did. Those machines counted as returned, which ended the suspicion and allowed `not_found`. | Only the lost peers end a suspicion at once. Other peers on their machines shorten it to 150 s, which exceeds one contact sweep. |
 | 210264, `c6aee06` | A firewalled peer with the last copy of some records never reached its new ticket. Departed neighbors used all 4 fallback dials of every 30 s. | The limit applies only while datagrams arrive from some peer. Converges in 65 s. |
+| 1590018, `1f11d07` | Two peers on one firewalled machine received each other's datagrams, so that limit applied. They probed their one valid contact every 80 s, but reached it only after 1,044 s. | A ring of up to 3 machines dials every contact that it probes. Converges in 63 s. |
 
 The first guess for 5874 was that the checker should treat lost addresses as a partition. That would have hidden a product bug.
 For 218094, ignoring the other peers altogether would leave misses `unavailable` for an hour after machines are reinstalled.
 
 Two related cases remain, by reading. A group that suspects no partition still confirms absence until it finds the other ring, also to a
 peer that joins it after the heal. And a peer that knows only open paths can still spend its 4 dials on departed contacts, so a firewalled
-ring may have to find it instead.
+ring of 4 or more machines may have to find it instead.
 
 Seed 224 showed the first case in an uncommitted build. A stale ring and the main ring, neither withholding absence, merged 35 s after the
 heal. Empty peers had joined the ring of the opposite side within a second, and the checker, which assigns sides by machine, ended the
@@ -292,6 +293,18 @@ instead of up to 40 s from the heal on, which approximates rounds timed for the 
 In five seeds, P4 alone forbids convergence within 180 s. Ten times the gossip brings two seeds under the target and lowers the maximum by 13 s,
 so it was dropped. Only admitting such records early would meet the target, for example on the replicas' signed acknowledgements,
 and P4 applies to every ingest path. Counted from admissibility, these seeds converge within 54 s.
+
+## Dense faults
+
+Ordinary seeds fail too rarely to test a fix on a few cores. An uncommitted build drew 7 to 12 extra faults per seed, on 20 peers. Of about
+3,000 such runs, on several commits, 4 failed:
+
+| Cause | Change |
+|---|---|
+| No member was left | [A ring forms after 5 minutes](completeness-and-absence.md) |
+| Network time ran ahead of every clock | [It stops at the own clock](network-time.md) |
+| Clocks were set back during a write, and the checker counted the refusal that P4 requires as a late write | It uses the clocks up to the response (c36f2c9) |
+| Two peers stayed separate. Their only surviving address was in one contacts file, in a run with over 80 peers. A guess is that the list of 64 had dropped it. | None |
 
 ## Failures per campaign
 

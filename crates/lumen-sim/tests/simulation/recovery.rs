@@ -151,3 +151,30 @@ fn rounds_that_a_slow_clock_limits_complete_no_recovery() {
         assert_eq!(peers[0].count_missing_records(&records), 0);
     });
 }
+
+#[test]
+fn two_peers_behind_one_firewall_find_their_only_valid_contact() {
+    for seed in 0..4 {
+        run_simulation(seed, async |simulation| {
+            let others = simulation.add_peers(24).await;
+            let machine = simulation.allocate_machine();
+            let network = simulation.network();
+            network.block_datagrams(machine);
+            let first = simulation.add_peer(machine).await;
+            sleep(Duration::from_secs(30)).await;
+            network.partition_machines([machine], Direction::Both);
+            others[1..].iter().for_each(SimulatedPeer::kill);
+            first.change_address();
+            first.start().await;
+            let mut ticket = first.peer().create_ticket();
+            ticket.contacts.truncate(1);
+            let second = simulation.create_peer(machine);
+            second.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+            second.start().await;
+            sleep(Duration::from_secs(120)).await;
+            network.heal_partitions();
+            let has_merged = || first.peer().get_neighbors().len() == 2;
+            (simulation.wait_until("the rings merge", Duration::from_secs(120), has_merged)).await;
+        });
+    }
+}
