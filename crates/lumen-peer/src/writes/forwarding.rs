@@ -25,7 +25,7 @@ pub(super) struct Forward {
     /// The records in the peer's slice, ascending.
     pub indices: Vec<usize>,
     /// The holders to which the peer forwards in turn.
-    pub delegated: Vec<PeerId>,
+    pub delegated: Vec<Arc<PeerRecord>>,
     /// False if the coordinator asks enough other machines to acknowledge.
     pub needs_acknowledgement: bool,
 }
@@ -154,7 +154,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
                 })
                 .min_by_key(|(distance, _)| *distance);
             if let Some((_, forward)) = nearest {
-                forward.delegated.push(peer.peer_id());
+                forward.delegated.push(peer.clone());
                 continue;
             }
         }
@@ -245,7 +245,8 @@ mod tests {
         let direct = forwards.iter().map(|forward| forward.peer.peer_id());
         let delegated = forwards
             .iter()
-            .flat_map(|forward| forward.delegated.clone());
+            .flat_map(|forward| &forward.delegated)
+            .map(|peer| peer.peer_id());
         let mut numbers: Vec<u8> = direct
             .chain(delegated)
             .map(|peer_id| peer_id.0[0])

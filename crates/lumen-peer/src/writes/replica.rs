@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::join3;
+use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use lumen_core::{ChunkState, IdPrefix, PeerId, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::attempt::ATTEMPT_TIMEOUT;
@@ -26,7 +28,11 @@ use crate::holder_selection::report_failure;
 use crate::ingest::{IngestSource, admit_records, verify_records};
 use crate::node::Node;
 
-/// The channel is bounded by its senders: at most one acknowledgement per target.
+/// A delegate that has sent no acknowledgement by then is bypassed. This exceeds the latency at which
+/// the send window shrinks, and precedes the author's hedge of a large body.
+const DELEGATE_HEDGE_DELAY: Duration = Duration::from_secs(4);
+
+/// The channel is bounded by its senders: each request has a limit on its responses.
 type AcknowledgementSender = mpsc::UnboundedSender<Acknowledgement>;
 
 /// Serves one request of the write service.
@@ -269,7 +275,8 @@ async fn forward_batch(
         batch.is_short(),
     );
     let send_forward = async |forward: Forward, body| {
-        let result = forward_body(node, nonce, &forward, body, is_short, &acknowledgements).await;
+        let result =
+            forward_with_hedge(node, nonce, &forward, body, is_short, &acknowledgements).await;
         (forward, result)
     };
     let mut substitutes = Substitutes::new(if is_short { &forwards } else { &[] });
@@ -297,13 +304,75 @@ async fn forward_batch(
     }
 }
 
-async fn forward_body(
+/// Sends `body` to `forward.peer`. If no acknowledgement returns from it, also sends `body` to each
+/// of `forward.delegated`, which the quorum may need.
+async fn forward_with_hedge(
     node: &Node,
     nonce: Nonce,
     forward: &Forward,
     body: Body,
     is_short: bool,
     acknowledgements: &AcknowledgementSender,
+) -> Result<(), NetError> {
+    let relay_response = |response| {
+        if let Response::Acknowledged(acknowledgement) = response {
+            let _ =
+                acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
+        }
+    };
+    if forward.delegated.is_empty() || body.kind == RequestKind::Check {
+        return forward_body(node, nonce, forward, body, is_short, relay_response).await;
+    }
+    // The channel closes when the request ends, which ends the wait of the hedge.
+    let (response_sender, mut responses) = watch::channel(());
+    let handle_response = move |response| {
+        response_sender.send_replace(());
+        relay_response(response);
+    };
+    let request = forward_body(
+        node,
+        nonce,
+        forward,
+        body.clone(),
+        is_short,
+        handle_response,
+    );
+    let hedge = async move {
+        let response = timeout(DELEGATE_HEDGE_DELAY, responses.changed()).await;
+        if matches!(response, Ok(Ok(())))
+            || acknowledgements.is_closed()
+            || node.network.is_saturated()
+        {
+            return;
+        }
+        let requests = forward.delegated.iter().map(|peer| {
+            let direct = Forward {
+                peer: peer.clone(),
+                indices: forward.indices.clone(),
+                delegated: Vec::new(),
+                needs_acknowledgement: true,
+            };
+            let body = body.clone();
+            async move {
+                if let Err(error) =
+                    forward_body(node, nonce, &direct, body, is_short, relay_response).await
+                {
+                    report_failure(node, direct.peer.peer_id(), &error);
+                }
+            }
+        });
+        join_all(requests).await;
+    };
+    join(request, hedge).await.0
+}
+
+async fn forward_body(
+    node: &Node,
+    nonce: Nonce,
+    forward: &Forward,
+    body: Body,
+    is_short: bool,
+    relay_response: impl FnMut(Response),
 ) -> Result<(), NetError> {
     let peer_id = forward.peer.peer_id();
     let Some(_reservation) = node
@@ -314,13 +383,13 @@ async fn forward_body(
         tracing::debug!(?peer_id, "push skipped: the forwarding budget is exhausted");
         return Ok(());
     };
-    let relay_response = |response| {
-        if let Response::Acknowledged(acknowledgement) = response {
-            let _ =
-                acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
-        }
-    };
-    let targets = Targets::Delegated(forward.delegated.clone());
+    let targets = Targets::Delegated(
+        forward
+            .delegated
+            .iter()
+            .map(|peer| peer.peer_id())
+            .collect(),
+    );
     if !is_short || !forward.delegated.is_empty() {
         send_request(node, &forward.peer, nonce, targets, body, relay_response).await
     } else if forward.needs_acknowledgement {
