@@ -206,6 +206,17 @@ impl SimulatedPeer {
         self.0.simulation.register_peer_id(peer_id, self.0.index);
         let transport = process.bind_transport_at(peer_id, address);
         let peer = Peer::start(config, environment, identity, transport).await?;
+        let contact_ids = Vec::from_iter(
+            self.get_ticket_contacts()
+                .iter()
+                .map(|contact| contact.peer_id),
+        );
+        if !contact_ids.is_empty() {
+            (self.0.simulation).record_observation(Observation::TicketUsed {
+                peer_id,
+                contact_ids,
+            });
+        }
         self.record_transition(|| {
             let mut state = self.0.state.lock();
             state.peer = Some(peer.clone());

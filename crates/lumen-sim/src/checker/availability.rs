@@ -1,6 +1,8 @@
 //! Writes that can be saved are saved, so that refusing all work does not pass the other predicates.
 
-use lumen_core::{Address, ChunkState, RecordId};
+use std::collections::BTreeSet;
+
+use lumen_core::{Address, ChunkState, RecordId, Timestamp};
 
 use super::admission::get_admission_bounds;
 use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
@@ -71,8 +73,32 @@ pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// Whether, throughout `interval`, there is no partition, and the author and acknowledging holders
-/// on 3 other machines are online with working disks.
+/// Whether `author` has ever had a slice, or its tickets lead to such a peer through peers that are
+/// online throughout `interval`. Otherwise it has no address that could reach a holder.
+fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> bool {
+    let past = Interval::new(Timestamp::MIN, interval.end);
+    let (mut unvisited, mut seen_ids) = (vec![author], BTreeSet::new());
+    while let Some(peer) = unvisited.pop() {
+        let contact_ids = Vec::from_iter(peer.ticket_contacts.get_values(past).copied().flatten());
+        if contact_ids.is_empty()
+            || peer
+                .slices
+                .get_values(past)
+                .any(|slice| !slice.range().is_empty())
+        {
+            return true;
+        }
+        let new_ids = contact_ids.into_iter().filter(|id| seen_ids.insert(**id));
+        let contacts = new_ids.map(|id| timeline.get_peer(id));
+        for contact in contacts.filter(|contact| contact.is_online_throughout(interval)) {
+            unvisited.push(contact);
+        }
+    }
+    false
+}
+
+/// Whether, throughout `interval`, there is no partition, the author can join, and it and
+/// acknowledging holders on 3 other machines are online with working disks.
 fn is_savable(
     timeline: &Timeline,
     author: &PeerTimeline,
@@ -88,6 +114,7 @@ fn is_savable(
     let holders = timeline.iter_possible_holders(address);
     author.is_healthy_throughout(interval)
         && !timeline.is_partitioned_during(interval)
+        && can_join(timeline, author, interval)
         && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
             >= REQUIRED_MACHINE_COUNT
 }

@@ -74,6 +74,7 @@ pub(super) struct PeerTimeline<'a> {
     online: Series<bool>,
     impaired: Series<bool>,
     pub slices: Series<Slice>,
+    pub ticket_contacts: Series<&'a [PeerId]>,
     /// When the disk was lost or damaged.
     data_loss_times: Vec<Timestamp>,
     pub reconnection_times: Vec<Timestamp>,
@@ -302,6 +303,13 @@ impl<'a> Timeline<'a> {
                 peer.machine = machine;
                 peer.online.set_value(time, true);
             }
+            Observation::TicketUsed {
+                peer_id,
+                contact_ids,
+            } => self
+                .get_peer_mut(peer_id)
+                .ticket_contacts
+                .set_value(time, contact_ids),
             Observation::PeerOffline { peer_id } => {
                 self.get_peer_mut(peer_id).online.set_value(time, false)
             }
