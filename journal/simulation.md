@@ -306,6 +306,12 @@ Ordinary seeds fail too rarely to test a fix on a few cores. An uncommitted buil
 | Clocks were set back during a write, and the checker counted the refusal that P4 requires as a late write | It uses the clocks up to the response (c36f2c9) |
 | Two peers stayed separate. Their only surviving address was in one contacts file, in a run with over 80 peers. A guess is that the list of 64 had dropped it. | None |
 
+## Writes that no protocol can save
+
+In seeds 1395014, 1691012 and 1712005 at `1f11d07`, new peers were late with their writes. The first guess, a stale contacts file,
+was wrong: an outage had stopped all 4 contacts of their tickets. The checker now counts the writes of a peer that has never had
+a slice only if online ticket contacts lead from it to the ring. Such writes must still be saved by the end of the run.
+
 ## Failures per campaign
 
 Each campaign used new seeds, after fixes for the previous one.

@@ -26,6 +26,10 @@ In the minute after 5% of them are killed, p99 is 650 ms. Larger rings were not 
 Collecting the acknowledgements of the push costs 4 more signature checks and usually shows 8 machines at once, so an
 ordinary write needs no recheck, which would cost another look-up and handshake.
 
+A quorum plus one is too few after a mass failure. In seed 1964083 at `1f11d07`, 8 of 13 peers stopped just before a batch of
+20 records. Two online coordinators accepted it, but neither reached a third machine within 30 s, because a failed delegate's
+targets got nothing. A forwarding peer now sends to those targets itself after 4 s without an acknowledgement.
+
 ## Hedging collapsed a saturated uplink
 
 The first version (1cf60e7) hedged every request after a fixed delay and started with a 4 MiB window. Two simulations

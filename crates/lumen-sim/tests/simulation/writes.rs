@@ -301,6 +301,26 @@ fn killed_coordinators_do_not_exhaust_an_attempt() {
 }
 
 #[test]
+fn large_write_reaches_the_holders_behind_killed_delegates() {
+    for seed in 0..24 {
+        run_simulation(seed, async |simulation| {
+            let peers = simulation.add_peers(12).await;
+            sleep(Duration::from_secs(200)).await;
+            peers[4..].iter().for_each(SimulatedPeer::kill);
+            let started_at = Instant::now();
+            peers[0]
+                .save_records(&simulation.create_records(8, 4000))
+                .await;
+            let latency = started_at.elapsed();
+            assert!(
+                latency < Duration::from_secs(20),
+                "seed {seed}: latency is {latency:?}"
+            );
+        });
+    }
+}
+
+#[test]
 fn writes_are_hedged_around_killed_holders() {
     check_hedging_around_killed_holders(100);
 }
