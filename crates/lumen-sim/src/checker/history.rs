@@ -32,12 +32,6 @@ pub enum Observation {
         peer_id: PeerId,
         machine: MachineName,
     },
-    /// The peer started with tickets that list `contact_ids`. Optional: without it, the peer counts
-    /// as able to join.
-    TicketUsed {
-        peer_id: PeerId,
-        contact_ids: Vec<PeerId>,
-    },
     /// The peer was killed, stopped or suspended.
     PeerOffline { peer_id: PeerId },
     /// A peer with a writable disk exited by itself or refused to start.
@@ -127,6 +121,12 @@ pub enum Observation {
     /// The connected components of the online peers after a heal. Two peers are adjacent if either
     /// lists the other as a neighbor. Optional.
     RingsChanged { rings: Vec<BTreeSet<PeerId>> },
+    /// The peer started with tickets that list `contact_ids`. Optional: without it, the peer counts
+    /// as able to join.
+    TicketUsed {
+        peer_id: PeerId,
+        contact_ids: Vec<PeerId>,
+    },
 }
 
 /// The response to a write.
