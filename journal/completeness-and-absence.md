@@ -38,6 +38,17 @@ The price: if every store of a range is lost for good, misses there stay `unavai
 One store with the history still suffices after 24 hours. Requiring a majority forever was not built: a network of two peers that loses
 one during a restart would never confirm an absence again.
 
+## The last holder that suspects a partition
+
+In seed 1894011, disk losses replaced all peers but one on one side of a partition. That peer held the whole ring and suspected the
+partition, which kept misses `unavailable`. When enough new peers had joined, it shrank its slice, and they confirmed the absence of the other side's records.
+
+Now a peer that suspects a partition shrinks only to its reach. A merge lifts this at once, because the suspicion can outlast a heal, and an
+oversized slice would fetch the other ring's records. On `1f11d07` the seed's trace is unchanged up to the resize, and its wrong
+`not_found` results fall from 8, of which the checker had excused 7, to 0.
+
+Passing the suspicion on to new peers was not built: it needs a wire change. So P3's exception still applies if every such holder leaves or lacks the quota.
+
 ## The same rules for recovery
 
 A range becomes `complete` by catch-up or by recovery. Comparing the two showed that recovery lacked two conditions that catch-up
@@ -47,5 +58,8 @@ has. No seed had failed on them. Each got a directed test, which failed before 8
 |---|---|
 | A round does not count if a slow clock has excluded past timestamps. | `rounds_that_a_slow_clock_limits_complete_no_recovery` |
 | At most 2 online holders are left out. A quorum counts only complete holders, but `partial` ones save writes too. | `sole_recorded_holder_waits_for_three_partial_holders` |
+
+Seeds 1245005 and 1555026 later failed at `1f11d07` for lack of the second condition. A peer with a full disk had the whole quorum, but no
+successful round with 7 and 10 of the holders. With only that condition added to `1f11d07`, both pass.
 
 One difference remains, by reading: a store restored from an old image still has a holder set, so it counts toward a majority.

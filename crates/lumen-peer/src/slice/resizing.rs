@@ -228,7 +228,7 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         machine_count.unwrap_or(usize::MAX),
         neighborhood.is_partition_suspected,
     );
-    let target_length = state.persisted.sizer.compute_target_length(SizingInput {
+    let mut target_length = state.persisted.sizer.compute_target_length(SizingInput {
         elapsed,
         length,
         required_length,
@@ -237,6 +237,11 @@ fn resize_slice(node: &Node, neighborhood: &Neighborhood, elapsed: Duration) -> 
         grace_period,
         is_syncing,
     });
+    // Holders that joined during a partition do not suspect it. Without this peer among them, they
+    // would confirm the absence of the other side's records.
+    if neighborhood.is_partition_suspected && neighborhood.merged_rings.is_empty() {
+        target_length = target_length.max(length.min(reach));
+    }
     state.surplus_range = round_outward(position, target_length).complement();
     let slice = state.chunks.build_slice(state.range);
     // Until then, a reader would find these records at no holder.

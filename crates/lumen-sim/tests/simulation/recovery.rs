@@ -13,7 +13,10 @@ use crate::reads::{UNFILTERED_QUERY, list_all_pages};
 
 const ABSENT_ID: RecordId = RecordId([7; 32]);
 
-async fn add_peer_with_ticket(simulation: &Simulation, inviter: &SimulatedPeer) -> SimulatedPeer {
+pub async fn add_peer_with_ticket(
+    simulation: &Simulation,
+    inviter: &SimulatedPeer,
+) -> SimulatedPeer {
     let ticket = inviter.peer().create_ticket();
     let peer = simulation.create_peer(simulation.allocate_machine());
     peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));

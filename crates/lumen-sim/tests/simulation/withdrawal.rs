@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{RING_LENGTH, VerifiedRecord};
+use lumen_peer::reads::ReadError;
 use lumen_peer::slice::LeaveProgress;
-use lumen_sim::run_simulation;
+use lumen_sim::{Direction, SimulatedPeer, run_simulation};
 use tokio::time::{Instant, sleep};
 
 use crate::catch_up::append_records;
+use crate::recovery::add_peer_with_ticket;
 
 #[test]
 fn all_holders_of_an_address_leave_at_once_and_their_successors_become_complete() {
@@ -222,5 +224,39 @@ fn author_with_the_last_copies_of_its_saved_records_cannot_leave() {
         peers[1..].iter().for_each(|peer| peer.erase_disk());
         let progress = peers[0].peer().leave_network(Duration::from_secs(60)).await;
         assert_eq!(progress.pending_handoff_count, 3);
+    });
+}
+
+#[test]
+fn peers_that_suspect_a_partition_keep_their_slices_until_it_heals() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(7).await;
+        let (near_peers, far_peers) = peers.split_at(3);
+        sleep(Duration::from_secs(60)).await;
+        let far_machines = far_peers.iter().map(SimulatedPeer::machine);
+        (simulation.network()).partition_machines(far_machines, Direction::Both);
+        let records = simulation.create_records(50, 100);
+        append_records(far_peers, &records);
+        sleep(Duration::from_secs(600)).await;
+
+        let reader = add_peer_with_ticket(&simulation, &near_peers[0]).await;
+        for _ in 0..30 {
+            add_peer_with_ticket(&simulation, &near_peers[0]).await;
+        }
+        sleep(Duration::from_secs(120)).await;
+        for record in &records {
+            let result = reader.peer().read_record(record.id()).await;
+            assert_eq!(result, Err(ReadError::Unavailable));
+        }
+
+        simulation.network().heal_partitions();
+        sleep(Duration::from_secs(120)).await;
+        for record in &records {
+            assert!(reader.peer().read_record(record.id()).await.is_ok());
+        }
+        let has_shrunk =
+            |peer: &SimulatedPeer| peer.peer().get_status().slice.length() < RING_LENGTH;
+        assert!(near_peers.iter().any(has_shrunk));
     });
 }
