@@ -20,6 +20,8 @@ use crate::plan::RecordGenerator;
 const PEERS_PER_SHARD: usize = 256;
 /// How much later than a slice change its sample may be on a saturated machine.
 const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(10);
+/// The assumed precision to which the system clocks of two machines are synchronized.
+const MAX_SYSTEM_CLOCK_DIFFERENCE: Duration = Duration::from_millis(100);
 
 /// Returns the checker's report on each shard. `visit_events` gets each shard's index and events.
 pub(super) fn check_shards(
@@ -203,16 +205,21 @@ impl Shard<'_> {
         let rank = run.table.ranks[record_index as usize];
         let id = run.table.sorted_ids[rank as usize];
         let is_refuted = |peer: &PeerHistory| {
-            peer.find_inspection_after(time).is_some_and(|inspection| {
-                let mut slices =
-                    peer.iter_slices(time..inspection.time.saturating_add(MAX_SAMPLING_DELAY));
-                !inspection.contains_rank(rank)
-                    && !peer.has_lost_data_during(
-                        run.plan.get_submission_time(record_index)..inspection.time,
-                    )
-                    && (peer.peer_id == author_id
-                        || slices.all(|slice| slice.range().contains(id.address())))
-            })
+            // A stopped peer acknowledges nothing, so its inspections need no margin.
+            let latest_time = time.saturating_add(MAX_SYSTEM_CLOCK_DIFFERENCE);
+            let is_running = peer.is_online_throughout(time..latest_time);
+            let earliest_time = if is_running { latest_time } else { time };
+            peer.find_inspection_after(earliest_time)
+                .is_some_and(|inspection| {
+                    let mut slices =
+                        peer.iter_slices(time..inspection.time.saturating_add(MAX_SAMPLING_DELAY));
+                    !inspection.contains_rank(rank)
+                        && !peer.has_lost_data_during(
+                            run.plan.get_submission_time(record_index)..inspection.time,
+                        )
+                        && (peer.peer_id == author_id
+                            || slices.all(|slice| slice.range().contains(id.address())))
+                })
         };
         let durable_peer_ids = (replica_ids.iter().copied().chain([author_id]))
             .filter(|peer_id| {

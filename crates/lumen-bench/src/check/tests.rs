@@ -152,15 +152,19 @@ impl IdealNetwork {
     }
 
     fn find_violated_properties(self) -> Vec<Property> {
-        let run = Run::merge(self.build_summaries(), &ExternalFaults::default()).unwrap();
-        let reports = check_shards(&run, |_, _| Ok(())).unwrap();
-        assert!(reports.len() > 1, "the run must have several shards");
-        reports
-            .iter()
-            .flat_map(|report| &report.violations)
-            .map(|violation| violation.property)
-            .collect()
+        find_violated_properties(self.build_summaries())
     }
+}
+
+fn find_violated_properties(summaries: Vec<Summary>) -> Vec<Property> {
+    let run = Run::merge(summaries, &ExternalFaults::default()).unwrap();
+    let reports = check_shards(&run, |_, _| Ok(())).unwrap();
+    assert!(reports.len() > 1, "the run must have several shards");
+    reports
+        .iter()
+        .flat_map(|report| &report.violations)
+        .map(|violation| violation.property)
+        .collect()
 }
 
 #[test]
@@ -204,6 +208,27 @@ fn acknowledging_holder_without_a_record_also_violates_durability() {
         network.find_violated_properties(),
         [Property::Durability, Property::Convergence]
     );
+}
+
+#[test]
+fn inspection_of_a_running_holder_refutes_a_save_only_beyond_the_clock_precision() {
+    let check_inspection = |delay_us: i64| {
+        let network = IdealNetwork::new();
+        let last_index = network.plan.count_records() - 1;
+        let id = RecordGenerator::new(&network.plan).generate_id(last_index);
+        let time = Timestamp(network.plan.get_submission_time(last_index).0 + delay_us);
+        let peer_index = get_holder_index(id.address(), 0);
+        let mut inventory = network.inventories[peer_index as usize].clone();
+        assert!(inventory.valid_ids.remove(&id));
+        let mut inspection = Inspection::new(get_peer_id(peer_index), time, time);
+        inspection.add_inventory(inventory, &RecordTable::generate(&network.plan));
+        let mut summaries = network.build_summaries();
+        let summary = &mut summaries[(peer_index % MACHINE_COUNT) as usize];
+        summary.inspections.insert(0, inspection);
+        find_violated_properties(summaries)
+    };
+    assert_eq!(check_inspection(99_000), []);
+    assert_eq!(check_inspection(100_000), [Property::Durability]);
 }
 
 #[test]
