@@ -20,7 +20,8 @@ use tokio::sync::watch;
 use crate::header::ShortProof;
 use crate::{Datagram, DatagramSocket, NetworkSecret, Traffic};
 
-const WIRE_VERSION: u8 = 1;
+/// Changes with the ALPN, because exchanges carry the same messages as streams.
+const WIRE_VERSION: u8 = 3;
 /// The unencrypted version, sender ID, nonce and proof.
 const HEADER_BYTES: usize = 1 + size_of::<PeerId>() + NONCE_LEN + size_of::<ShortProof>();
 const KEY_CONTEXT: &str = "lumen datagram key v1";

@@ -57,7 +57,7 @@ pub(super) struct UpArguments {
     /// The number of peers [default: 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_PEER_COUNT))]
     peers: Option<u16>,
-    /// The number of machines that cover each address [default: 12]
+    /// The target number of machines that cover each address [default: 12]
     #[arg(long, value_name = "N",
         value_parser = clap::value_parser!(u8).range(i64::from(NetworkChoice::MIN_REPLICATION)..))]
     replication: Option<u8>,

@@ -26,7 +26,7 @@ pub(in crate::commands) struct Arguments {
     #[arg(long, env = "LUMEN_NEW_NETWORK", value_parser = BoolishValueParser::new(), conflicts_with = "join")]
     #[serde(alias = "new-network")]
     new_network: bool,
-    /// The number of machines that cover each address of a new network [default: 12]
+    /// The target number of machines that cover each address of a new network [default: 12]
     #[arg(long, env = "LUMEN_REPLICATION", value_name = "N", requires = "new_network", conflicts_with = "join",
         value_parser = clap::value_parser!(u8).range(i64::from(NetworkChoice::MIN_REPLICATION)..))]
     replication: Option<u8>,
