@@ -131,7 +131,7 @@ impl BatchSender {
                     self.count_acknowledgement(acknowledgement, indices);
                     let has_reached_quorum = awaits_quorum && has_quorum();
                     let mut late_coordinators = node.writes.late_coordinators.lock();
-                    late_coordinators.record_response(&coordinator.peer_id());
+                    late_coordinators.record_response(&coordinator.peer_id(), started_at.elapsed());
                     if has_reached_quorum {
                         late_coordinators.add_latency(started_at.elapsed());
                     }

@@ -17,10 +17,10 @@ const LATENCY_MARGIN: Duration = Duration::from_millis(30);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 const MAX_PEER_COUNT: usize = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Timeliness {
     Timely,
-    /// It has responded since a response was overdue.
+    /// Its overdue response has arrived, and exceeds the current limit.
     Slow,
     Silent,
 }
@@ -29,8 +29,8 @@ pub(super) enum Timeliness {
 pub(super) struct LateCoordinators {
     /// Newest first.
     latencies: VecDeque<Duration>,
-    /// Each with the time at which a response was last overdue.
-    peers: BTreeMap<PeerId, (Timeliness, Instant)>,
+    /// Each with the latency of its overdue response, once known, and the time at which it was due.
+    peers: BTreeMap<PeerId, (Option<Duration>, Instant)>,
 }
 
 impl LateCoordinators {
@@ -50,21 +50,40 @@ impl LateCoordinators {
     pub fn mark_silent(&mut self, peer_id: PeerId) {
         (self.peers).retain(|_, (_, time)| time.elapsed() < AVOIDANCE_DURATION);
         if self.peers.len() < MAX_PEER_COUNT {
-            self.peers
-                .insert(peer_id, (Timeliness::Silent, Instant::now()));
+            self.peers.insert(peer_id, (None, Instant::now()));
         }
     }
 
-    pub fn record_response(&mut self, peer_id: &PeerId) {
-        if let Some((timeliness, _)) = self.peers.get_mut(peer_id) {
-            *timeliness = Timeliness::Slow;
+    pub fn record_response(&mut self, peer_id: &PeerId, latency: Duration) {
+        if let Some((first_latency, _)) = self.peers.get_mut(peer_id) {
+            first_latency.get_or_insert(latency);
         }
     }
 
+    /// Uses the current limit, because all coordinators are late once when all latencies rise.
     pub fn get_timeliness(&self, peer_id: &PeerId) -> Timeliness {
-        match self.peers.get(peer_id) {
-            Some((timeliness, time)) if time.elapsed() < AVOIDANCE_DURATION => *timeliness,
+        let entry = self.peers.get(peer_id);
+        match entry.filter(|(_, time)| time.elapsed() < AVOIDANCE_DURATION) {
+            Some((None, _)) => Timeliness::Silent,
+            Some((Some(latency), _)) if *latency > self.get_latency_limit() => Timeliness::Slow,
             _ => Timeliness::Timely,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn coordinator_is_slow_only_relative_to_the_current_latencies() {
+        let (mut coordinators, peer_id) = (LateCoordinators::default(), PeerId([1; 32]));
+        coordinators.add_latency(Duration::from_millis(180));
+        coordinators.mark_silent(peer_id);
+        assert_eq!(coordinators.get_timeliness(&peer_id), Timeliness::Silent);
+        coordinators.record_response(&peer_id, Duration::from_millis(280));
+        assert_eq!(coordinators.get_timeliness(&peer_id), Timeliness::Slow);
+        coordinators.add_latency(Duration::from_millis(280));
+        assert_eq!(coordinators.get_timeliness(&peer_id), Timeliness::Timely);
     }
 }
