@@ -42,7 +42,7 @@ run_seeds || { cat output.txt >&2; exit 1; }
 echo "no bug: $(grep 'seeds passed' output.txt)"
 
 check_bug "acknowledgement before fsync" lumen-store/src/writer.rs \
-    $'self.sync_data()?;\n        Ok((frames' 'Ok((frames' \
+    $'self.sync_data()?;\n        Ok(end_offset)' 'Ok(end_offset)' \
     'Durability.* is not fsynced'
 check_bug "two replicas on one machine" lumen-peer/src/writes/tally.rs \
     'other.machine_id == replica.machine_id' 'other.peer_id == replica.peer_id' \
