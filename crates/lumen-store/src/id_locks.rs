@@ -1,7 +1,7 @@
 //! Gives each append exclusive use of its record IDs.
 //!
-//! Only an append adds an ID to the index. A locked ID that is absent therefore stays absent, so
-//! an append can search for duplicates on its own thread, before it queues for the writer.
+//! Until damage is found, only an append adds an ID to the index. A locked ID that is absent then
+//! stays absent, so an append can search for duplicates before it queues for the writer.
 
 use foldhash::HashSet;
 use lumen_core::IdPrefix;

@@ -155,10 +155,14 @@ impl Store {
         Ok(replicas.len())
     }
 
-    /// Whether each of `ids` is neither indexed nor has a receipt.
+    /// Whether each of the locked `ids` is sure to have no index entry and no receipt until its commit.
     fn find_absent_ids(&self, ids: &[IdPrefix]) -> Vec<bool> {
         let entries = ids.iter().zip(self.index.get_batch(ids));
         let catalog = self.catalog.read();
+        // A compaction may be about to index its earlier copy of a damaged record.
+        if catalog.damage.record_count > 0 {
+            return vec![false; ids.len()];
+        }
         entries
             .map(|(id, entry)| entry.is_none() && catalog.receipts.get(id).is_none())
             .collect()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
+use lumen_core::VerifiedRecord;
 use lumen_sim::disk::SimulatedDisk;
 use lumen_store::{File, FileSystem, Origin, Store};
 use parking_lot::Mutex;
@@ -171,6 +172,91 @@ fn overlapping_bulk_appends_store_and_index_each_record_once() {
     });
     assert_eq!(new_counts.iter().sum::<usize>(), records.len());
     assert_holds_exactly(&open_store(&disk.clone_durable_image(), 1 << 18), &records);
+}
+
+#[test]
+fn own_record_that_is_damaged_and_fetched_during_its_compaction_stays_an_own_record() {
+    let disk = SimulatedDisk::new(0);
+    let (store, hook) = open_instrumented_store(&disk, 100_000);
+    let own_records = create_records(0..1, 295);
+    store.append_records(&own_records, Origin::Own).unwrap();
+    let replicas = create_records(1..200, 295);
+    store.append_records(&replicas, Origin::Replica).unwrap();
+    store.delete_records(&collect_ids(&replicas)).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let (sender, weak_store) = (Mutex::new(Some(sender)), Arc::downgrade(&store));
+    let (hook_disk, record) = (disk.clone(), own_records[0].clone());
+    // Runs once, when the copy of the record is written but not yet indexed.
+    *hook.lock() = Box::new(move || {
+        let files = hook_disk.read_files();
+        let has_copy = (files.get("records-0000001.log")).is_some_and(|file| file.len() > 295);
+        let Some(sender) = sender.lock().take_if(|_| has_copy) else {
+            return;
+        };
+        let (store, record) = (weak_store.upgrade().unwrap(), record.clone());
+        hook_disk.flip_bits(FIRST_LOG_NAME, 300, 1);
+        assert!(store.read_record(&record.id()).unwrap().is_none());
+        let append = thread::spawn(move || store.append_records(&[record], Origin::Replica));
+        thread::sleep(Duration::from_millis(300));
+        sender.send(append).unwrap();
+    });
+    store.run_maintenance().unwrap();
+    receiver.try_recv().unwrap().join().unwrap().unwrap();
+    assert_eq!(store.delete_records(&collect_ids(&own_records)).unwrap(), 0);
+    assert_holds_exactly(&store, &own_records);
+    let record_bytes = own_records[0].bytes().len() as u64;
+    assert_eq!(store.get_statistics().record_bytes, record_bytes);
+}
+
+#[test]
+fn appends_are_durable_on_return_while_other_threads_delete_and_compact() {
+    const LOG_FILE_BYTES: u64 = 16 << 10;
+    let disk = &SimulatedDisk::new(0);
+    let store = &open_store(disk, LOG_FILE_BYTES);
+    let records = create_records(0..1500, 10);
+    // The deleting threads also name the own records, which another thread appends as replicas.
+    let (retained_records, own_records) = (&records[..1000], &records[500..1000]);
+    let append_batches = |records: &[VerifiedRecord], batch_length, origin| {
+        for batch in records.chunks(batch_length) {
+            store.append_records(batch, origin).unwrap();
+            let recovered = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES);
+            for record in batch {
+                assert!(store.read_record(&record.id()).unwrap().is_some());
+                assert!(recovered.read_record(&record.id()).unwrap().is_some());
+            }
+        }
+    };
+    let append_and_delete = |batch_length| {
+        for batch in records[500..].chunks(batch_length) {
+            store.append_records(batch, Origin::Replica).unwrap();
+            store.delete_records(&collect_ids(batch)).unwrap();
+            store.run_maintenance().unwrap();
+        }
+    };
+    thread::scope(|scope| {
+        let appends = [
+            scope.spawn(|| append_batches(&records[..500], 7, Origin::Replica)),
+            scope.spawn(|| append_batches(&records[..500], 9, Origin::Replica)),
+            scope.spawn(|| append_batches(own_records, 8, Origin::Own)),
+        ];
+        scope.spawn(|| append_and_delete(5));
+        while !appends.iter().all(|thread| thread.is_finished()) {
+            append_and_delete(100);
+            store.write_snapshot().unwrap();
+        }
+    });
+    let recovered = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES);
+    for store in [store, &recovered] {
+        assert_holds_exactly(store, retained_records);
+        let statistics = store.get_statistics();
+        assert_eq!(statistics.own_record_count, 500);
+        assert_eq!(statistics.pending_write_count, 500);
+        assert_eq!(statistics.damaged_record_count, 0);
+        assert_eq!(
+            statistics.record_bytes,
+            1000 * records[0].bytes().len() as u64
+        );
+    }
 }
 
 #[test]
