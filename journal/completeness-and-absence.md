@@ -21,6 +21,18 @@ At 4 machines they saved writes.
 A peer whose contacts are all gone cannot join under any protocol, so this remains possible. P2 and `complete` exclude it by their assumptions.
 The checker does not: outside partitions it takes all online peers for one ring, and such a run fails.
 
+## A ring that only offline peers knew
+
+Seeds 1051010 and 1301004 failed Integrity at `1f11d07`. A group went offline, new peers joined, the group returned behind a partition, and
+all 5 founders stopped. Neither ring had an address of the other, so they stayed apart after the heal, for 1,156 s and 454 s, and reads of
+the other ring's records were `not_found`. A stricter rule for absence cannot help the new peers, which never saw the group.
+
+A new peer of a small ring now copies the lost neighbors of its ticket contacts. With that change on `1f11d07`, the same founders stop at the
+same times, and both seeds pass. A group that also changes all its addresses still needs a new ticket, and the checker would report such a run.
+
+Seed 1365000 was an error of the checker. A peer without a ring joined the other side's ring 0.3 s after a heal, while that ring was finding
+one of the record's replicas. Its members had 3 s to learn of that, but the peer that read through them had none. It now has the same 3 s.
+
 ## `not_found` after 24 hours
 
 In seed 232350, 6 of 20 peers were cut off for 25 hours and grew over ranges that none of them had held. After 24 hours as `partial`,

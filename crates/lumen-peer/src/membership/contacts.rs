@@ -119,6 +119,21 @@ impl Contacts {
         }
     }
 
+    /// At most [`MAX_LOST_CONTACTS`] lost neighbors, those of the latest suspected partition first.
+    pub fn list_lost(&self) -> Vec<PeerAddress> {
+        let mut addresses = [&self.lost[..], &self.partitioned[..]].concat();
+        let newest = self.partitioned.iter().take(MAX_LOST_CONTACTS / 2);
+        prepend_addresses(&mut addresses, newest.cloned().collect(), MAX_LOST_CONTACTS);
+        addresses
+    }
+
+    /// Adds another peer's lost neighbors, without evicting an own one.
+    pub fn append_lost(&mut self, addresses: Vec<PeerAddress>) {
+        let addresses = addresses.into_iter().take(MAX_LOST_CONTACTS);
+        let own = std::mem::replace(&mut self.lost, addresses.map(truncate_address).collect());
+        prepend_addresses(&mut self.lost, own, MAX_LOST_CONTACTS);
+    }
+
     pub fn remove_lost(&mut self, peer_id: PeerId) {
         self.lost.retain(|lost| lost.peer_id != peer_id);
         self.partitioned.retain(|lost| lost.peer_id != peer_id);

@@ -11,9 +11,9 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use super::message::{Query, Scope};
+use super::message::{Query, Reply, Request, Scope};
 use super::record::create_connected_address;
-use super::search::Search;
+use super::search::{QUERY_TIMEOUT, Search};
 use super::state::{Source, State};
 use super::{Membership, Neighborhood};
 
@@ -70,6 +70,31 @@ pub(super) async fn run_merge_loop(
         tokio::join!(probes, sleep(ROUND_INTERVAL));
         addresses = select_contacts(&membership, round);
     }
+}
+
+/// Copies the lost contacts of `ticket_contacts` after the first join of a small ring. Otherwise
+/// only the older peers could find a group that was absent at the join, and they may all go offline.
+pub(super) async fn copy_lost_contacts(
+    membership: Arc<Membership>,
+    ticket_contacts: Vec<PeerAddress>,
+) {
+    if membership.wait_until_known().await.known_range.length() < MIN_KNOWN_LENGTH_FOR_SWEEP {
+        return;
+    }
+    let membership = &membership;
+    let requests = ticket_contacts.iter().map(|contact| async move {
+        let request = membership.send_request(contact, &Request::LostContacts, QUERY_TIMEOUT);
+        if let Ok(Reply::LostContacts(mut addresses)) = request.await.map(|response| response.reply)
+        {
+            let own_id = membership.get_own_record().peer_id();
+            membership.update_state(|state| {
+                addresses
+                    .retain(|lost| lost.peer_id != own_id && !state.view.is_online(lost.peer_id));
+                state.contacts.append_lost(addresses);
+            });
+        }
+    });
+    join_all(requests.take(FIRST_TICKET_PROBE_COUNT)).await;
 }
 
 fn is_in_small_group(neighborhood: &Neighborhood) -> bool {

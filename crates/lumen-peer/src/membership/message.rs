@@ -76,6 +76,8 @@ pub(super) enum Request {
     Sample(AddressRange),
     /// Ends the subscription of an earlier heartbeat. Not answered.
     Unsubscribe,
+    /// Answered by [`Reply::LostContacts`].
+    LostContacts,
 }
 
 impl Request {
@@ -85,7 +87,7 @@ impl Request {
         match self {
             Self::Ping | Self::Heartbeat { .. } | Self::Push(_) | Self::Unsubscribe => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
-            Self::Sample(_) => PEER_LIST_BYTES,
+            Self::Sample(_) | Self::LostContacts => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {
                 let distance = get_ring_distance(responder_id.position(), *target);
                 match scope {
@@ -133,6 +135,8 @@ pub(super) enum Reply {
         range: AddressRange,
         records: Vec<Arc<PeerRecord>>,
     },
+    /// The former neighbors that the responder still probes.
+    LostContacts(Vec<PeerAddress>),
 }
 
 pub(super) fn create_unexpected_reply_error() -> lumen_net::NetError {

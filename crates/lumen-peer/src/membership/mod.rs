@@ -158,6 +158,8 @@ impl Membership {
         } else {
             Vec::new()
         };
+        let first_join_contacts =
+            (contacts.is_first_join_pending()).then(|| contacts.from_tickets.clone());
 
         let wall_time = environment.clock.get_time();
         let record = PeerRecord {
@@ -207,6 +209,10 @@ impl Membership {
                 has_new_ticket,
             )),
         ];
+        if let Some(contacts) = first_join_contacts {
+            let task = executor.spawn_task(merge::copy_lost_contacts(membership.clone(), contacts));
+            membership.tasks.lock().push(task);
+        }
         Ok(membership)
     }
 

@@ -52,6 +52,7 @@ pub(super) fn handle_request(
             state.links.cancel_subscription(remote_id);
             return Ok(None);
         }
+        Request::LostContacts => Reply::LostContacts(state.contacts.list_lost()),
         Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);

@@ -302,3 +302,29 @@ fn slices_in_a_suspected_partition_grow_only_after_minutes() {
         assert!(sum_slice_lengths() > initial_length);
     });
 }
+
+#[test]
+fn new_peers_find_a_group_that_was_offline_when_they_joined() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 8).await;
+        let (founders, stale_group) = peers.split_at(3);
+        stale_group.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(600)).await;
+        let mut new_peers = Vec::new();
+        for _ in 0..4 {
+            new_peers.push(simulation.add_peer(simulation.allocate_machine()).await);
+        }
+        sleep(Duration::from_secs(5)).await;
+        founders.iter().for_each(SimulatedPeer::kill);
+
+        join_all(stale_group.iter().map(SimulatedPeer::start)).await;
+        let is_merged = |peer: &SimulatedPeer| peer.peer().get_status().neighbor_count == 8;
+        simulation
+            .wait_until(
+                "both groups form one ring",
+                Duration::from_secs(120),
+                || new_peers.iter().chain(stale_group).all(is_merged),
+            )
+            .await;
+    });
+}
