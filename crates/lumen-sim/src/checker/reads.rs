@@ -129,12 +129,16 @@ impl Miss<'_> {
     }
 
     /// After a heal, a peer without a ring can join that of the other side. Its miss is then excused
-    /// only if it would be for every member from that side.
+    /// only if it would be for every member from that side. If that ring has already found one of
+    /// the record's peers, the reader must have joined within [`RECONNECTION_DELAY`].
     fn is_excused_by_ring(&self) -> bool {
         let interval = Interval::new(
             self.interval.start.saturating_sub(RECONNECTION_DELAY),
             self.interval.end.saturating_add(MAX_SAMPLING_DELAY),
         );
+        let is_joining = (self.reader.slices)
+            .get_values(Interval::new(interval.start, self.interval.start))
+            .any(|slice| slice.range().is_empty());
         (self.timeline.get_rings(self.reader_id, interval)).any(|ring| {
             let mut misses = (ring.iter())
                 .map(|member_id| Miss {
@@ -144,10 +148,11 @@ impl Miss<'_> {
                 })
                 .filter(|miss| self.is_separated_from(miss.reader))
                 .peekable();
-            !self
-                .save
-                .get_peer_ids()
-                .any(|peer_id| ring.contains(peer_id))
+            (is_joining
+                || !self
+                    .save
+                    .get_peer_ids()
+                    .any(|peer_id| ring.contains(peer_id)))
                 && misses.peek().is_some()
                 && misses.all(|miss| miss.is_excused())
         })

@@ -499,6 +499,33 @@ fn reader_that_joined_the_ring_of_the_other_side_is_judged_like_its_members() {
             .add_event(950, Observation::PeerOnline { peer_id, machine })
     };
     create_stale_history(&[8, 9]).assert_violations(&[]);
+    // Peer 8 and replica 1 find each other at `merge_seconds`; the read starts at 900.
+    let create_join_history = |join_seconds, merge_seconds| {
+        let mut history = create_stale_history(&[8])
+            .add_slice(
+                SAVE_SECONDS + 880,
+                9,
+                AddressRange::EMPTY,
+                ChunkState::Syncing,
+            )
+            .add_slice(
+                SAVE_SECONDS + join_seconds,
+                9,
+                AddressRange::FULL,
+                ChunkState::Complete,
+            )
+            .add_rings(SAVE_SECONDS + merge_seconds, &[]);
+        for peer_id in [1, 8].map(get_peer_id) {
+            history = history.add_event(
+                SAVE_SECONDS + merge_seconds,
+                Observation::Reconnected { peer_id },
+            );
+        }
+        history
+    };
+    create_join_history(899, 899).assert_violations(&[]);
+    create_join_history(896, 899).assert_violations(&[Property::Integrity]);
+    create_join_history(899, 896).assert_violations(&[Property::Integrity]);
     for ring in [&[8][..], &[9], &[1, 8, 9]] {
         create_stale_history(ring).assert_violations(&[Property::Integrity]);
     }
