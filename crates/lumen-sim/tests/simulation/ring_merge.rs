@@ -306,8 +306,9 @@ fn slices_in_a_suspected_partition_grow_only_after_minutes() {
 #[test]
 fn new_peers_find_a_group_that_was_offline_when_they_joined() {
     run_simulation(1, async |simulation| {
-        let peers = create_network(&simulation, 8).await;
-        let (founders, stale_group) = peers.split_at(3);
+        let peers = create_network(&simulation, 13).await;
+        // With fewer than 8 founders, a ticket would also list offline peers.
+        let (founders, stale_group) = peers.split_at(8);
         stale_group.iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_secs(600)).await;
         let mut new_peers = Vec::new();
