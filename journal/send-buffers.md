@@ -25,3 +25,7 @@ connection whose only counted bytes are the short request that began a long down
 ## Result
 
 With 24 stopped receivers, the open connections hold at most 128 MiB, for writes of 1,400 bytes and of 64 KiB, and a concurrent healthy transfer completes.
+
+The accounting did not measurably slow a catch-up of 400,000 records over home links (real processes, load average 75 to 145). Medians of 3 runs
+were 6.50 s with it, and 6.62 and 6.54 s without. A second series with it was cut short by a time limit after runs of 7.04 and 7.00 s, so
+a cost of a few percent is not excluded.
