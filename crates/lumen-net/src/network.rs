@@ -14,7 +14,8 @@ use crate::exchange::Exchanges;
 use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
-    Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream, Transport,
+    Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream, Traffic,
+    Transport,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -118,6 +119,31 @@ impl Network {
         Ok(postcard::from_bytes_exact(
             &response.unwrap_or(Err(NetError::Timeout))?,
         )?)
+    }
+
+    /// Like [`Self::send_short_request`], but it never dials, and also returns its traffic. The
+    /// response is `None` after any failure.
+    pub async fn send_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        request: &Request,
+        expected_response_bytes: usize,
+        timeout: Duration,
+    ) -> (Option<Response>, Traffic) {
+        let Ok(frame) = postcard::to_vec(request) else {
+            return (None, Traffic::default());
+        };
+        let exchange = (self.state).exchange_datagrams(
+            address,
+            service,
+            &frame,
+            expected_response_bytes,
+            timeout,
+        );
+        let (response, traffic) = Box::pin(exchange).await;
+        let response = response.and_then(|frame| postcard::from_bytes_exact(&frame).ok());
+        (response, traffic)
     }
 
     /// Sends a message that has no response and may be lost. Without a datagram path, or beyond

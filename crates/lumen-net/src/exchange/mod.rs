@@ -27,6 +27,12 @@ use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 
+/// What the datagram socket adds to a payload: its header and the authentication tag.
+const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
+
+/// A reply with its source and its UDP payload bytes.
+type ReceivedReply = (SocketAddr, Reply, u64);
+
 /// The exchanges of one network, in both roles.
 pub(crate) struct Exchanges {
     socket: Arc<dyn DatagramSocket>,
@@ -36,7 +42,7 @@ pub(crate) struct Exchanges {
     token_key: [u8; 32],
     token_count: AtomicU64,
     paths: Mutex<PathTable>,
-    outgoing: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(SocketAddr, Reply)>>>,
+    outgoing: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<ReceivedReply>>>,
     incoming: Mutex<IncomingExchanges>,
 }
 
@@ -132,7 +138,8 @@ impl Exchanges {
             Body::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
                 if let Some(sender) = self.outgoing.lock().get(&key) {
-                    sender.try_send((source, reply)).ok();
+                    let byte_count = datagram.payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
+                    sender.try_send((source, reply, byte_count)).ok();
                 }
             }
         }
@@ -150,13 +157,14 @@ impl Exchanges {
         }
     }
 
+    /// Returns the UDP payload bytes.
     fn send_packet(
         &self,
         key: ExchangeKey,
         destination: SocketAddr,
         clock: RequesterClock,
         body: Body,
-    ) {
+    ) -> u64 {
         let packet = Packet {
             proof: self
                 .secret
@@ -165,11 +173,14 @@ impl Exchanges {
             body,
             clock_ms: clock.get_time_ms(),
         };
+        let payload = postcard::to_vec(&packet).expect("a packet is serializable");
+        let byte_count = payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
         self.socket.send_datagram(Datagram {
             remote_id: key.remote_id,
             remote_address: destination,
-            payload: postcard::to_vec(&packet).expect("a packet is serializable"),
+            payload,
         });
+        byte_count
     }
 
     fn generate_token(&self) -> Token {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -13,10 +14,10 @@ use super::packet::{
     AMPLIFICATION_FACTOR, Body, FRAGMENT_BYTES, FragmentSet, MAX_REQUEST_FRAGMENTS,
     MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, split_message,
 };
-use super::{ExchangeKey, Exchanges};
+use super::{ExchangeKey, Exchanges, ReceivedReply};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
-use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service};
+use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic};
 
 const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// A write waits for an fsync, and normally needs only some of its responses.
@@ -34,7 +35,7 @@ const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 struct Registration<'a> {
     exchanges: &'a Exchanges,
     key: ExchangeKey,
-    replies: mpsc::Receiver<(SocketAddr, Reply)>,
+    replies: mpsc::Receiver<ReceivedReply>,
 }
 
 impl<'a> Registration<'a> {
@@ -62,6 +63,8 @@ struct Request<'a> {
     service: Service,
     expects_response: bool,
     message: Bytes,
+    /// The datagrams of this exchange so far.
+    traffic: Mutex<Traffic>,
 }
 
 impl<'a> Request<'a> {
@@ -107,6 +110,7 @@ impl<'a> Request<'a> {
             service,
             expects_response: expected_response_bytes.is_some(),
             message: message.into(),
+            traffic: Mutex::default(),
         })
     }
 
@@ -129,9 +133,15 @@ impl<'a> Request<'a> {
                     expects_response: self.expects_response,
                     fragment,
                 };
-                exchanges.send_packet(self.key, destination, exchanges.clock, body);
+                self.send_packet(destination, body);
             }
         }
+    }
+
+    fn send_packet(&self, destination: SocketAddr, body: Body) {
+        let exchanges = &self.network.exchanges;
+        let byte_count = exchanges.send_packet(self.key, destination, exchanges.clock, body);
+        self.traffic.lock().bytes_sent += byte_count;
     }
 
     /// Whether a stream may reach a peer that has not answered. A peer that recently sent a
@@ -187,15 +197,10 @@ impl<'a> Request<'a> {
         let mut reassembly = Reassembly::default();
         let mut response_origin = None;
         let request_fragments = |(source, token), missing| {
-            exchanges.send_packet(
-                self.key,
-                source,
-                exchanges.clock,
-                Body::Resume { token, missing },
-            );
+            self.send_packet(source, Body::Resume { token, missing });
         };
         loop {
-            let (source, reply) = tokio::select! {
+            let (source, reply, byte_count) = tokio::select! {
                 biased;
                 reply = registration.replies.recv() => match reply {
                     Some(reply) => reply,
@@ -226,6 +231,7 @@ impl<'a> Request<'a> {
                 }
             };
             has_reply = true;
+            self.traffic.lock().bytes_received += byte_count;
             let (token, initial_count, fragment) = match reply {
                 Reply::Response {
                     token,
@@ -279,6 +285,27 @@ impl NetworkState {
             Some(request) => request.fetch_response(stream_request).await,
             None => stream_request.await,
         }
+    }
+
+    /// Like `exchange_frames`, but never on a stream. Also returns the traffic until the response
+    /// or `timeout`.
+    pub async fn exchange_datagrams(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        frame: &[u8],
+        expected_response_bytes: usize,
+        timeout: Duration,
+    ) -> (Option<Bytes>, Traffic) {
+        let Some(request) =
+            Request::new(self, address, service, frame, Some(expected_response_bytes))
+        else {
+            return (None, Traffic::default());
+        };
+        let response =
+            tokio::time::timeout(timeout, request.fetch_response(std::future::pending())).await;
+        let traffic = *request.traffic.lock();
+        (response.ok().and_then(Result::ok), traffic)
     }
 
     /// Sends `frame` once. On a stream, it waits until the handler has ended.

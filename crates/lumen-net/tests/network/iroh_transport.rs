@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::exchanges::{request_bytes, serve_bytes};
 use crate::support::{SECRET, get_address, request_echo, serve_echo, start_network, wait_until};
 
-fn create_options(key_byte: u8) -> IrohOptions {
+pub fn create_options(key_byte: u8) -> IrohOptions {
     IrohOptions {
         peer_key: SecretKey::from_bytes([key_byte; 32]),
         listen_address: (Ipv4Addr::LOCALHOST, 0).into(),

@@ -10,4 +10,6 @@ mod iroh_transport;
 mod memory_transport;
 mod pool;
 mod rate_limits;
+#[cfg(feature = "iroh")]
+mod stalled_link;
 mod support;

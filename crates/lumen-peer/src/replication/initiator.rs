@@ -55,16 +55,52 @@ impl Initiator<'_> {
         result.map(|result| self.record_result(result)).transpose()
     }
 
-    async fn send_probe(
-        &self,
-        omitted_ids: Vec<IdPrefix>,
-    ) -> Result<Option<RoundOutcome>, SyncError> {
+    /// Compares the root digests in datagrams, and dials for a round only if they differ or no answer
+    /// arrives. On a stalled link, the retransmissions of a handshake alone can exceed 16 kB.
+    pub async fn probe_before_dialing(&self) -> Result<RoundOutcome, SyncError> {
+        let (round, request) = self.create_probe(Vec::new()).await;
+        let (response, traffic): (Option<Response>, _) = (self.node.network)
+            .send_datagram_request(
+                &self.peer.address,
+                Service::Sync,
+                &request,
+                EXPECTED_PROBE_RESPONSE_BYTES,
+                PROBE_TIMEOUT,
+            )
+            .await;
+        let has_response = response.is_some();
+        let result = match response {
+            Some(response) => self.evaluate_probe(round, &request, response).await,
+            None => Ok(None),
+        };
+        let mut outcome = match result.transpose() {
+            Some(result) => self.record_result(result)?,
+            None => {
+                let mut outcome = self.run_round(None).await?;
+                outcome.report.round_trips += u32::from(has_response);
+                outcome
+            }
+        };
+        outcome.report.bytes_sent += traffic.bytes_sent;
+        outcome.report.bytes_received += traffic.bytes_received;
+        Ok(outcome)
+    }
+
+    async fn create_probe(&self, omitted_ids: Vec<IdPrefix>) -> (Round, Request) {
         let initiate = |input, options| Round::initiate_probe(input, options, omitted_ids);
         let (round, message) = self.initiate_round(initiate).await;
         let request = Request {
             is_probe: true,
             ..self.create_request(false, message)
         };
+        (round, request)
+    }
+
+    async fn send_probe(
+        &self,
+        omitted_ids: Vec<IdPrefix>,
+    ) -> Result<Option<RoundOutcome>, SyncError> {
+        let (round, request) = self.create_probe(omitted_ids).await;
         self.monitor.start_waiting();
         let response: Response = (self.node.network)
             .send_short_request(
@@ -76,8 +112,17 @@ impl Initiator<'_> {
             )
             .await?;
         self.monitor.stop_waiting();
+        self.evaluate_probe(round, &request, response).await
+    }
+
+    async fn evaluate_probe(
+        &self,
+        round: Round,
+        request: &Request,
+        response: Response,
+    ) -> Result<Option<RoundOutcome>, SyncError> {
         let acceptance = response?;
-        let session = self.create_session(&request, Some(round));
+        let session = self.create_session(request, Some(round));
         session.handle_message(acceptance.message).await?;
         let create_outcome = |round: &Round| RoundOutcome {
             report: self.create_report(&TrafficMeter::default(), 1),

@@ -21,6 +21,15 @@ const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
 /// A longer background round would delay the other ranges. The next one resumes its transfer.
 const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
 
+/// How a round compares the root digests before it opens a stream.
+enum Probe {
+    None,
+    /// In an exchange, which soon falls back to a stream.
+    Exchange,
+    /// In datagrams only.
+    Datagrams,
+}
+
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
 /// success to `SliceManager::record_round`.
 pub(crate) async fn run_round(
@@ -29,7 +38,7 @@ pub(crate) async fn run_round(
     range: AddressRange,
     kind: RoundKind,
 ) -> Result<RoundOutcome, SyncError> {
-    run_monitored_round(node, peer, range, kind, &RoundMonitor::new(), false).await
+    run_monitored_round(node, peer, range, kind, &RoundMonitor::new(), Probe::None).await
 }
 
 /// Like a `Full` [`run_round`], with a probe first, so that agreement needs no connection.
@@ -38,11 +47,16 @@ pub(crate) async fn run_probed_round(
     peer: &PeerRecord,
     range: AddressRange,
 ) -> Result<RoundOutcome, SyncError> {
-    let (monitor, has_path) = (
-        RoundMonitor::new(),
-        node.network.has_datagram_path(&peer.address),
-    );
-    run_monitored_round(node, peer, range, RoundKind::Full, &monitor, has_path).await
+    let monitor = RoundMonitor::new();
+    run_monitored_round(
+        node,
+        peer,
+        range,
+        RoundKind::Full,
+        &monitor,
+        Probe::Exchange,
+    )
+    .await
 }
 
 /// Like [`run_round`], with short timeouts, for callers that can turn to another holder. A probe
@@ -54,13 +68,15 @@ pub(crate) async fn run_background_round(
     kind: RoundKind,
 ) -> Option<RoundOutcome> {
     let monitor = RoundMonitor::new();
-    let starts_with_probe =
-        !matches!(kind, RoundKind::Handoff(_)) && node.network.has_datagram_path(&peer.address);
+    let probe = match kind {
+        RoundKind::Handoff(_) => Probe::None,
+        _ => Probe::Exchange,
+    };
     let stall_timeout =
         BACKGROUND_STALL_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay();
     tokio::select! {
         biased;
-        result = run_monitored_round(node, peer, range, kind, &monitor, starts_with_probe) => result.ok(),
+        result = run_monitored_round(node, peer, range, kind, &monitor, probe) => result.ok(),
         () = monitor.wait_for_stall(stall_timeout) => {
             node.membership.report_unreachable(peer.peer_id());
             None
@@ -75,7 +91,7 @@ async fn run_monitored_round(
     range: AddressRange,
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
-    starts_with_probe: bool,
+    probe: Probe,
 ) -> Result<RoundOutcome, SyncError> {
     let version = node.slice.get_version();
     let (purpose, handoff_snapshot) = match &kind {
@@ -90,12 +106,15 @@ async fn run_monitored_round(
         purpose,
         monitor,
     };
-    let outcome =
-        if starts_with_probe && let Some(outcome) = initiator.probe_agreement(Vec::new()).await? {
-            outcome
-        } else {
-            initiator.run_round(handoff_snapshot).await?
-        };
+    let has_path = node.network.has_datagram_path(&peer.address);
+    let outcome = match probe {
+        Probe::Datagrams if has_path => Box::pin(initiator.probe_before_dialing()).await?,
+        Probe::Exchange if has_path => match initiator.probe_agreement(Vec::new()).await? {
+            Some(outcome) => outcome,
+            None => initiator.run_round(handoff_snapshot).await?,
+        },
+        _ => initiator.run_round(handoff_snapshot).await?,
+    };
     node.slice
         .record_round(version, peer.peer_id(), &kind, &outcome);
     Ok(outcome)
@@ -122,5 +141,12 @@ pub(crate) async fn sync_with_peer(
         }
     };
     let peer = peer.ok_or(SyncError::UnknownPeer)?;
-    Ok(run_round(node, &peer, range, RoundKind::Full).await?.report)
+    let probe = if node.network.is_connected(&peer.peer_id()) {
+        Probe::None
+    } else {
+        Probe::Datagrams
+    };
+    let monitor = RoundMonitor::new();
+    let round = run_monitored_round(node, &peer, range, RoundKind::Full, &monitor, probe);
+    Ok(round.await?.report)
 }

@@ -113,6 +113,40 @@ fn round_repairs_both_sides_and_then_agrees_in_one_round_trip() {
 }
 
 #[test]
+fn requested_round_in_agreement_stays_small_through_an_outage() {
+    run_simulation(6, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        append_records(&peers, &simulation.create_records(1000, 400));
+        for direction in [Direction::Both, Direction::Outgoing, Direction::Incoming] {
+            sleep(Duration::from_secs(120)).await;
+            (simulation.network()).partition_machines([peers[0].machine()], direction);
+            let heal = async {
+                sleep(Duration::from_secs(6)).await;
+                simulation.network().heal_partitions();
+            };
+            let initiator = peers[0].peer();
+            let (report, ()) = tokio::join!(initiator.sync_with_peer(None), heal);
+            let report = report.unwrap();
+            // 7 requests of at least 200 B each were sent.
+            assert!((1400..3000).contains(&report.bytes_sent), "{report:?}");
+            assert!((1..1000).contains(&report.bytes_received), "{report:?}");
+        }
+    });
+}
+
+#[test]
+fn requested_round_counts_an_unanswered_probe_and_the_handshake() {
+    run_simulation(7, async |simulation| {
+        let peers = simulation.add_peers(24).await;
+        sleep(Duration::from_secs(120)).await;
+        simulation.network().block_datagrams(peers[0].machine());
+        let report = peers[0].peer().sync_with_peer(None).await.unwrap();
+        let byte_count = report.bytes_sent + report.bytes_received;
+        assert!((8000..16_000).contains(&byte_count), "{report:?}");
+    });
+}
+
+#[test]
 fn gossip_leaves_a_slow_uplink_to_the_outbox() {
     run_simulation(5, async |simulation| {
         let slow_link = LinkProfile {
