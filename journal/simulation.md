@@ -297,7 +297,7 @@ and P4 applies to every ingest path. Counted from admissibility, these seeds con
 ## Dense faults
 
 Ordinary seeds fail too rarely to test a fix on a few cores. An uncommitted build drew 7 to 12 extra faults per seed, on 20 peers. Of about
-3,000 such runs, on several commits, 4 failed:
+4,500 such runs, on several commits, 5 failed:
 
 | Cause | Change |
 |---|---|
@@ -305,6 +305,7 @@ Ordinary seeds fail too rarely to test a fix on a few cores. An uncommitted buil
 | Network time ran ahead of every clock | [It stops at the own clock](network-time.md) |
 | Clocks were set back during a write, and the checker counted the refusal that P4 requires as a late write | It uses the clocks up to the response (c36f2c9) |
 | Two peers stayed separate. Their only surviving address was in one contacts file, in a run with over 80 peers. A guess is that the list of 64 had dropped it. | None |
+| `not_found`. With push disabled, all 5 peers that had the record left for good 3.5 s after its save. | None: the threat model excludes that, though the checker does not |
 
 ## Writes that no protocol can save
 
