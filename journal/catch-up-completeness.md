@@ -46,6 +46,38 @@ waited for 3 to 7 silent holders. We tried counting silent machines per address,
 them after 8 round trips if no address has 3. In a directed test with 4 dead peers on 2 machines, the return then took under 3 s.
 In seeds 1 to 3 of the command, all 6 slow passes took exactly as long as before, so the change was dropped.
 
+Two later changes each remove one cause of waiting, without skipping a holder that the promise needs.
+
+| Version | Seed 1: passes over 3 s | Slowest return |
+|---|---|---|
+| f8203e3 | 5 | 11.1 s |
+| The count per address again (3e3b372) | 4 | 10.8 s |
+| A found record counts only while the transfer's source still lacks it (246abc0) | 4 | 7.8 s |
+
+Finding a record was meant to show that pushes are being lost. But under load about half of the cross-checks find one, usually because its push is
+still in flight. Once the source has it, a catch-up that began at that moment would find nothing and abandon the same dials. A probe of the source
+could not show that, because new writes keep the digests different, so the source is asked for the IDs. Giving up on holders that
+membership suspects was not built: it would shorten the time in which a live replica must answer.
+
+Seeds 2 and 3 then had maximums of 6.1 and 1.1 s. No slow pass waits because of a found record any more. The remaining 5 of 180 fit the 5 s stall timeout of holders that
+die while connected, which stays: such a holder may be a replica with a slow disk.
+
+## Blocked datagram ports
+
+With `--peers 1000 --firewalled-percent 100 --failure-seconds 30`, returns took 2.71 s at p50 and 10.0 s at p99. The guess was one
+10 s timeout. That was only the tail, the dial above. The median was two 1 s timeouts: an exchange fell back to a stream after
+1.6 s, so the clock pings after discovery and before the cross-check expired first. Since d4bb4a6, a peer that has received no datagram at all
+falls back after 2 round trips. At 300 peers, the median went from 2.71 to 0.91 s and the maximum stayed at 10 s. With 246abc0 too, the
+1,000 peers have p50 0.91 s, p99 1.71 s and a maximum of 10.1 s, in which a found record never reached the source.
+
+## Records that only the returning peer has
+
+With 10,000 differing records per side, catch-up took 4.2 and 4.4 s on a loaded machine, and 73 B of discovery per record against the usual 5.
+The transfer uploads each record to one source, so the cross-check discovered them again with every other holder. Withholding the upload would
+have delayed what may be a last copy, and a reduced index per holder would copy most of its leaves. Instead a probe subtracts the uploaded records
+from the root hash (2066ad6): equality then proves that the holder has nothing more. On reserved cores that case took 1.36 s. With 20,000 and 41,000
+it took 4.1 and 5.7 s, at a median of 40 B per record over the three runs, so some probes still differed; why was not traced.
+
 ## Connections
 
 Catch-up dialed every complete holder. It now dials 10 sources and compares root digests with the other holders by probes, which

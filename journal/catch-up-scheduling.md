@@ -38,7 +38,7 @@ The first version already met the four time targets (journal/baseline.md). All l
    Now its unit is split into 8 parts, and it is the last choice for any work: 8.0, 8.3 and 8.4 s. These runs were on a quiet machine
    and did not alternate; the first four had delay targets of 20 and 35 ms (source-latency.md).
    At a load average above 200, two more runs took 12.8 and 26.9 s. In the second, the slow source had been preempted as stalled, so it was not marked,
-   and it held a later part for 18 s. 5ed0f51 marks stalled sources too; that case was not timed again.
+   and it held a later part for 18 s. 5ed0f51 marks stalled sources too; six later runs on reserved cores took 7.94 to 8.18 s, and none was repeated at that load.
 
 ## The slow run at 10 million records
 
@@ -48,8 +48,11 @@ That run carried 4.8 MB of other traffic. In the slower one the returning peer u
 and it was serving that author's write streams when the previous run ended.
 
 The inferred cause is the author's recheck. The benchmark writes all 10 million records through one peer, which rechecks them because there are
-fewer than 8 machines. It can choose the returning peer as coordinator, and write streams outrank sync. This is not fixed. `lumen-bench pair` has no such author,
+fewer than 8 machines. It can choose the returning peer as coordinator, and write streams outrank sync. `lumen-bench pair` has no such author,
 and its runs at 11 million records differ by under 7%.
+
+Since that recheck uses [rounds](author-audit.md), 6 runs took 1.21 to 1.65 s. Nine more, at a load average above 100, took 1.7 to 4.6 s with the same
+median wire ratio. Those runs did not alternate with the old version, and 6 are too few to exclude an outlier that came in 3 of 12.
 
 ## What `complete` means
 

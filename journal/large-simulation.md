@@ -67,3 +67,21 @@ The size matters mainly for the busiest author, which takes 196 writes/s, agains
 machine would have been at 2.7 times its capacity. At 1de6530, 2,560 of the run's 3,800 failed writes were at one author. The failures in
 the load phase ended with the changes to admission control before 657d4fc. Those in the partition remain, again at one author; they are
 probably refusals, and were not traced. An author with the same rate among 6,000 peers (62099ed) had no failed write when its load began.
+
+## The busiest author in a partition
+
+```sh
+lumen-sim load --peers 2000 --machines 50 --capacity 75 --unlimited-formation --join-seconds 40 \
+    --idle-seconds 40 --load-seconds 25 --returns 0 --busy-author-rate 190
+```
+
+This reproduces the failures. They are `overloaded` refusals, from 14 s after the cut, while responses to the author are 2 to 3 s late.
+The first guess was that its own hedges and look-ups saturate its machine. A trace refuted that: they raise its traffic only from about 420 to
+700 datagrams/s, of about 3,000. The rest is inferred to be the other 39 peers repairing their views.
+
+Before [late coordinators](source-latency.md#late-coordinators) were avoided, 2,233 of its writes were refused in the first 31 s. Afterward, and with
+other commits to membership in between, 506 of about 12,000 were in the whole minute. Admitting them would add to a real overload, so that stays. The run at 40,000
+peers was not repeated.
+
+The first of those runs hung at 31 s. The simulator truncated due times to microseconds, so a keep-alive ran nanoseconds early and rescheduled
+itself for the same instant (3764ac7).

@@ -84,6 +84,21 @@ and resets the sum at each 16 KiB of new records. Simulated catch-up from 5 hone
 
 That commit also barred such sources from further work units. Without that, all 16 times were equal, so 1036122 removed it.
 
+### Three that sign quickly
+
+Three such holders still held a catch-up for a round's 30 minutes. A time limit on the cross-check would end that, but also report `complete`
+while three honest replicas deliver a large backlog. Waiting only for IDs that three holders offer fails too, because a list can be endless. So 9510541
+ends only rounds that no honest holder runs: with unrequested records, or with more than the handshake declared.
+
+That exposed a second fault. With 8 mocks the transfer took 151 s, until their declared 1,000 records ran out: 8 active sources counted as a
+full downlink, so none was preempted. A unit that takes 8 times as long as the finished ones now is.
+
+| Mock | 1, 3 and 8 mocks |
+|---|---|
+| Signs at 54 kB/s | Not run, 14.4, 27.7 s; two take 1.4 s |
+| Signs at 1.4 kB/s | 1.1, 3.4, 4.6 s |
+| Declares 30 records, then offers and signs without end | 8.1, 12.5, 13.3 s |
+
 ## Fuzzing
 
 The last run of each [target](../fuzz/README.md) took 600 s of wall time on one thread, at a load average near 100 on 32 cores,
@@ -107,7 +122,7 @@ The first run of `exchanges` reached its memory limit, because its harness leake
 These follow from the code; only the first was measured.
 
 - A peer that offers real IDs and withholds the records delays their convergence, to 92 s in the test.
-- Three holders that each send new, valid records at over 3 kB/s can hold a catch-up for a round's 30 minutes. Three that send one
+- Three holders that each declare a large store, and offer and send new, valid records at over 3 kB/s, can hold a catch-up for a round's 30 minutes. Three that send one
   frame very slowly hold it for 40 s.
 - The quotas do not count QUIC's receive buffers, up to 16 MiB per connection, and the floods ran only on the simulated transport.
   [cryptography-review.md](cryptography-review.md) later measured and bounded those buffers.

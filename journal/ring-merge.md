@@ -74,7 +74,8 @@ checkpoint.
 
 That reasoning missed an author that leaves a partition alone: the other 7 copies stay behind, and 5 of 20 simulated records were
 then wrongly `not_found`. Saves in a suspected partition are now always deferred. For an unsuspected one, a start, epoch or merge
-checks one earlier save and renews the day only if it is missing. The sample can miss an author whose latest saves were elsewhere.
+checks one earlier save and renews the day only if it is missing. The sample could miss an author whose latest saves were elsewhere, so
+an [audit](author-audit.md) replaced it.
 
 Idle gossip runs every 40 s instead of 20 s, and an agreeing round is one short request (d7fa65b). It now costs 7 datagrams per
 peer-minute and no handshake. Over the same 60 campaign seeds, the median convergence time rose from 7 to 11 s.

@@ -30,3 +30,21 @@ accepts the delay as part of the path; only a model tests that.
 
 An author with over 3 records in progress now uses a coordinator again, which 50 writes/s reach. At b5db250, on a contended host, p99 was 198 ms
 without a catch-up, 231 undisturbed, 386 in a mass return, 453 with a slow source and 1,090 with a dying one.
+
+## Late coordinators
+
+Those 1,090 ms had two parts: the 600 ms hedge at the dead coordinator, and 250 ms in which the next one waited for the dead holder's
+acknowledgement. That wait is now as long as the quorum took, at least 100 ms, and the author avoids a coordinator once its response is overdue.
+An earlier hedge was not built: by arithmetic it gives 530 ms, and it adds load when latencies vary.
+
+| Version | Simulated p99, against 202 | Real: source dies | Real: slow source |
+|---|---|---|---|
+| The shorter wait, and late coordinators last | 927 | | |
+| Also no preference for connected holders, which had concentrated the writes (ed212d8) | 383 | 383 | 785 |
+| Slow only relative to the current latencies (8fbd6d8) | 314 | 877 | 506 |
+
+Real figures pool 3 `peak_week` runs on reserved cores, against 194 ms without a catch-up. The target is not met reliably. The writes that go to the dead coordinator before
+its first response is overdue are close to 1% of a run, which probably explains 383 against 877. The random choice made a slow source worse than the earlier 453 ms.
+
+A first ranking put every late coordinator behind holders that were never tried. In a partition, where half of those are unreachable, the slowest write
+20 to 30 s after the cut took 10.6 s instead of 1.7 s. Now only silent ones are last, and at 8fbd6d8 it takes 0.3 s (simulated, one seed each).
