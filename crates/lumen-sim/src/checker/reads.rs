@@ -1,5 +1,6 @@
 //! P3: a read returns the exact record, and confirms no absence of a record saved 10 minutes ago.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -148,14 +149,26 @@ impl Miss<'_> {
                 })
                 .filter(|miss| self.is_separated_from(miss.reader))
                 .peekable();
-            (is_joining
-                || !self
-                    .save
-                    .get_peer_ids()
-                    .any(|peer_id| ring.contains(peer_id)))
+            (is_joining || self.is_record_in_another_ring(ring, interval))
                 && misses.peek().is_some()
                 && misses.all(|miss| miss.is_excused())
         })
+    }
+
+    /// Whether `ring` has none of the record's 4 peers, and another ring has one of them or a
+    /// complete holder. A merged ring also lacks those peers if they are offline.
+    fn is_record_in_another_ring(&self, ring: &BTreeSet<PeerId>, interval: Interval) -> bool {
+        let saving_ids = BTreeSet::from_iter(self.save.get_peer_ids().copied());
+        let may_have_record = |(peer_id, peer): (&PeerId, &PeerTimeline)| {
+            !ring.contains(peer_id)
+                && peer.is_online_during(interval)
+                && self.timeline.get_rings(*peer_id, interval).next().is_some()
+                && (saving_ids.contains(peer_id)
+                    || peer
+                        .get_states(self.id.address(), interval)
+                        .any(|state| state == Some(ChunkState::Complete)))
+        };
+        ring.is_disjoint(&saving_ids) && self.timeline.peers.iter().any(may_have_record)
     }
 
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {

@@ -537,6 +537,29 @@ fn reader_that_joined_the_ring_of_the_other_side_is_judged_like_its_members() {
 }
 
 #[test]
+fn merged_ring_excuses_no_miss_although_the_first_replicas_are_offline() {
+    let create_history = |ring: &[u8]| {
+        let (peer_id, machine, machines) = (get_peer_id(8), "8".into(), ["8".into()].into());
+        let mut history = History::new()
+            .add_event(100, Observation::PeerOffline { peer_id })
+            .add_event(SAVE_SECONDS + 700, Observation::Partitioned { machines })
+            .add_event(
+                SAVE_SECONDS + 750,
+                Observation::PeerOnline { peer_id, machine },
+            )
+            .add_event(SAVE_SECONDS + 890, Observation::Healed)
+            .add_rings(SAVE_SECONDS + 891, ring)
+            .add_read(900, ReadOutcome::NotFound);
+        for peer_id in [0, 1, 2, 3].map(get_peer_id) {
+            history = history.add_event(SAVE_SECONDS + 880, Observation::PeerOffline { peer_id });
+        }
+        history
+    };
+    create_history(&[8, 9]).assert_violations(&[]);
+    create_history(&[4, 5, 6, 7, 8, 9]).assert_violations(&[Property::Integrity]);
+}
+
+#[test]
 fn catch_up_without_an_earlier_record_fails_if_its_replicas_were_online() {
     let create_history = |start_seconds: i64| {
         let observation = Observation::CaughtUp {
