@@ -75,3 +75,18 @@ Seeds 1245005 and 1555026 later failed at `1f11d07` for lack of the second condi
 successful round with 7 and 10 of the holders. With only that condition added to `1f11d07`, both pass.
 
 One difference remains, by reading: a store restored from an old image still has a holder set, so it counts toward a majority.
+
+## A range that is added during a pass
+
+The cross-check leaves out the records that arrived after its pass began. In seed 1983188 at `1f11d07`, a pass began at 617.298 s, a record
+was saved at 617.483 s, and its range joined the slice and the running pass at 617.548 s. All 38 checks agreed without the record.
+
+Now a pass that gained a range leaves out only the arrivals after its transfer. With that change on `1f11d07`, the same cross-check finds
+the record and takes 133 ms longer. Passes that gain no range are unchanged.
+
+## A restarted peer without a surviving contact
+
+In seed 1958075 at `1f11d07`, a peer restarted after 799 s, when every peer that it had known was offline or replaced. New peers joined
+with its tickets, and 3 holders of that second ring saved records that three catch-ups in the first ring then lacked. The rings merged
+276 s after the restart, when another old peer returned. `complete` assumes replicas in the peer's own ring, but outside partitions
+the checker does not. Neither was changed, so such a run still fails.

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use self::sources::Sources;
 use crate::node::Node;
-use crate::ranges::{get_incomplete_ranges, merge_ranges};
+use crate::ranges::{get_incomplete_ranges, merge_ranges, subtract_ranges};
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -50,13 +50,20 @@ pub(super) async fn run_catch_up_loop(node: Arc<Node>) {
 /// Completes the ranges that have a usable source now. Returns whether any round succeeded.
 async fn run_pass(node: &Arc<Node>, sources: &mut Sources) -> Result<bool, StoreError> {
     let started_at = Instant::now();
+    let initial_ranges = get_incomplete_ranges(&node.slice.get_slice());
     let units = transfer::transfer_ranges(node, sources).await?;
     if units.is_empty() {
         return Ok(false);
     }
     let transfer_duration = started_at.elapsed();
     let ranges = merge_ranges(units.iter().map(|unit| unit.range));
-    cross_check::cross_check_ranges(node, sources, &units, started_at).await?;
+    // A range that was added during the pass also needs the records saved after `started_at`.
+    let arrival_cutoff = if subtract_ranges(ranges.clone(), initial_ranges).is_empty() {
+        started_at
+    } else {
+        Instant::now()
+    };
+    cross_check::cross_check_ranges(node, sources, &units, arrival_cutoff).await?;
     // After a shutdown every dial fails locally, so the cross-check has counted online holders as offline.
     if !node.network.is_running() {
         return Ok(false);
