@@ -102,7 +102,7 @@ impl Store {
     }
 
     /// Shortens a long tail once between two maintenance calls. More snapshots would take as much disk
-    /// time as the records of a fast ingest. Appends of other threads continue meanwhile.
+    /// time as the records of a fast ingest.
     pub(crate) fn limit_tail_length(&self) {
         let Some(mut state) = self.maintenance.try_lock() else {
             return;
@@ -141,11 +141,14 @@ impl Store {
         // The writer's lock excludes a partly applied commit.
         let mut writer = self.lock_writer();
         writer.finish_failed_commit(&self.catalog)?;
+        let serialization_guard = self.snapshot_serialization.lock();
         let catalog = self.catalog.read().clone();
         drop(writer);
         state.attempt_progress = Progress::from_catalog(&catalog);
         let replay_start = catalog.files.get_replay_start();
-        let length = write_snapshot(&*self.log_files.file_system, catalog)?;
+        let length = write_snapshot(&*self.log_files.file_system, catalog, || {
+            drop(serialization_guard)
+        })?;
         self.snapshot_bytes.store(length, Ordering::Relaxed);
         state.replay_start = replay_start;
         state.snapshot_progress = state.attempt_progress;

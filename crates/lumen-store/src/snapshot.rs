@@ -30,8 +30,13 @@ struct Metadata {
     receipt_count: usize,
 }
 
-/// Durably replaces the snapshot. Returns its length.
-pub(crate) fn write_snapshot(file_system: &dyn FileSystem, catalog: Catalog) -> io::Result<u64> {
+/// Durably replaces the snapshot. Calls `handle_release` once `catalog` is freed, before the
+/// fsync. Returns the length.
+pub(crate) fn write_snapshot(
+    file_system: &dyn FileSystem,
+    catalog: Catalog,
+    handle_release: impl FnOnce(),
+) -> io::Result<u64> {
     let metadata = Metadata {
         files: catalog.files.clone(),
         totals: catalog.totals,
@@ -66,6 +71,7 @@ pub(crate) fn write_snapshot(file_system: &dyn FileSystem, catalog: Catalog) -> 
         // The shards would retain the parts that `write_to` releases.
         drop(catalog);
         index.write_to(&mut writer)?;
+        handle_release();
         writer.write_block()?;
         Ok(writer.offset)
     })

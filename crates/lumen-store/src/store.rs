@@ -85,6 +85,8 @@ pub struct Store {
     pub(crate) log_files: LogFiles,
     pub(crate) maintenance: Mutex<MaintenanceState>,
     pub(crate) writer: Mutex<LogWriter>,
+    /// Held while a snapshot retains the old version of each updated leaf. Bulk appends wait for it.
+    pub(crate) snapshot_serialization: Mutex<()>,
     pub(crate) id_locks: IdLocks,
     pub(crate) catalog: RwLock<Catalog>,
     /// The catalog's index, which can be read without the catalog's lock.
@@ -116,6 +118,7 @@ impl Store {
             maintenance: MaintenanceState::new(recovery.replay_start).into(),
             writer: LogWriter::new(file_system, options.log_file_bytes, recovery.active_file)?
                 .into(),
+            snapshot_serialization: Mutex::default(),
             id_locks: IdLocks::default(),
             index: recovery.catalog.index.clone(),
             backlog: IndexingBacklog::default(),

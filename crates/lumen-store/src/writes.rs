@@ -42,6 +42,11 @@ impl Store {
         records: &[VerifiedRecord],
         origin: Origin,
     ) -> Result<Vec<bool>, StoreError> {
+        // Own records and small appends do not wait for a snapshot.
+        let is_bulk = origin == Origin::Replica && records.len() >= MIN_BULK_RECORD_COUNT;
+        if is_bulk {
+            drop(self.snapshot_serialization.lock());
+        }
         let ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
         let (id_guard, first_flags) = self.id_locks.lock_ids(&ids);
         let absent_flags = self.find_absent_ids(&ids);
@@ -63,8 +68,7 @@ impl Store {
             Ok(new_flags) if !new_flags.contains(&true) => {}
             result => *self.append_error.lock() = result.as_ref().err().map(StoreError::to_string),
         }
-        // Own records and small appends do not wait for a snapshot.
-        if origin == Origin::Replica && records.len() >= MIN_BULK_RECORD_COUNT {
+        if is_bulk {
             self.limit_tail_length();
         }
         result
