@@ -271,6 +271,10 @@ impl Transfer<'_> {
         } else {
             1
         };
+        let outlier_age = (!self.finished.is_empty())
+            .then(|| OUTLIER_FACTOR * self.longest_unit_duration + OUTLIER_MARGIN);
+        let is_outlier =
+            |unit: &RunningUnit| outlier_age.is_some_and(|age| unit.started_at.elapsed() > age);
         let mut slowest = None;
         for index in 0..self.running.len() {
             let idle_count = self
@@ -281,7 +285,10 @@ impl Transfer<'_> {
                 .any(|source| !self.is_slow(source));
             let unit = &mut self.running[index];
             if idle_count == 0 || unit.abort_handle.is_aborted() {
-                unit.has_idle_source_since = None;
+                // The parts of one outlier occupy every idle source, which must not delay the next.
+                if !is_outlier(unit) {
+                    unit.has_idle_source_since = None;
+                }
                 continue;
             }
             // Doubling the threshold with each preemption guarantees that a unit finishes.
@@ -319,9 +326,7 @@ impl Transfer<'_> {
             && !is_preempting
         {
             let unit = &self.running[index];
-            let is_outlier = !self.finished.is_empty()
-                && unit.started_at.elapsed()
-                    > OUTLIER_FACTOR * self.longest_unit_duration + OUTLIER_MARGIN;
+            let is_outlier = is_outlier(unit);
             if !is_outlier && self.count_active_sources() >= SATURATING_SOURCE_COUNT {
                 return;
             }
