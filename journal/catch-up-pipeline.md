@@ -54,5 +54,4 @@ before it writes, and each read waited for 1,024 of the previous commit's 4,400 
 That gained nothing: six runs took 1.94 to 2.64 s (median 2.05), against 1.92 to 2.20 s before. The runs did not alternate, and other commits
 lay between them. Why indexing still fails to overlap the write is not known.
 
-Look-ups and indexing exclude each other, which leaves 1.2 s in sequence. The next steps are to repeat the timers, and an index with one lock per address range,
-since the work units touch disjoint ranges.
+Look-ups and indexing exclude each other, which leaves 1.2 s in sequence. parallel-indexing.md continues from here.
