@@ -163,6 +163,7 @@ a directed test that fails without the fix.
 | 218094, `c6aee06` | New peers with empty disks, on the majority's machines, reached the minority 9 s before the majority did. Those machines counted as returned, which ended the suspicion and allowed `not_found`. | Only the lost peers end a suspicion at once. Other peers on their machines shorten it to 150 s, which exceeds one contact sweep. |
 | 210264, `c6aee06` | A firewalled peer with the last copy of some records never reached its new ticket. Departed neighbors used all 4 fallback dials of every 30 s. | The limit applies only while datagrams arrive from some peer. Converges in 65 s. |
 | 1590018, `1f11d07` | Two peers on one firewalled machine received each other's datagrams, so that limit applied. They probed their one valid contact every 80 s, but reached it only after 1,044 s. | A ring of up to 3 machines dials every contact that it probes. Converges in 63 s. |
+| 2002686, `4224c04` | One address survived a partition of 15 minutes. Four running peers had known it, but with 86 peers over time, their lists of 64 neighbors had evicted it. | A small ring probes the last 64 evicted neighbors every 480 s. Converges in 163 s. A longer list at the usual 120 s would double the probes of dead contacts instead of adding a quarter (arithmetic). |
 
 The first guess for 5874 was that the checker should treat lost addresses as a partition. That would have hidden a product bug.
 For 218094, ignoring the other peers altogether would leave misses `unavailable` for an hour after machines are reinstalled.
@@ -304,7 +305,7 @@ Ordinary seeds fail too rarely to test a fix on a few cores. An uncommitted buil
 | No member was left | [A ring forms after 5 minutes](completeness-and-absence.md) |
 | Network time ran ahead of every clock | [It stops at the own clock](network-time.md) |
 | Clocks were set back during a write, and the checker counted the refusal that P4 requires as a late write | It uses the clocks up to the response (c36f2c9) |
-| Two peers stayed separate. Their only surviving address was in one contacts file, in a run with over 80 peers. A guess is that the list of 64 had dropped it. | None |
+| Two peers stayed separate. Their only surviving address was in one contacts file, in a run with over 80 peers. A guess is that the list of 64 had dropped it. | Probably that for seed 2002686 |
 | `not_found`. With push disabled, all 5 peers that had the record left for good 3.5 s after its save. | None: the threat model excludes that, though the checker does not |
 
 ## Writes that no protocol can save

@@ -13,6 +13,7 @@ use super::routing::get_ring_distance;
 
 pub(super) const MAX_DISTANT_CONTACTS: usize = 24;
 const MAX_NEIGHBOR_CONTACTS: usize = 64;
+const MAX_EVICTED_CONTACTS: usize = 64;
 const MAX_TICKET_CONTACTS: usize = 32;
 const MAX_PUBLIC_CONTACTS: usize = 8;
 const MAX_LOST_CONTACTS: usize = 24;
@@ -29,6 +30,10 @@ pub(super) const SEED_BATCH_SIZE: usize =
 pub(super) struct Contacts {
     /// The neighbors when the neighborhood was last known, nearest first, then earlier ones.
     pub neighbors: Vec<PeerAddress>,
+    /// The peers that `neighbors` has evicted, newest first. After a long partition with much churn,
+    /// one of them can be the only address of the other ring.
+    #[serde(skip)]
+    pub evicted: Vec<PeerAddress>,
     /// A sample of the routing table.
     pub distant: Vec<PeerAddress>,
     /// The contacts of tickets, newest first. Failures never evict them.
@@ -160,7 +165,16 @@ impl Contacts {
             get_ring_distance(own_position, address.peer_id.position())
         });
         self.prefer_relays(neighbors.iter().flat_map(|address| &address.relay_urls));
-        prepend_addresses(&mut self.neighbors, neighbors, MAX_NEIGHBOR_CONTACTS);
+        let online_count = neighbors.len();
+        prepend_addresses(&mut self.neighbors, neighbors, usize::MAX);
+        let evicted = (self.neighbors.iter()).skip(online_count.max(MAX_NEIGHBOR_CONTACTS));
+        prepend_addresses(
+            &mut self.evicted,
+            evicted.cloned().collect(),
+            MAX_EVICTED_CONTACTS,
+        );
+        self.neighbors.truncate(MAX_NEIGHBOR_CONTACTS);
+        self.neighbors.shrink_to_fit();
         prepend_addresses(&mut self.distant, distant, MAX_DISTANT_CONTACTS);
     }
 

@@ -28,6 +28,7 @@ const PERMANENT_PROBE_FACTOR: f64 = 0.125;
 /// it probes every stored contact. In a larger ring, many peers share each contact.
 const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
 const ROUNDS_PER_SWEEP: usize = 12;
+const ROUNDS_PER_EVICTED_SWEEP: usize = 48;
 const ROUNDS_PER_SWEEP_IN_SMALL_GROUP: usize = 8;
 /// A ring of this many machines cannot save a write, so it dials every contact that it probes.
 const MAX_DIALING_MACHINE_COUNT: usize = 3;
@@ -161,10 +162,17 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
             } else {
                 ROUNDS_PER_SWEEP
             };
-            addresses.extend(contacts.list_seeds().into_iter().filter(|address| {
+            let is_due = |address: &PeerAddress, period: usize| {
                 usize::from(address.peer_id.0[0]) % period == round % period
                     && !state.view.is_online(address.peer_id)
-            }));
+            };
+            let (seeds, evicted) = (contacts.list_seeds().into_iter(), contacts.evicted.iter());
+            addresses.extend(seeds.filter(|address| is_due(address, period)));
+            addresses.extend(
+                evicted
+                    .filter(|address| is_due(address, ROUNDS_PER_EVICTED_SWEEP))
+                    .cloned(),
+            );
         }
         if round.is_multiple_of(ROUNDS_PER_DISTANT_PROBE) {
             let route = environment.with_rng(|rng| state.table.iter().choose(rng));
