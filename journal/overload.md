@@ -63,6 +63,15 @@ succeed while the jitter lasted, because only saves raise the size limit. The si
 the delay is below the shedding level and no request was refused amid others in the last 30 s. That last condition is for the client of
 the previous section, whose backlog can arrive as one request. The simulated overload tests still pass; the separate machines were not rerun.
 
+## A delay that has ended
+
+In seed 2020620, an author resumed from a suspend of 6.5 s. Six membership requests on its open connections then took 1.4 to 2.9 s,
+which matches the simulated retransmission backoff. An idle peer takes few samples, so 9 s later the median still gave a delay of 1.39 s,
+although the last two responses were timely. The author was therefore shedding, and refused its only request, of 11 records.
+The only request in progress now keeps the limit of 49 records if the latest response was timely and no request was refused in the last 30 s.
+Discarding the samples after a suspend was not tried, because it would miss other stalls, such as a short link outage.
+A batch of over 49 records is still refused until the remembered delay falls below 0.75 s. The rule was not run on separate machines.
+
 ## Known costs
 
 - The concurrency limit starts at one request and doubles per round trip, so an author that goes from idle to 196 writes/s queues

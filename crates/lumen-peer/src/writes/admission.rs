@@ -199,6 +199,14 @@ impl State {
             || self.queuing_seconds.0 >= MIN_SHEDDING_QUEUING_SECONDS
     }
 
+    /// Whether only the remembered delay suggests an overload. An idle author has few samples, so
+    /// its median outlasts a stall, such as the retransmissions after a suspend.
+    fn has_delay_ended(&self) -> bool {
+        self.get_timely_response_time().is_some()
+            && !self.has_concurrent_requests()
+            && (self.refused_at).is_none_or(|time| time.elapsed() >= BACKLOG_DURATION)
+    }
+
     fn refuse_request(&mut self) -> WriteError {
         tracing::debug!(state = ?self, "write refused by admission control");
         self.refused_at = Some(Instant::now());
@@ -218,7 +226,7 @@ impl State {
 
     /// A client whose requests are slow may combine its records into ever larger ones.
     fn is_request_too_large(&self, record_count: usize) -> bool {
-        let max_count = if self.is_shedding() {
+        let max_count = if self.is_shedding() && !self.has_delay_ended() {
             MAX_SHEDDING_RECORD_COUNT
         } else {
             SUSTAINED_RECORD_COUNT
@@ -426,5 +434,31 @@ impl Drop for AdmissionPermit<'_> {
             state.usual_save_count.0 += 1.0;
         }
         self.admission.capacity_available.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ended_delay_raises_the_size_limit_of_an_idle_author() {
+        let is_refused = |record_count, modify_state: fn(&mut State)| {
+            let mut state = State {
+                queuing_seconds: DecayingValue(1.4),
+                latest_response: Some((Instant::now(), Duration::ZERO)),
+                permit_count: 1,
+                ..State::default()
+            };
+            modify_state(&mut state);
+            state.is_request_too_large(record_count)
+        };
+        assert!(!is_refused(49, |_| {}));
+        assert!(is_refused(50, |_| {}));
+        assert!(is_refused(6, |state| state.permit_count = 2));
+        assert!(is_refused(6, |state| state.refused_at = Some(Instant::now())));
+        assert!(is_refused(6, |state| {
+            state.latest_response = Some((Instant::now(), 2 * MAX_TIMELY_DELAY));
+        }));
     }
 }
