@@ -20,7 +20,8 @@ use super::{Binding, CLOSE_TIMEOUT, IrohOptions, Mode};
 /// At this count a new handshake replaces the oldest.
 const MAX_HANDSHAKES: usize = 256;
 /// From this count a dialer must prove its source address, at the cost of one round trip.
-const MAX_UNVALIDATED_HANDSHAKES: usize = 128;
+/// Validation is stateless, so a saturated peer then spends no handshake on an abandoned dial.
+const MAX_UNVALIDATED_HANDSHAKES: usize = 16;
 const RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const REBIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
