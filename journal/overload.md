@@ -72,6 +72,58 @@ The only request in progress now keeps the limit of 49 records if the latest res
 Discarding the samples after a suspend was not tried, because it would miss other stalls, such as a short link outage.
 A batch of over 49 records is still refused until the remembered delay falls below 0.75 s. The rule was not run on separate machines.
 
+## Ten times the saturation rate
+
+The target is missed. At cecce89, 95 surviving machines of 100 got 300 writes/s each for 20 s. Of the run's writes, 43% were refused.
+The write p99 was still 7.7 s when the writes ended, 80 s later, and the read p99 fell below 1 s after 100 s. Design 8 had refused
+65% of its run's writes at 200 per second, and recovered in about 30 s.
+
+This time the requests were reconstructed from consecutive history entries. The mean per machine, during the overload:
+
+| Records per request | Requests | Records refused | Records admitted or without a response |
+|---|---|---|---|
+| Up to 49 | 63 | 96 | 303 |
+| 50 to 399 | 11 | 879 | 718 |
+| 400 or more | 4 | 1,869 | 2,147 |
+
+So the driver never reached its 512 open requests, which was a wrong guess. It probably falls behind on the shared core, and then sends
+all due records, up to 3,500 in the histories that were listed, to one of its 40 peers. In those histories a busy peer refuses within a few seconds,
+but most peers admit their first batch, even 15 s into the overload. An idle peer has too few recent responses to measure a delay.
+
+Three variants of cdbfbc4 then ran side by side, on 30 machines each, at the same load per machine:
+
+| Variant | Overload records refused | Saved before; 30 to 40 s after | Write p99 before; 30 to 40 s after |
+|---|---|---|---|
+| Without the rule for a single batch (bb60074) | 65% | 79%; 73% | 0.58 s; 9.7 s |
+| An idle author pings 3 machines before a batch of over 49 records, and refuses it if the first response is 0.75 s late | 63% | 93%; 82% | 6.0 s; 16 s |
+| The same for over 16 records and 0.5 s | 58% | 88%; 77% | 1.0 s; 13 s |
+
+The comparison is inconclusive, because none of the networks had finished forming; see the next section. None recovered in 30 s,
+and no variant was kept. Both ping variants passed the simulation tests, but the first still did not refuse a third of the records in
+requests of 400 or more. The reason is unknown. Admitting a large batch in parts was not tried.
+
+## Joins that saturate the ticket contact
+
+In those three networks, 1,200 peers joined through the founder within about 60 s. The founder's machine saturated within 30 s and stayed so.
+After 290 s only 795, 1,083 and 968 peers had been complete, and the largest peer used 180 to 196 MiB.
+
+A new peer has no delay samples, so after 3 retransmissions it assumes a blocked port and dials its contact. The handshakes delay the
+contact's datagrams further. The failure was reproduced on one host, without a network delay: the founder's 40 peers shared one core with
+a busy loop of higher priority, and all others shared 6 cores. Two networks ran at a time, for 130 s each:
+
+| Variant | Peers complete, of 1,200 | Largest peer |
+|---|---|---|
+| f8203e3 | 927 | 165 MiB |
+| cdbfbc4, two runs | 881; 554 | 153; 169 MiB |
+| b5cbced without that dial, which peers behind a firewall need | 1,200 | 30 MiB |
+| Instead, dials beyond 8 handshakes are ignored, so 8 stalled dialers could block all others | 1,200 | 31 MiB |
+| The same, but only while a timer fires 50 ms late | 1,200 | 33 MiB |
+| Instead, address validation from 16 handshakes rather than 128 (2e0cd33, kept), two runs | 1,200; 1,200 | 32; 39 MiB |
+
+The second runs of cdbfbc4 and of the kept variant were simultaneous. In the latter, 2 peers still lacked records at the end, 10 s after the load.
+Validation keeps no state, so a dial that its sender has abandoned probably no longer costs a handshake. It adds a round trip beyond 16
+concurrent dials. It was not run on separate machines, and no test covers this failure, because the simulation has no QUIC handshakes.
+
 ## Known costs
 
 - The concurrency limit starts at one request and doubles per round trip, so an author that goes from idle to 196 writes/s queues
