@@ -120,7 +120,7 @@ a busy loop of higher priority, and all others shared 6 cores. Two networks ran 
 | The same, but only while a timer fires 50 ms late | 1,200 | 33 MiB |
 | Instead, address validation from 16 handshakes rather than 128 (2e0cd33, kept), two runs | 1,200; 1,200 | 32; 39 MiB |
 
-The second runs of cdbfbc4 and of the kept variant were simultaneous. In the latter, 2 peers still lacked records at the end, 10 s after the load.
+The second runs of cdbfbc4 and of the kept variant were simultaneous. In the latter, one peer still lacked 2 records at the end, 10 s after the load.
 Validation keeps no state, so a dial that its sender has abandoned probably no longer costs a handshake. It adds a round trip beyond 16
 concurrent dials. It was not run on separate machines, and no test covers this failure, because the simulation has no QUIC handshakes.
 
