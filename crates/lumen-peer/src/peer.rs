@@ -65,7 +65,8 @@ impl Peer {
                 .run_disk_job(move || NetworkParameters::load_or_create(&environment, &choice))
                 .await?
         };
-        let is_founder = is_first_start && matches!(config.network, NetworkChoice::New { .. });
+        let is_new_network_requested = matches!(config.network, NetworkChoice::New { .. });
+        let is_founder = is_first_start && is_new_network_requested;
         let opening_store = {
             let (file_system, options) = (environment.file_system.clone(), config.store.clone());
             executor.run_disk_job(move || Store::open(file_system, options))
@@ -82,6 +83,7 @@ impl Peer {
             secret: parameters.secret,
             replication: parameters.replication,
             is_founder,
+            may_form_ring_without_member: is_new_network_requested,
             tickets: match &config.network {
                 NetworkChoice::Join(tickets) => tickets.clone(),
                 _ => Vec::new(),

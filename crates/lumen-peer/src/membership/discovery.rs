@@ -29,8 +29,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const SEARCHES_PER_REBIND: u32 = 3;
 /// If a ring exists, this many searches must fail before a gap in it counts as empty.
 const SEARCHES_BEFORE_CLAIM: u32 = 2;
-/// How long a peer that never joined waits for a member before it claims the whole ring. No member
-/// would know the addresses of that ring, so its writes would be out of their reach.
+/// After this time, a peer that never joined dials every contact. Peers behind one firewall receive
+/// each other's datagrams, so their requests fall back to a dial for only a few silent contacts.
 const FIRST_JOIN_TIMEOUT_SECONDS: i64 = 300;
 
 pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
@@ -149,7 +149,9 @@ async fn search_range(
     if known_range.is_empty() || failure_count > 0 {
         seeds = membership.update_state(|state| state.contacts.list_seeds());
     }
-    if membership.update_state(|state| state.contacts.neighbors.is_empty()) {
+    if membership
+        .update_state(|state| state.contacts.neighbors.is_empty() && !is_first_join_overdue(state))
+    {
         // All new peers share the contacts of a ticket. Each asks the one nearest to its own
         // position, and others only as hedges.
         for address in seeds.drain(..) {
@@ -170,14 +172,18 @@ async fn search_range(
         .filter(|entry| entry.signed.verify_record().is_ok())
         .collect();
     let may_claim = if gap == AddressRange::FULL {
-        membership.update_state(|state| {
-            !state.contacts.is_first_join_pending()
-                || state.get_uptime_seconds() >= FIRST_JOIN_TIMEOUT_SECONDS
-        })
+        // A ring of peers that never joined would save records whose absence the members confirm.
+        membership.config.may_form_ring_without_member
+            || !membership.update_state(|state| state.contacts.is_first_join_pending())
     } else {
         failure_count + 1 >= SEARCHES_BEFORE_CLAIM
     };
     (may_claim && !entries.is_empty()).then_some((gap, entries))
+}
+
+fn is_first_join_overdue(state: &State) -> bool {
+    state.contacts.is_first_join_pending()
+        && state.get_uptime_seconds() >= FIRST_JOIN_TIMEOUT_SECONDS
 }
 
 /// The range around `target` that no reachable peer knows, as after a restart of the whole network
@@ -232,7 +238,8 @@ async fn contact_seed(
     let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
     let mut attempts = vec![ping.map_ok(drop).boxed()];
     if membership.update_state(|state| {
-        !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
+        !state.is_discovered
+            && (state.contacts.is_likely_source(address.peer_id) || is_first_join_overdue(state))
     }) {
         let dial = membership
             .network
