@@ -15,11 +15,23 @@ At 4 machines they saved writes.
 | Option | Result |
 |---|---|
 | Such peers never claim the whole ring (c0be4d6) | The seed's trace is unchanged up to the claim, and it passes. But 1 of about 700 runs with dense faults lost every member, and its 19 new peers then waited forever, as did those of seeds 1277007, 1471029 and 1583052. |
-| They claim it after 5 minutes (ff5782c) | Kept. It covers contacts that restart. Seed 300140 then formed the second ring after that time. |
+| They claim it after 5 minutes (ff5782c) | It covers contacts that restart. Seeds 300140, 3003468 and 3005898 then formed the second ring after that time. |
+| They claim it only after a restart with `--new-network` | Kept; see below. |
 | A ticket lists 8 contacts instead of 4 (81cbff3) | Kept. If half of the peers stop, 1 ticket in 256 has no contact left, instead of 1 in 16 (arithmetic). Tickets are almost twice as long. |
 
-A peer whose contacts are all gone cannot join under any protocol, so this remains possible. P2 and `complete` exclude it by their assumptions.
-The checker does not: outside partitions it takes all online peers for one ring, and such a run fails.
+Seeds 3003468 and 3005898 failed Integrity at `b5cbced`. In the first, one machine was cut off for 70 minutes and issued tickets to new peers on
+the other side, where its contacts had been destroyed. Those peers formed rings after the 5 minutes and saved writes. The members on the same side
+never heard of them, and confirmed the absence of a record saved 1,062 s earlier. No rule for reads can prevent that.
+
+A new peer cannot tell unreachable members from lost ones, so every timeout allows the wrong answer. Now the operator decides. With the timeout
+removed, the trace of 3003468 is unchanged up to the first such claim, at 1,297 s, and both seeds pass. The checker is unchanged.
+
+The price: a network that has lost every member needs one restart with `--new-network`. The scenario now performs it if no online peer has
+ever had a slice. Without that step, seed 1277007 fails Convergence, also with a timeout of 1 hour, and so do 28 of 132 seeds that
+combine empty disks with a partition of 70 minutes.
+
+The claim had hidden another fault. In seed 878109, two new peers behind one firewall answered each other, and so never dialed their
+online contacts. After 5 minutes, such a peer now dials them all. The seed converges in 319 s.
 
 ## A ring that only offline peers knew
 

@@ -52,6 +52,7 @@ impl MockPeer {
             secret: self.ticket.secret,
             replication: self.ticket.replication,
             is_founder: false,
+            may_form_ring_without_member: false,
             tickets: vec![self.ticket.clone()],
         };
         let environment = (self.process).create_environment(simulation.create_disk().mount());

@@ -63,6 +63,7 @@ impl MembershipPeer {
             secret: SECRET,
             replication: setup.replication,
             is_founder: false,
+            may_form_ring_without_member: false,
             tickets,
         };
         let environment = process.create_environment(setup.disk.mount());

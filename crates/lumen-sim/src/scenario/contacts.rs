@@ -6,7 +6,7 @@
 //! A file with too few addresses is no excuse: a group also gets no ticket if a peer with a
 //! faultless disk should have stored an address outside it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -204,6 +204,24 @@ pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
             "a group has no surviving address"
         );
         peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+        peer.shut_down().await;
+        cluster.start_peer(peer).await;
+    }
+    form_ring_if_no_member_remains(cluster).await;
+}
+
+/// Restarts one peer with [`NetworkChoice::New`] if no online peer has ever had a slice.
+async fn form_ring_if_no_member_remains(cluster: &Cluster<'_>) {
+    let peers = cluster.simulation.get_online_peers();
+    let online_ids = BTreeSet::from_iter(peers.iter().map(SimulatedPeer::peer_id));
+    let has_member = cluster.simulation.has_observation(|observation| {
+        matches!(observation, Observation::SliceChanged { peer_id, slice }
+            if !slice.range().is_empty() && online_ids.contains(peer_id))
+    });
+    if !has_member && let Some(peer) = peers.first() {
+        tracing::info!(peer = peer.index(), "no member remains");
+        let replication = cluster.scenario.replication;
+        peer.configure(|config| config.network = NetworkChoice::New { replication });
         peer.shut_down().await;
         cluster.start_peer(peer).await;
     }

@@ -49,19 +49,23 @@ async fn add_incomplete_peers(
 }
 
 #[test]
-fn peers_that_never_joined_wait_five_minutes_before_they_form_a_ring() {
+fn peers_that_never_joined_form_a_ring_only_on_request() {
     run_simulation(1, async |simulation| {
         let mut peers = simulation.add_peers(1).await;
         (simulation.network()).partition_machines([peers[0].machine()], Direction::Both);
         for index in 0..4 {
             peers.push(add_peer_with_ticket(&simulation, &peers[index]).await);
         }
-        for (seconds, has_slice) in [(290, false), (120, true)] {
-            sleep(Duration::from_secs(seconds)).await;
-            for peer in &peers[1..] {
-                assert_eq!(peer.peer().get_status().slice.is_empty(), !has_slice);
-            }
-        }
+        let has_slice = |peer: &SimulatedPeer| !peer.peer().get_status().slice.is_empty();
+        sleep(Duration::from_hours(2)).await;
+        assert!(!peers[1..].iter().any(has_slice));
+
+        let replication = NetworkChoice::DEFAULT_REPLICATION;
+        peers[1].configure(|config| config.network = NetworkChoice::New { replication });
+        peers[1].shut_down().await;
+        peers[1].start().await;
+        sleep(Duration::from_secs(120)).await;
+        assert!(peers[1..].iter().all(has_slice));
         simulation.network().heal_partitions();
         assert!(simulation.wait_until_complete().await < Duration::from_secs(120));
     });
