@@ -33,6 +33,9 @@ combine empty disks with a partition of 70 minutes.
 The claim had hidden another fault. In seed 878109, two new peers behind one firewall answered each other, and so never dialed their
 online contacts. After 5 minutes, such a peer now dials them all. The seed converges in 319 s.
 
+Of those 132 seeds, which all passed at `b5cbced`, 787713 still fails Convergence at `e5348a8`: two new peers never get a slice. One had no contact
+left and had changed its address, yet the scenario gave it no new ticket. Why the ring did not find it is unknown. No answer was wrong.
+
 ## A ring that only offline peers knew
 
 Seeds 1051010 and 1301004 failed Integrity at `1f11d07`. A group went offline, new peers joined, the group returned behind a partition, and
