@@ -34,7 +34,8 @@ The claim had hidden another fault. In seed 878109, two new peers behind one fir
 online contacts. After 5 minutes, such a peer now dials them all. The seed converges in 319 s.
 
 Of those 132 seeds, which all passed at `b5cbced`, 787713 still fails Convergence at `e5348a8`: two new peers never get a slice. One had no contact
-left and had changed its address, yet the scenario gave it no new ticket. Why the ring did not find it is unknown. No answer was wrong.
+left and had changed its address. The only peer with its new address then got a ticket that also listed it. By reading,
+`Contacts::add_ticket` replaces the stored address with that older one. Keeping both was not built. No answer was wrong.
 
 ## A ring that only offline peers knew
 
