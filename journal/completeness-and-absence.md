@@ -33,9 +33,9 @@ combine empty disks with a partition of 70 minutes.
 The claim had hidden another fault. In seed 878109, two new peers behind one firewall answered each other, and so never dialed their
 online contacts. After 5 minutes, such a peer now dials them all. The seed converges in 319 s.
 
-Of those 132 seeds, which all passed at `b5cbced`, 787713 still fails Convergence at `e5348a8`: two new peers never get a slice. One had no contact
-left and had changed its address. The only peer with its new address then got a ticket that also listed it. By reading,
-`Contacts::add_ticket` replaces the stored address with that older one. Keeping both was not built. No answer was wrong.
+Of those 132 seeds, which all passed at `b5cbced`, 787713 still failed Convergence at `e5348a8`. A new peer had no contact left and had changed its
+address. The peer that knew the new address then got a ticket with the old one, which replaced it. Now a peer keeps both. The trace is
+unchanged until 6 s after that ticket, when the new peer joins, and the seed converges in 21 s.
 
 ## A ring that only offline peers knew
 

@@ -74,7 +74,13 @@ impl Contacts {
             .contacts
             .iter()
             .filter(|address| address.peer_id != own_id);
-        let addresses = others.cloned().map(truncate_address).collect();
+        // A later ticket can list an older address, so it does not replace the stored one.
+        let addresses = others
+            .map(|address| {
+                let stored = self.find_ticket_contact(address.peer_id).unwrap_or(address);
+                merge_addresses(stored.clone(), Some(address))
+            })
+            .collect();
         prepend_addresses(&mut self.from_tickets, addresses, MAX_TICKET_CONTACTS);
         self.prefer_relays(&ticket.relay_urls);
     }
@@ -212,18 +218,23 @@ impl Contacts {
     }
 
     /// Adds what a ticket says about the same peer, because either source can be the newer one.
-    fn add_ticket_addresses(&self, mut seed: PeerAddress) -> PeerAddress {
-        let mut tickets = self.from_tickets.iter();
-        if let Some(other) = tickets.find(|other| other.peer_id == seed.peer_id) {
-            seed.socket_addresses
-                .retain(|address| !other.socket_addresses.contains(address));
-            seed.socket_addresses
-                .splice(..0, other.socket_addresses.iter().copied());
-            seed.relay_urls
-                .retain(|url| !other.relay_urls.contains(url));
-            seed.relay_urls
-                .splice(..0, other.relay_urls.iter().cloned());
-        }
-        truncate_address(seed)
+    fn add_ticket_addresses(&self, seed: PeerAddress) -> PeerAddress {
+        let preferred = self.find_ticket_contact(seed.peer_id);
+        merge_addresses(seed, preferred)
     }
+
+    fn find_ticket_contact(&self, peer_id: PeerId) -> Option<&PeerAddress> {
+        (self.from_tickets.iter()).find(|contact| contact.peer_id == peer_id)
+    }
+}
+
+/// Puts the socket addresses and relays of `preferred` before those of `address`.
+fn merge_addresses(mut address: PeerAddress, preferred: Option<&PeerAddress>) -> PeerAddress {
+    if let Some(preferred) = preferred {
+        (address.socket_addresses).retain(|socket| !preferred.socket_addresses.contains(socket));
+        (address.socket_addresses).splice(..0, preferred.socket_addresses.iter().copied());
+        (address.relay_urls).retain(|url| !preferred.relay_urls.contains(url));
+        (address.relay_urls).splice(..0, preferred.relay_urls.iter().cloned());
+    }
+    truncate_address(address)
 }
