@@ -94,19 +94,19 @@ pub(super) fn find_components(
 
 /// Whether the contacts file of `peer` has an intact copy with the current address of `contact`.
 fn is_contact_stored(peer: &SimulatedPeer, contact: &SimulatedPeer) -> bool {
-    let mut encoded_address = Vec::new();
-    postcard::to_extend(
-        &(contact.peer_id(), vec![contact.address()]),
-        &mut encoded_address,
-    )
-    .expect("an address serializes");
+    let (contact_id, address) = (contact.peer_id(), contact.address());
+    let starts_with_contact = |bytes: &[u8]| {
+        (bytes.strip_prefix(&contact_id.0[..]))
+            .and_then(|rest| postcard::take_from_bytes::<Vec<SocketAddr>>(rest).ok())
+            .is_some_and(|(addresses, _)| addresses.contains(&address))
+    };
     let image = peer.disk().clone_image();
     // An intact copy gives a version error, because no format has version 0.
     let result = StateFiles::new(image.mount()).read_value::<()>("contacts", 0);
-    matches!(result, Err(StoreError::UnsupportedVersion { .. }))
-        && image.read_files()["contacts.state"]
-            .windows(encoded_address.len())
-            .any(|bytes| bytes == encoded_address)
+    matches!(result, Err(StoreError::UnsupportedVersion { .. })) && {
+        let bytes = &image.read_files()["contacts.state"];
+        (0..bytes.len()).any(|offset| starts_with_contact(&bytes[offset..]))
+    }
 }
 
 fn has_had_disk_fault(cluster: &Cluster<'_>, subject_id: PeerId) -> bool {
