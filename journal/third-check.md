@@ -19,7 +19,7 @@ sites (machines 0-7 and 8-15) and the wrong clocks (machine 5 an hour fast, 13 a
 - All machines also lost power from 560 to 569 s.
 - By a scheduling mistake, 15 machines started 10 s before the load instead of 48 s, so half of the peers joined under load.
 
-[docs/fault-testing.md](../docs/fault-testing.md#results) has the figures. The changes were measured only together, on other machines.
+[The fourth check](fourth-check.md) has more of its figures. The changes were measured only together, on other machines.
 
 | | Second check | Third check |
 |---|---|---|
@@ -40,7 +40,7 @@ After the power loss of all machines, 3 peers exited with `every copy of the val
   flipped bytes restarted.
 
 So the test most likely destroyed the keys itself. The files were not kept, so the verdict stands. The restore now fsyncs its files,
-with no change to a predicate. That change was written as part of this check, and has not run under a real power loss.
+with no change to a predicate. That change was written as part of this check, and first ran under a real power loss in the fourth.
 
 ### Promises that the checker does not judge
 
