@@ -124,6 +124,10 @@ The second runs of cdbfbc4 and of the kept variant were simultaneous. In the lat
 Validation keeps no state, so a dial that its sender has abandoned probably no longer costs a handshake. It adds a round trip beyond 16
 concurrent dials. It was not run on separate machines, and no test covers this failure, because the simulation has no QUIC handshakes.
 
+The collapse is no regression. On separate machines, two networks of 30 machines ran f8203e3 and two ran 4224c04, with joins over 50 s.
+After 100 s, every founder's machine was still saturated, its first peer had 186 to 244 MB resident, and the other machines had 10 to 33
+of their 40 peers complete.
+
 ## Known costs
 
 - The concurrency limit starts at one request and doubles per round trip, so an author that goes from idle to 196 writes/s queues

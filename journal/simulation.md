@@ -324,3 +324,10 @@ Each campaign used new seeds, after fixes for the previous one.
 | c6aee06 | `210000..220000` | 4 |
 | a968398 | `220000..230000` | 7 |
 | 1385bc6 | `230000..240000` | 2: 232221 (CatchUp) and 232350 (Integrity), [both product bugs](completeness-and-absence.md) |
+| 1f11d07 | 43,804 from 1000000 up | 16 |
+| 4224c04 | `2000000..2021000` | 2 |
+| b5cbced | `3000000..3010000` | 2, with one cause |
+| 9000f1e | `4000000..4010000` | 1: 4002110, not fixed |
+
+In 4002110, a peer reached nobody after a restart with flipped bits, and at 860 s issued a ticket that listed only itself. Its invitees formed a second ring, whose `partial`
+holders acknowledged writes until the merge at 1,811 s. Catch-ups in the first ring missed those records. Seed 1958075 had the same form.
