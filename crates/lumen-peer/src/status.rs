@@ -124,6 +124,15 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             "paused",
             "Network traffic is paused, so writes stay pending. Run `lumen resume`.".into(),
         );
+    } else if status.neighbor_count == 0 && node.membership.is_first_join_pending() {
+        report(
+            "not_joined",
+            "This peer has not reached a member of the network yet, so writes stay pending. Check the \
+            network connection, or restart with `--join` and a new ticket from a member. Only if every \
+            member is gone for good, restart one new peer with `--new-network` instead of `--join`, and \
+            give its ticket to the peers that still report this problem."
+                .into(),
+        );
     } else if status.neighbor_count == 0 {
         report("no_contacts", "No other peer is reachable, so writes stay pending. Check the network connection, \
             restart with `--join` and a new ticket, or give the ticket from `lumen invite` to others.".into());

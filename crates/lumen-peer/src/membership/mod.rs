@@ -274,6 +274,11 @@ impl Membership {
         self.state.lock().own.signed.record.clone()
     }
 
+    /// Whether this peer has a ticket and has never had a neighbor.
+    pub fn is_first_join_pending(&self) -> bool {
+        self.state.lock().contacts.is_first_join_pending()
+    }
+
     /// Cheap. Detects a suspend before returning, so a caller never sees a stale epoch after resume.
     pub fn get_neighborhood(&self) -> Arc<Neighborhood> {
         self.update_state(|_| {});

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lumen::api::WriteStatus;
-use lumen::cluster::PeerProcess;
+use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
 use lumen_core::{ChunkState, RING_LENGTH};
 
 use crate::support::*;
@@ -38,6 +38,57 @@ async fn peer_that_starts_offline_takes_writes_and_saves_them_later() -> Result<
     futures::future::try_join_all(cluster.peers[..4].iter_mut().map(PeerProcess::restart)).await?;
     wait_until_saved(cluster.get_client(4), result.id).await?;
     assert_readable(cluster.get_client(0), &records).await
+}
+
+#[tokio::test]
+async fn new_peers_without_a_member_save_their_writes_once_one_restarts_with_new_network()
+-> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let mut ticket = cluster.create_ticket().await?;
+    cluster.peers[0].kill();
+    for index in 1..5 {
+        let spec = PeerSpec {
+            ticket: Some(ticket),
+            ..cluster.spec.build_peer_spec(index)
+        };
+        cluster.peers.push(PeerProcess::start(spec).await?);
+        ticket = cluster.create_ticket().await?;
+    }
+    let records = create_records(0..1);
+    let result = cluster
+        .get_client(2)
+        .write_records(&records, Duration::from_secs(5))
+        .await?
+        .remove(0);
+    assert_eq!(result.status, WriteStatus::Pending);
+    for index in 1..5 {
+        let status = cluster.get_client(index).get_status().await?;
+        assert_eq!(status.problems[0].code, "not_joined");
+    }
+    let text = get_stdout(&mut cluster.build_command(2, &["status"]));
+    assert!(text.contains("--new-network"), "{text}");
+    poll_until("the log to name the remedy", TIMEOUT, || async {
+        let log = cluster.peers[1].spec.read_log_tail();
+        Ok(log.contains("--new-network").then_some(()))
+    })
+    .await?;
+
+    let peer = &mut cluster.peers[3];
+    peer.spec.ticket = None;
+    peer.spec.extra_arguments.push("--new-network".into());
+    peer.restart().await?;
+    let result = wait_until_saved(cluster.get_client(2), result.id).await?;
+    assert_eq!(result.replicas.len(), 3);
+    assert_readable(cluster.get_client(4), &records).await?;
+    // The former member can have any record, so the new ring must not confirm an absence.
+    let absent_id = compute_id(&create_records(1..2)[0]);
+    let error = cluster
+        .get_client(4)
+        .read_record(absent_id)
+        .await
+        .unwrap_err();
+    assert_eq!(error.code(), Some("unavailable"));
+    Ok(())
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ use lumen_store::{OsFileSystem, StateFiles, retry_with_reserve};
 pub(super) use options::Arguments;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Context, Outcome};
 use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
@@ -22,6 +23,8 @@ const LISTEN_ADDRESS_FILE: &str = "listen-address";
 const LISTEN_ADDRESS_FORMAT_VERSION: u16 = 1;
 /// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+/// Exceeds the time that a join usually takes, so that an ordinary start logs no problem.
+const PROBLEM_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) async fn run_command(
     context: &Context,
@@ -80,8 +83,9 @@ pub(super) async fn run_command(
         data_directory = %directory.display(),
         "the peer is running"
     );
+    let problem_logger = AbortOnDropHandle::new(tokio::spawn(log_new_problems(peer.clone())));
     api::serve_connections(listener, router, shutdown).await;
-    drop(api_publication);
+    drop((api_publication, problem_logger));
 
     tracing::info!("shutting down");
     if tokio::time::timeout(SHUTDOWN_TIMEOUT, peer.shut_down())
@@ -91,6 +95,21 @@ pub(super) async fn run_command(
         tracing::warn!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}");
     }
     Ok(Outcome::Success)
+}
+
+/// Logs each problem of the status once when it appears, for users who only watch the log.
+async fn log_new_problems(peer: Peer) {
+    let mut previous_codes = Vec::new();
+    loop {
+        tokio::time::sleep(PROBLEM_CHECK_INTERVAL).await;
+        let problems = peer.get_status().problems;
+        for problem in &problems {
+            if !previous_codes.contains(&problem.code) {
+                tracing::warn!(code = %problem.code, "{}", problem.message);
+            }
+        }
+        previous_codes = problems.into_iter().map(|problem| problem.code).collect();
+    }
 }
 
 /// Returns a token that SIGINT and SIGTERM cancel, and optionally the end of stdin.
