@@ -11,8 +11,8 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use lumen_core::{
-    AddressRange, PeerId, Record, RecordId, Timestamp, VerifiedRecord, append_to_record_stream,
-    split_record_stream,
+    AddressRange, IdPrefix, PeerId, Record, RecordId, Timestamp, VerifiedRecord,
+    append_to_record_stream, split_record_stream,
 };
 use lumen_peer::PeerStatus;
 use lumen_peer::replication::SyncReport;
@@ -20,9 +20,9 @@ use lumen_store::ScrubReport;
 use serde::de::DeserializeOwned;
 
 use crate::api::{
-    Coverage, ErrorDetail, ErrorResponse, Invite, LeaveResult, ListParameters, NEXT_CURSOR_HEADER,
-    PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, UNCOVERED_RANGES_HEADER,
-    WriteListParameters, WriteResult, WriteSession,
+    Coverage, ErrorDetail, ErrorResponse, Invite, LeaveResult, ListParameters, MAX_PAGE_RECORDS,
+    NEXT_CURSOR_HEADER, PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest,
+    UNCOVERED_RANGES_HEADER, WriteListParameters, WriteResult, WriteSession, decode_id_prefixes,
 };
 use crate::data_directory;
 
@@ -202,7 +202,7 @@ impl Client {
         &self,
         parameters: &ListParameters,
     ) -> Result<RecordPage<Record>, ClientError> {
-        self.read_page("/v1/records", parameters).await
+        parse_record_page(&self.request_page("/v1/records", parameters).await?)
     }
 
     /// Reads one page of the records that were written through this peer.
@@ -210,20 +210,52 @@ impl Client {
         &self,
         parameters: &WriteListParameters,
     ) -> Result<RecordPage<Record>, ClientError> {
-        self.read_page("/v1/writes", parameters).await
+        parse_record_page(&self.request_page("/v1/writes", parameters).await?)
     }
 
-    async fn read_page(
+    /// Like [`Client::list_writes`], but reads only the ID prefixes, in ascending order.
+    pub async fn list_write_ids(
+        &self,
+        parameters: &WriteListParameters,
+    ) -> Result<RecordPage<IdPrefix>, ClientError> {
+        let response = self.request_page("/v1/write-ids", parameters).await?;
+        let ids = decode_id_prefixes(response.body()).map_err(ClientError::InvalidResponse)?;
+        parse_page_headers(&response, ids).map_err(ClientError::from_invalid_response)
+    }
+
+    /// Like [`Client::list_writes`], but reads only the records with the ascending `ids`. Those from
+    /// the page's `next_cursor` on need another call.
+    pub async fn look_up_writes(
+        &self,
+        ids: &[IdPrefix],
+        pending: bool,
+    ) -> Result<RecordPage<Record>, ClientError> {
+        if ids.is_empty() {
+            return Ok(RecordPage {
+                records: Vec::new(),
+                uncovered_ranges: Vec::new(),
+                next_cursor: None,
+            });
+        }
+        let request =
+            self.build_request(Method::POST, &format!("/v1/write-lookup?pending={pending}"));
+        let body = ids.iter().take(MAX_PAGE_RECORDS).flat_map(|id| id.0);
+        let response = require_success(self.send_request(request, body.collect()).await?)?;
+        let mut page = parse_record_page(&response)?;
+        page.next_cursor = page.next_cursor.or(ids.get(MAX_PAGE_RECORDS).copied());
+        Ok(page)
+    }
+
+    async fn request_page(
         &self,
         path: &str,
         parameters: &impl serde::Serialize,
-    ) -> Result<RecordPage<Record>, ClientError> {
+    ) -> Result<Response<Bytes>, ClientError> {
         let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
         let request = self
             .build_request(Method::GET, &format!("{path}?{query}"))
             .header(header::ACCEPT, RECORD_STREAM_MEDIA_TYPE);
-        let response = require_success(self.send_request(request, Bytes::new()).await?)?;
-        parse_stream_page(&response).map_err(ClientError::from_invalid_response)
+        require_success(self.send_request(request, Bytes::new()).await?)
     }
 
     /// The IDs of all records that are durable on the peer, in ascending order.
@@ -396,7 +428,20 @@ fn allow_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, Clien
     }
 }
 
-fn parse_stream_page(response: &Response<Bytes>) -> anyhow::Result<RecordPage<Record>> {
+fn parse_record_page(response: &Response<Bytes>) -> Result<RecordPage<Record>, ClientError> {
+    let parse_page = || {
+        let records = split_record_stream(response.body().clone())?
+            .into_iter()
+            .map(Record::decode);
+        parse_page_headers(response, records.collect::<Result<_, _>>()?)
+    };
+    parse_page().map_err(ClientError::from_invalid_response)
+}
+
+fn parse_page_headers<R>(
+    response: &Response<Bytes>,
+    records: Vec<R>,
+) -> anyhow::Result<RecordPage<R>> {
     let get_header = |name| {
         response
             .headers()
@@ -404,11 +449,8 @@ fn parse_stream_page(response: &Response<Bytes>) -> anyhow::Result<RecordPage<Re
             .map(|value| value.to_str())
             .transpose()
     };
-    let records = split_record_stream(response.body().clone())?
-        .into_iter()
-        .map(Record::decode);
     Ok(RecordPage {
-        records: records.collect::<Result<_, _>>()?,
+        records,
         uncovered_ranges: serde_json::from_str(
             get_header(UNCOVERED_RANGES_HEADER)?.unwrap_or_default(),
         )?,

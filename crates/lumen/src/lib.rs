@@ -10,5 +10,6 @@ pub mod export;
 pub mod import;
 mod payload;
 mod record_file;
+mod ring_walk;
 pub mod runtime;
 pub mod workload;

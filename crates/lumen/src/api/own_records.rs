@@ -1,16 +1,31 @@
 //! Handlers with which a client learns exactly which of its earlier writes the peer has taken.
 
 use axum::Json;
+use axum::body::Body;
 use axum::response::Response;
-use lumen_core::{AddressRange, IdPrefix, RING_LENGTH, Record};
+use lumen_core::{AddressRange, IdPrefix, RING_LENGTH};
 use lumen_store::{Origin, Store, StoreError};
+use lumen_sync::{IndexEntry, RegionIndex};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::error::ApiError;
-use super::extract::Parameters;
-use super::reads::encode_record_stream;
-use super::{ErrorResponse, SharedState, WriteListParameters, WriteSession};
+use super::extract::{Parameters, read_body};
+use super::reads::{encode_binary_page, encode_record_stream};
+use super::{
+    ErrorResponse, MAX_PAGE_RECORDS, SharedState, WriteListParameters, WriteSession,
+    decode_id_prefixes,
+};
 
 const PAGE_BYTES: usize = 4 << 20;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct LookupParameters {
+    /// Return only the records that are not yet saved.
+    pending: bool,
+}
 
 /// End the current write session and start a new one. Waits for the batches of the old session that
 /// are in progress; later ones are refused.
@@ -29,7 +44,8 @@ pub(super) async fn start_write_session(state: SharedState) -> Json<WriteSession
     Json(session)
 }
 
-/// List one page of the records that were written through this peer, in ID order.
+/// List one page of the records that were written through this peer. The pages are in ID order, but
+/// the records of a page are not.
 #[utoipa::path(
     get, path = "/v1/writes", params(WriteListParameters),
     responses(
@@ -42,27 +58,94 @@ pub(super) async fn list_writes(
     Parameters(parameters): Parameters<WriteListParameters>,
 ) -> Result<Response, ApiError> {
     let store = state.peer.store().clone();
-    let (records, next_cursor) = state
-        .executor
-        .run_disk_job(move || read_page(&store, &parameters))
-        .await?;
-    Ok(encode_record_stream(&records, &[], next_cursor))
+    let job = move || read_page(&store, iter_writes(&store, &store.get_index(), &parameters));
+    Ok(state.executor.run_disk_job(job).await?)
 }
 
-fn read_page(
+/// List one page of the 16-byte ID prefixes of the records that were written through this peer, in
+/// ascending order.
+#[utoipa::path(
+    get, path = "/v1/write-ids", params(WriteListParameters),
+    responses(
+        (status = 200, description = "The page", content_type = "application/octet-stream"),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn list_write_ids(
+    state: SharedState,
+    Parameters(parameters): Parameters<WriteListParameters>,
+) -> Response {
+    let store = state.peer.store().clone();
+    let job = move || {
+        let index = store.get_index();
+        let mut ids = iter_writes(&store, &index, &parameters).map(|entry| entry.id.0);
+        let page = Vec::from_iter(ids.by_ref().take(PAGE_BYTES / size_of::<IdPrefix>()));
+        let next_cursor = ids.next().map(IdPrefix);
+        encode_binary_page(
+            "application/octet-stream",
+            page.into_flattened(),
+            &[],
+            next_cursor,
+        )
+    };
+    state.executor.run_compute_job(job).await
+}
+
+/// Read one page of the given records, omitting those that were not written through this peer.
+#[utoipa::path(
+    post, path = "/v1/write-lookup", params(LookupParameters),
+    request_body(content_type = "application/octet-stream", description = "Up to 10,000 ID prefixes of 16 bytes"),
+    responses(
+        (status = 200, description = "The page", content_type = "application/vnd.lumen.record-stream"),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn look_up_writes(
+    state: SharedState,
+    Parameters(LookupParameters { pending }): Parameters<LookupParameters>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let (body, _permit) = read_body(&state, body, MAX_PAGE_RECORDS * size_of::<IdPrefix>()).await?;
+    let mut ids = decode_id_prefixes(&body).map_err(ApiError::InvalidRequest)?;
+    let store = state.peer.store().clone();
+    let job = move || {
+        ids.sort_unstable();
+        ids.dedup();
+        let index = store.get_index();
+        let entries = ids.iter().filter_map(|id| index.get(id));
+        read_page(
+            &store,
+            entries.filter(|entry| is_listed(&store, entry, pending)),
+        )
+    };
+    Ok(state.executor.run_disk_job(job).await?)
+}
+
+fn iter_writes(
     store: &Store,
+    index: &RegionIndex,
     parameters: &WriteListParameters,
-) -> Result<(Vec<Record>, Option<IdPrefix>), StoreError> {
+) -> impl Iterator<Item = IndexEntry> {
     let cursor = parameters.cursor.unwrap_or(IdPrefix([0; 16]));
     let end_address = (parameters.last_address).map_or(RING_LENGTH, |last| u64::from(last) + 1);
-    let index = store.get_index();
-    let mut matches = index
+    index
         .iter_range(AddressRange::new(
             cursor.address(),
             end_address.saturating_sub(cursor.address().into()),
         ))
-        .filter(|entry| entry.id >= cursor && Store::get_origin(entry) == Origin::Own)
-        .filter(|entry| !parameters.pending || store.is_write_pending(&entry.id));
+        .filter(move |entry| entry.id >= cursor && is_listed(store, entry, parameters.pending))
+}
+
+fn is_listed(store: &Store, entry: &IndexEntry, requires_pending: bool) -> bool {
+    Store::get_origin(entry) == Origin::Own
+        && (!requires_pending || store.is_write_pending(&entry.id))
+}
+
+/// `matches` are in ID order.
+fn read_page(
+    store: &Store,
+    mut matches: impl Iterator<Item = IndexEntry>,
+) -> Result<Response, StoreError> {
     let mut entries = Vec::new();
     let mut page_bytes = 0;
     while page_bytes < PAGE_BYTES
@@ -71,9 +154,10 @@ fn read_page(
         page_bytes += Store::get_size_bound(&entry);
         entries.push(entry);
     }
-    entries.sort_unstable_by_key(|entry| entry.location);
-    Ok((
-        store.read_records(&entries)?,
-        matches.next().map(|entry| entry.id),
+    let next_cursor = matches.next().map(|entry| entry.id);
+    Ok(encode_record_stream(
+        &store.read_records(&entries)?,
+        &[],
+        next_cursor,
     ))
 }

@@ -124,14 +124,28 @@ pub(super) fn encode_record_stream<'a>(
     for record in records {
         append_to_record_stream(&mut stream, record.bytes());
     }
+    encode_binary_page(
+        RECORD_STREAM_MEDIA_TYPE,
+        stream,
+        uncovered_ranges,
+        next_cursor,
+    )
+}
+
+pub(super) fn encode_binary_page(
+    media_type: &'static str,
+    body: Vec<u8>,
+    uncovered_ranges: &[AddressRange],
+    next_cursor: Option<IdPrefix>,
+) -> Response {
     (
-        [(header::CONTENT_TYPE, RECORD_STREAM_MEDIA_TYPE)],
+        [(header::CONTENT_TYPE, media_type)],
         [(
             UNCOVERED_RANGES_HEADER,
             serde_json::json!(uncovered_ranges).to_string(),
         )],
         next_cursor.map(|cursor| [(NEXT_CURSOR_HEADER, cursor.to_string())]),
-        stream,
+        body,
     )
         .into_response()
 }

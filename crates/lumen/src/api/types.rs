@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 /// The largest body of `POST /v1/records/batch`.
 pub const MAX_BATCH_BODY_BYTES: usize = 16 << 20;
-/// The most records in one page of `GET /v1/records`.
+/// The most records in one page of `GET /v1/records`, and the most IDs in `POST /v1/write-lookup`.
 pub const MAX_PAGE_RECORDS: usize = 10_000;
 /// The media type of a record stream.
 pub const RECORD_STREAM_MEDIA_TYPE: &str = "application/vnd.lumen.record-stream";
@@ -150,6 +150,17 @@ pub struct WriteListParameters {
     pub last_address: Option<Address>,
     /// List only the records that are not yet saved.
     pub pending: bool,
+}
+
+/// Splits the body of `GET /v1/write-ids` or `POST /v1/write-lookup`.
+pub(crate) fn decode_id_prefixes(body: &[u8]) -> Result<Vec<IdPrefix>, String> {
+    match body.as_chunks() {
+        (ids, []) => Ok(ids.iter().copied().map(IdPrefix).collect()),
+        _ => Err(format!(
+            "expected ID prefixes of 16 bytes each, but the body has {} bytes",
+            body.len()
+        )),
+    }
 }
 
 /// The response of `POST /v1/write-session`.

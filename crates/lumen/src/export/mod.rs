@@ -3,7 +3,6 @@
 mod encoding;
 mod partial_file;
 mod table;
-mod walk;
 
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -17,10 +16,10 @@ use self::encoding::write_json_line;
 use self::partial_file::PartialFile;
 pub(crate) use self::table::CSV_METADATA_COLUMNS;
 use self::table::CsvColumns;
-pub(crate) use self::walk::{Listing, RingWalk};
 use crate::api::{ListParameters, RecordPage};
 use crate::client::Client;
 use crate::record_file::write_entry;
+use crate::ring_walk::{Listing, RingWalk};
 
 /// The format of an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]

@@ -1,27 +1,40 @@
 //! Compares a file with the author's records, and refuses it if the user must decide what is new.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
 use lumen_core::{PublicKey, RING_LENGTH};
 use tokio::task::block_in_place;
 
+use super::candidates::select_candidates;
 use super::digest::{Interpretation, RowDigest, hash_column_name};
 use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
 use super::history::{EarlierVersion, ImportHistory};
+use super::outline_cache::OutlineCache;
 use super::{
     DuplicateCheck, ImportOptions, SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
 };
 use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
 use crate::data_directory::is_author_key_imported;
-use crate::export::{Listing, RingWalk};
+use crate::ring_walk::{Listing, RingWalk};
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;
 /// Without dates, the species lists of two visits can be equal.
 const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
+/// With fewer own records per row of the file, reading them all costs about as much as selecting some.
+const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
+
+/// Where the published rows come from.
+enum RowSource {
+    /// The own records that this cache does not rule out.
+    SelectedOwnRecords(OutlineCache),
+    AllOwnRecords,
+    OwnRecordsAndNetwork,
+}
 
 /// Without `dry_run`, the caller must hold the import lock, because this adds `file` to the history.
 pub(super) async fn create_plan(
@@ -36,9 +49,16 @@ pub(super) async fn create_plan(
         Some(scope) => scope == DuplicateCheck::Network,
         None => is_author_key_imported(data_directory)?,
     };
+    let own_record_count = client.get_status().await?.store.own_record_count;
+    let source = if checks_network {
+        RowSource::OwnRecordsAndNetwork
+    } else if own_record_count < MIN_RECORDS_PER_ROW_FOR_SELECTION * file.summary.row_count as u64 {
+        RowSource::AllOwnRecords
+    } else {
+        RowSource::SelectedOwnRecords(OutlineCache::new(data_directory, author))
+    };
     let mut digester = RowDigester::new(author, &file.columns, Interpretation::default());
-    let mut comparison =
-        compare_rows(client, &mut digester, file, checks_network, progress).await?;
+    let mut comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
     // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
     let mixed_columns = digester.find_mixed_columns();
     if !mixed_columns.is_empty() && comparison.0.has_new_rows() {
@@ -51,7 +71,7 @@ pub(super) async fn create_plan(
                 ..digester.interpretation
             },
         );
-        comparison = compare_rows(client, &mut digester, file, checks_network, progress).await?;
+        comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
     }
     // Likewise, only both sides show to how many decimals their numbers can be compared.
     let precisions = std::mem::take(&mut comparison.0.common_precisions);
@@ -65,7 +85,7 @@ pub(super) async fn create_plan(
                 ..digester.interpretation
             },
         );
-        comparison = compare_rows(client, &mut digester, file, checks_network, progress).await?;
+        comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
     }
     let (mut plan, digests) = comparison;
     resolve_similar_rows(&mut plan, file, options.similar_rows)?;
@@ -85,25 +105,22 @@ async fn compare_rows(
     client: &Client,
     digester: &mut RowDigester<'_>,
     file: &ValidatedFile,
-    checks_network: bool,
+    source: &RowSource,
     progress: &ProgressBar,
 ) -> anyhow::Result<(ImportPlan, Vec<RowDigest>)> {
     start_phase(progress, "Comparing", RING_LENGTH);
-    let mut published_rows = list_rows(
-        client,
-        Listing::Writes { pending: false },
-        digester,
-        progress,
-    )
-    .await?;
-    let pending_rows = list_rows(
-        client,
-        Listing::Writes { pending: true },
-        digester,
-        progress,
-    )
-    .await?;
-    if checks_network {
+    let (mut ids, mut excluded_count) = (None::<Arc<[_]>>, 0);
+    if let RowSource::SelectedOwnRecords(cache) = source {
+        let candidates = select_candidates(client, cache, file, digester, progress).await?;
+        (ids, excluded_count) = (Some(candidates.ids.into()), candidates.excluded_count);
+    }
+    let [writes, pending_writes] = [false, true].map(|pending| Listing::Writes {
+        pending,
+        ids: ids.clone(),
+    });
+    let mut published_rows = list_rows(client, writes, digester, progress).await?;
+    let pending_rows = list_rows(client, pending_writes, digester, progress).await?;
+    if let RowSource::OwnRecordsAndNetwork = source {
         start_phase(progress, "Searching the network", RING_LENGTH);
         let listing = Listing::Network(ListParameters {
             author: Some(digester.author),
@@ -112,11 +129,10 @@ async fn compare_rows(
         published_rows.extend(list_rows(client, listing, digester, progress).await?);
     }
     block_in_place(|| {
-        let digests = digester.digest_file(&file.entries)?;
-        Ok((
-            plan_import(&digests, &file.timestamps, published_rows, pending_rows),
-            digests,
-        ))
+        let digests = digester.digest_file(file)?;
+        let mut plan = plan_import(&digests, &file.timestamps, published_rows, pending_rows);
+        plan.has_all_published_rows &= excluded_count == 0;
+        Ok((plan, digests))
     })
 }
 

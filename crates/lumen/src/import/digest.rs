@@ -61,7 +61,7 @@ impl RowDigest {
             }
         }
         let is_shared = |cell: &&Cell| other_columns.contains(&cell.column);
-        let is_comparable = 3 * cells.iter().filter(is_shared).count() >= 2 * cells.len();
+        let is_comparable = is_comparable(cells.iter().filter(is_shared).count(), cells.len());
         cells.retain(|cell| !is_comparable || is_shared(&cell));
         for cell in &cells {
             let hash = hash_value((cell.column, (!cell.is_number()).then_some(cell.hash)));
@@ -117,12 +117,13 @@ impl<'a> Cell<'a> {
     }
 
     fn is_number(&self) -> bool {
-        match self.notation {
-            Notation::AmbiguousNumber | Notation::OtherNumber => true,
-            Notation::LargeNumber => self.column_notation != Some(Notation::Date),
-            Notation::Date | Notation::Text => false,
-        }
+        self.notation.is_number(self.column_notation)
     }
+}
+
+/// Whether a row is compared by only those of its cells whose columns the other side has too.
+pub(super) fn is_comparable(shared_cell_count: usize, cell_count: usize) -> bool {
+    3 * shared_cell_count >= 2 * cell_count
 }
 
 pub(super) fn hash_column_name(name: &str) -> u64 {

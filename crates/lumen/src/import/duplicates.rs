@@ -3,8 +3,7 @@
 //! Only the records say what is published, so nothing can disagree with them after a crash.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::{self, BufReader, Seek};
+use std::io;
 
 use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
@@ -12,8 +11,7 @@ use rayon::prelude::*;
 use super::digest::{ColumnSet, Interpretation, MixedColumns, RowDigest, hash_column_name};
 use super::rounding::Precision;
 use super::spelling::Notation;
-use super::submission::read_batch;
-use super::{MIN_ROWS_PER_JOB, SOURCE_COLUMN};
+use super::{MIN_ROWS_PER_JOB, SOURCE_COLUMN, ValidatedFile};
 
 /// An earlier record of the author.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +69,11 @@ impl<'a> RowDigester<'a> {
             .any(|(_, notation)| *notation == Notation::Date)
     }
 
-    fn add_shared_columns(&mut self, mut column_lists: Vec<Vec<(u64, Notation)>>) {
+    pub fn shared_columns(&self) -> &ColumnSet {
+        &self.shared_columns
+    }
+
+    pub fn add_shared_columns(&mut self, mut column_lists: Vec<Vec<(u64, Notation)>>) {
         column_lists.dedup();
         for (column, notation) in column_lists.into_iter().flatten() {
             if self.notations.insert((column, notation)) {
@@ -101,16 +103,9 @@ impl<'a> RowDigester<'a> {
         rows
     }
 
-    /// Reads all of `payloads` and rewinds it.
-    pub fn digest_file(&mut self, payloads: &File) -> io::Result<Vec<RowDigest>> {
-        let mut reader = BufReader::new(payloads);
-        let mut digests = Vec::new();
-        loop {
-            let mut batch = Vec::new();
-            read_batch(&mut reader, &mut batch)?;
-            if batch.is_empty() {
-                return reader.rewind().map(|()| digests);
-            }
+    pub fn digest_file(&mut self, file: &ValidatedFile) -> io::Result<Vec<RowDigest>> {
+        let mut digests = Vec::with_capacity(file.summary.row_count);
+        file.read_batches(|batch| {
             let (batch_digests, column_lists): (Vec<_>, Vec<_>) = batch
                 .par_iter()
                 .with_min_len(MIN_ROWS_PER_JOB)
@@ -121,7 +116,8 @@ impl<'a> RowDigester<'a> {
                 .unzip();
             digests.extend(batch_digests);
             self.add_shared_columns(column_lists);
-        }
+        })?;
+        Ok(digests)
     }
 }
 

@@ -5,6 +5,7 @@
 //! and signs and saves the new ones.
 
 mod archive;
+mod candidates;
 mod columns;
 mod comparison;
 mod dates;
@@ -17,8 +18,10 @@ mod layout;
 mod lines;
 mod locations;
 mod options;
+mod outline_cache;
 mod publication;
 mod rounding;
+mod row_outline;
 mod rows;
 mod spelling;
 mod submission;

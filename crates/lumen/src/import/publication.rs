@@ -16,6 +16,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::comparison::create_plan;
+use super::outline_cache::OutlineCache;
 use super::submission::submit_entries;
 use super::{ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, ValidatedFile, start_phase};
 use crate::client::Client;
@@ -75,6 +76,7 @@ pub async fn import_rows(
         report.pending_count = plan.pending_count;
         check_disk_quota(client, &file, report.new_count).await?;
         signer = Some(RowSigner {
+            cache: OutlineCache::new(data_directory, key.public_key()),
             key,
             start_time: Timestamp(client.get_status().await?.network_time_us),
             started_at: Instant::now(),
@@ -137,6 +139,7 @@ fn lock_imports(data_directory: &Path) -> anyhow::Result<File> {
 
 struct RowSigner {
     key: SecretKey,
+    cache: OutlineCache,
     /// Network time at `started_at`. The monotonic clock keeps identical rows' timestamps distinct.
     start_time: Timestamp,
     started_at: Instant,
@@ -160,12 +163,17 @@ impl RowSigner {
                 &payload,
             ))
         };
-        payloads
+        let records = payloads
             .into_par_iter()
             .zip(row_indexes)
             .with_min_len(MIN_ROWS_PER_JOB)
             .filter_map(sign_row)
-            .map(|record| Ok(record?.bytes().clone()))
-            .collect()
+            .collect::<Result<Vec<_>, _>>()?;
+        self.cache
+            .add_records(records.par_iter().map(|record| &**record));
+        Ok(records
+            .iter()
+            .map(|record| record.bytes().clone())
+            .collect())
     }
 }

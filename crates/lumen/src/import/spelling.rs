@@ -1,10 +1,13 @@
 //! Hashes a cell so that the spellings which spreadsheets give to one value are equal.
+//!
+//! `outline_cache` stores these hashes, so a change to them needs a new `HASH_CONTEXT` there.
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use super::DateOrder;
@@ -19,7 +22,7 @@ const SECONDS_PER_DAY: f64 = 86_400.0;
 const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
 
 /// How a cell is written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Notation {
     Date,
     /// As in `1,234`, with either a decimal mark or a thousands separator.
@@ -28,6 +31,17 @@ pub(super) enum Notation {
     LargeNumber,
     OtherNumber,
     Text,
+}
+
+impl Notation {
+    /// `column_notation` is what the large numbers of the cell's column stand for.
+    pub fn is_number(self, column_notation: Option<Self>) -> bool {
+        match self {
+            Self::AmbiguousNumber | Self::OtherNumber => true,
+            Self::LargeNumber => column_notation != Some(Self::Date),
+            Self::Date | Self::Text => false,
+        }
+    }
 }
 
 pub(super) fn hash_value(value: impl Hash) -> u64 {

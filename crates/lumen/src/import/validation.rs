@@ -5,6 +5,7 @@ use std::io::{self, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use lumen_core::{RECORD_VERSION, Timestamp, verify_batch};
 use rayon::prelude::*;
@@ -64,6 +65,21 @@ pub struct ValidatedFile {
     pub(super) locations: RowLocations,
     /// Empty without a timestamp column.
     pub(super) timestamps: Vec<Timestamp>,
+}
+
+impl ValidatedFile {
+    /// Passes all entries to `visit_batch`, and rewinds them.
+    pub(super) fn read_batches(&self, mut visit_batch: impl FnMut(&[Bytes])) -> io::Result<()> {
+        let mut reader = BufReader::new(&self.entries);
+        loop {
+            let mut batch = Vec::new();
+            read_batch(&mut reader, &mut batch)?;
+            if batch.is_empty() {
+                return reader.rewind();
+            }
+            visit_batch(&batch);
+        }
+    }
 }
 
 /// A file that can be read repeatedly.

@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use bytes::Bytes;
 use hyper::Method;
-use lumen::api::{DecodedRecord, ListParameters, RecordPage, WriteListParameters};
+use lumen::api::{
+    DecodedRecord, ListParameters, MAX_PAGE_RECORDS, RecordPage, WriteListParameters,
+};
 use lumen::client::Client;
-use lumen_core::{Record, RecordId, append_to_record_stream};
+use lumen_core::{IdPrefix, Record, RecordId, append_to_record_stream};
 use serde_json::json;
 
 use crate::support::*;
@@ -222,6 +224,42 @@ async fn write_listing_includes_the_cursor_and_the_last_address() -> Result<()> 
         let listed_ids = BTreeSet::from_iter(page.records.iter().map(Record::id));
         assert_eq!(Vec::from_iter(listed_ids), expected_ids);
         assert_eq!(page.next_cursor, None);
+        let prefixes = client.list_write_ids(&parameters).await?.records;
+        assert_eq!(
+            prefixes,
+            Vec::from_iter(expected_ids.iter().map(RecordId::prefix))
+        );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn write_lookup_pages_through_only_the_given_own_records() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let client = cluster.get_client(0);
+    let records = create_records_of_size(0..80, 65_536);
+    save_records(client, &records[..75]).await?;
+    save_records(cluster.get_client(1), &records[75..]).await?;
+    let absent_ids = (0..MAX_PAGE_RECORDS as u128).map(|index| IdPrefix(index.to_be_bytes()));
+    let ids = records[5..]
+        .iter()
+        .map(|record| compute_id(record).prefix());
+    let mut ids = Vec::from_iter(ids.chain(absent_ids));
+    ids.sort_unstable();
+    let pending_page = client
+        .look_up_writes(&ids[MAX_PAGE_RECORDS..], true)
+        .await?;
+    assert!(pending_page.records.is_empty());
+    let mut pages = Vec::new();
+    while !ids.is_empty() {
+        let page = client.look_up_writes(&ids, false).await?;
+        ids.retain(|id| page.next_cursor.is_some_and(|cursor| *id >= cursor));
+        pages.push(page.records);
+    }
+    assert_eq!(Vec::from_iter(pages.iter().map(Vec::len)), [0, 64, 6]);
+    assert!(
+        BTreeSet::from_iter(pages.iter().flatten().map(Record::bytes))
+            == BTreeSet::from_iter(&records[5..75])
+    );
     Ok(())
 }

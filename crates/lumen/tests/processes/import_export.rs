@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-fn build_import(
+pub fn build_import(
     cluster: &TestCluster,
     index: usize,
     content: impl Into<Vec<u8>>,
@@ -22,7 +22,12 @@ fn build_import(
 }
 
 /// Returns the number of new rows.
-fn import_content(cluster: &TestCluster, index: usize, content: &str, arguments: &[&str]) -> Value {
+pub fn import_content(
+    cluster: &TestCluster,
+    index: usize,
+    content: &str,
+    arguments: &[&str],
+) -> Value {
     get_json(&mut build_import(cluster, index, content, arguments))["new_count"].take()
 }
 

@@ -139,6 +139,7 @@ async fn invalid_bodies_get_the_documented_status_and_store_nothing() -> Result<
             b"{\"peer_id\": 5}".into(),
             "400 invalid_request",
         ),
+        ("/v1/write-lookup", vec![0; 17], "400 invalid_request"),
         ("/v1/status", vec![], "405 method_not_allowed"),
     ];
     for (path, body, expected) in cases {

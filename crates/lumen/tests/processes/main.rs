@@ -6,6 +6,7 @@ mod commands;
 mod compatibility;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod import_cache;
 mod import_export;
 mod invalid_input;
 mod promises;

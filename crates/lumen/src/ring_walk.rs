@@ -1,6 +1,7 @@
 //! Lists the ring in ID order, with concurrent requests for consecutive ranges.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lumen_core::{Address, IdPrefix, RING_LENGTH, Record};
@@ -30,8 +31,13 @@ struct PageRequest {
 pub(crate) enum Listing {
     /// Those of the network that match the filters, from their `cursor` on.
     Network(ListParameters),
-    /// Those written through the peer; with `pending`, only the unsaved ones.
-    Writes { pending: bool },
+    /// Those written through the peer.
+    Writes {
+        /// Restricts the listing to the unsaved records.
+        pending: bool,
+        /// Restricts the listing to these ascending IDs.
+        ids: Option<Arc<[IdPrefix]>>,
+    },
 }
 
 impl Listing {
@@ -41,24 +47,31 @@ impl Listing {
         cursor: IdPrefix,
         last_address: Address,
     ) -> Result<RecordPage<Record>, ClientError> {
-        let (cursor, last_address) = (Some(cursor), Some(last_address));
         match *self {
             Self::Network(ref filters) => {
                 let parameters = ListParameters {
-                    cursor,
-                    last_address,
+                    cursor: Some(cursor),
+                    last_address: Some(last_address),
                     limit: Some(MAX_PAGE_RECORDS),
                     ..*filters
                 };
                 client.list_records(&parameters).await
             }
-            Self::Writes { pending } => {
+            Self::Writes { pending, ids: None } => {
                 let parameters = WriteListParameters {
-                    cursor,
-                    last_address,
+                    cursor: Some(cursor),
+                    last_address: Some(last_address),
                     pending,
                 };
                 client.list_writes(&parameters).await
+            }
+            Self::Writes {
+                pending,
+                ids: Some(ref ids),
+            } => {
+                let ids = &ids[ids.partition_point(|id| *id < cursor)..];
+                let ids = &ids[..ids.partition_point(|id| id.address() <= last_address)];
+                client.look_up_writes(ids, pending).await
             }
         }
     }
@@ -149,10 +162,13 @@ impl RingWalk {
     }
 }
 
+/// The lowest ID with this address.
+pub(crate) fn get_first_id(address: Address) -> IdPrefix {
+    IdPrefix((u128::from(address) << 96).to_be_bytes())
+}
+
 fn get_cursor_after(address: Address) -> Option<IdPrefix> {
-    Some(IdPrefix(
-        (u128::from(address.checked_add(1)?) << 96).to_be_bytes(),
-    ))
+    address.checked_add(1).map(get_first_id)
 }
 
 /// Estimates how many addresses fit one page, from the `page` that answered a request.

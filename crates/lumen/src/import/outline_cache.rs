@@ -1,0 +1,207 @@
+//! Files in the data directory that map the IDs of records to the outlines of their rows.
+//!
+//! An ID determines its outline, so no entry can become stale. The cache never says which records
+//! exist, and an entry that is lost is computed again. That is why it needs no fsync and no lock.
+//!
+//! Each file covers one partition of the ring. It is a sequence of blocks, each preceded by its
+//! length as a big-endian u32 and its keyed BLAKE3 hash.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use indexmap::{IndexMap, IndexSet};
+use lumen_core::{IdPrefix, PublicKey, RING_LENGTH, Record};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::MIN_ROWS_PER_JOB;
+use super::row_outline::RowOutline;
+use super::spelling::{Notation, hash_value};
+
+pub(super) const PARTITION_COUNT: u64 = 16;
+pub(super) const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
+
+/// Raise the number after any change to the format or to the hash of a name or cell. Another value
+/// invalidates all blocks.
+const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 1");
+const HEADER_BYTES: usize = size_of::<u32>() + blake3::OUT_LEN;
+
+/// The entries of one append.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Block {
+    columns: Vec<(u64, Notation)>,
+    groups: Vec<Group>,
+}
+
+/// The records of a block whose outlines have the same columns.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Group {
+    /// Indexes into [`Block::columns`]; `None` for records that are not rows of the author.
+    column_indexes: Option<Vec<usize>>,
+    /// Each record's ID prefix and cell hashes.
+    entries: Bytes,
+}
+
+impl Block {
+    fn from_outlines<'a>(
+        outlines: impl Iterator<Item = &'a (IdPrefix, Option<RowOutline>)>,
+    ) -> Self {
+        let mut entries_by_columns = IndexMap::<_, Vec<u8>, foldhash::fast::RandomState>::default();
+        for (id, outline) in outlines {
+            let columns = outline.as_ref().map(|outline| &outline.columns);
+            let entries = entries_by_columns.entry(columns).or_default();
+            entries.extend(id.0);
+            if let Some(outline) = outline {
+                entries.extend(outline.cell_hashes.as_flattened());
+            }
+        }
+        let mut block_columns = IndexSet::new();
+        let mut get_index = |column: &(u64, Notation)| block_columns.insert_full(*column).0;
+        let groups = entries_by_columns
+            .into_iter()
+            .map(|(columns, entries)| Group {
+                column_indexes: columns.map(|columns| columns.iter().map(&mut get_index).collect()),
+                entries: entries.into(),
+            })
+            .collect();
+        Self {
+            columns: Vec::from_iter(block_columns),
+            groups,
+        }
+    }
+
+    /// Each group with the [`RowOutline::columns`] of its entries.
+    pub fn iter_groups(&self) -> impl Iterator<Item = (&Group, Option<Vec<(u64, Notation)>>)> {
+        let get_columns =
+            |indexes: &[usize]| indexes.iter().map(|&index| self.columns[index]).collect();
+        self.groups
+            .iter()
+            .map(move |group| (group, group.column_indexes.as_deref().map(get_columns)))
+    }
+}
+
+impl Group {
+    /// Each record's ID prefix and [`RowOutline::cell_hashes`].
+    pub fn iter_entries(&self) -> impl Iterator<Item = (IdPrefix, &[[u8; 2]])> {
+        let cell_count = self.column_indexes.as_ref().map_or(0, Vec::len);
+        self.entries
+            .chunks_exact(size_of::<IdPrefix>() + 2 * cell_count)
+            .filter_map(<[u8]>::split_first_chunk)
+            .map(|(id, cell_hashes)| (IdPrefix(*id), cell_hashes.as_chunks().0))
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct OutlineCache {
+    data_directory: PathBuf,
+    author: PublicKey,
+    /// Makes the blocks of another author, release or hash function invalid.
+    hash_key: [u8; blake3::KEY_LEN],
+}
+
+impl OutlineCache {
+    pub fn new(data_directory: &Path, author: PublicKey) -> Self {
+        Self {
+            data_directory: data_directory.into(),
+            author,
+            hash_key: blake3::derive_key(HASH_CONTEXT, &hash_value(author).to_le_bytes()),
+        }
+    }
+
+    /// Appends the outlines of `records`, and returns them even if they cannot be written.
+    pub fn add_records<'a>(
+        &self,
+        records: impl IndexedParallelIterator<Item = &'a Record>,
+    ) -> Vec<Block> {
+        let compute_outline = |record: &Record| {
+            let payload = (record.author() == self.author).then(|| record.payload());
+            (
+                record.id().prefix(),
+                payload.and_then(RowOutline::from_payload),
+            )
+        };
+        let mut outlines: Vec<_> = records
+            .with_min_len(MIN_ROWS_PER_JOB)
+            .map(compute_outline)
+            .collect();
+        let get_partition = |id: IdPrefix| u64::from(id.address()) / PARTITION_LENGTH;
+        outlines.sort_unstable_by_key(|(id, _)| get_partition(*id));
+        let mut blocks = Vec::new();
+        for outlines in
+            outlines.chunk_by(|left, right| get_partition(left.0) == get_partition(right.0))
+        {
+            let block = Block::from_outlines(outlines.iter());
+            if let Err(error) = self.append_block(get_partition(outlines[0].0), &block) {
+                tracing::debug!(%error, "cannot append to the import cache");
+            }
+            blocks.push(block);
+        }
+        blocks
+    }
+
+    /// Passes each block of `partition` to `visit_block`. Truncates the file at an invalid block, so
+    /// that later appends can be read.
+    pub fn read_blocks(
+        &self,
+        partition: u64,
+        mut visit_block: impl FnMut(Block),
+    ) -> io::Result<()> {
+        let content = match std::fs::read(self.get_path(partition)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            Err(_) => return self.remove_partition(partition),
+            Ok(content) => content,
+        };
+        let mut remainder = &content[..];
+        while let Some((block, next_remainder)) = self.decode_block(remainder) {
+            visit_block(block);
+            remainder = next_remainder;
+        }
+        if !remainder.is_empty() {
+            self.open_file(partition)?
+                .set_len((content.len() - remainder.len()) as u64)?;
+        }
+        Ok(())
+    }
+
+    pub fn remove_partition(&self, partition: u64) -> io::Result<()> {
+        std::fs::remove_file(self.get_path(partition))
+    }
+
+    fn append_block(&self, partition: u64, block: &Block) -> anyhow::Result<()> {
+        let mut body = Vec::new();
+        postcard::to_extend(block, &mut body)?;
+        let length = u32::try_from(body.len())?.to_be_bytes();
+        let hash = blake3::keyed_hash(&self.hash_key, &body);
+        // One write, so that the blocks of concurrent dry runs do not interleave.
+        let content = [&length[..], hash.as_bytes(), &body].concat();
+        Ok(self.open_file(partition)?.write_all(&content)?)
+    }
+
+    /// Returns the first block of `content` and the bytes after it.
+    fn decode_block<'a>(&self, content: &'a [u8]) -> Option<(Block, &'a [u8])> {
+        let (header, content) = content.split_at_checked(HEADER_BYTES)?;
+        let (length, hash) = header.split_first_chunk()?;
+        let (body, remainder) = content.split_at_checked(u32::from_be_bytes(*length) as usize)?;
+        if blake3::keyed_hash(&self.hash_key, body) != *hash {
+            return None;
+        }
+        Some((postcard::from_bytes(body).ok()?, remainder))
+    }
+
+    fn open_file(&self, partition: u64) -> io::Result<File> {
+        File::options()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(self.get_path(partition))
+    }
+
+    /// Not in a subdirectory, because the disk quota would not count it.
+    fn get_path(&self, partition: u64) -> PathBuf {
+        self.data_directory
+            .join(format!("import-cache-{partition:x}"))
+    }
+}
