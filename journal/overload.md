@@ -121,8 +121,12 @@ a busy loop of higher priority, and all others shared 6 cores. Two networks ran 
 | Instead, address validation from 16 handshakes rather than 128 (2e0cd33, kept), two runs | 1,200; 1,200 | 32; 39 MiB |
 
 The second runs of cdbfbc4 and of the kept variant were simultaneous. In the latter, one peer still lacked 2 records at the end, 10 s after the load.
-Validation keeps no state, so a dial that its sender has abandoned probably no longer costs a handshake. It adds a round trip beyond 16
-concurrent dials. It was not run on separate machines, and no test covers this failure, because the simulation has no QUIC handshakes.
+Validation keeps no state, so a dial that its sender has abandoned no longer costs a handshake. It adds a round trip beyond 16
+concurrent dials. It was not run on separate machines. The simulation has no QUIC handshakes, so `lumen-net/tests/network/address_validation.rs`
+tests the mechanism on real sockets: of 24 abandoned dials, 16 start a handshake. No test reproduces the saturation itself.
+
+A validation token is bound to one source address, and iroh dials all addresses of a peer at once. The guess that a token could thus arrive on
+another path and fail the dial was wrong: in a trace with two paths, the dialer used only the one on which the token had come.
 
 The collapse is no regression. On separate machines, two networks of 30 machines ran f8203e3 and two ran 4224c04, with joins over 50 s.
 After 100 s, every founder's machine was still saturated, its first peer had 186 to 244 MB resident, and the other machines had 10 to 33

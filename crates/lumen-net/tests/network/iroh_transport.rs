@@ -24,7 +24,7 @@ pub fn create_options(key_byte: u8) -> IrohOptions {
     }
 }
 
-async fn start_peer(key_byte: u8) -> Arc<Network> {
+pub async fn start_peer(key_byte: u8) -> Arc<Network> {
     let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
     serve_echo(start_network(transport, Default::default()))
 }

@@ -1,5 +1,7 @@
 //! Tests of the network layer, on an in-memory transport in virtual time and on iroh over loopback.
 
+#[cfg(feature = "iroh")]
+mod address_validation;
 mod authentication;
 mod codecs;
 mod exchanges;

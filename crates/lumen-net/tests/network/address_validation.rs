@@ -1,0 +1,58 @@
+//! QUIC's address validation, which a peer with many incomplete handshakes demands.
+
+use std::net::Ipv4Addr;
+
+use futures::future::join_all;
+use lumen_net::{PeerAddress, bind_iroh_transport};
+use tokio::net::UdpSocket;
+
+use crate::iroh_transport::{create_options, start_peer};
+use crate::support::{get_address, request_echo};
+
+/// The header form bit and the long packet type of a packet's first byte: RFC 9000, section 17.2.
+const PACKET_TYPE_MASK: u8 = 0b1011_0000;
+const INITIAL_PACKET: u8 = 0b1000_0000;
+const RETRY_PACKET: u8 = 0b1011_0000;
+
+/// Returns the first packet of a dial to `address`, and the socket that received it instead.
+async fn capture_abandoned_dial(address: &PeerAddress, key_byte: u8) -> (Vec<u8>, UdpSocket) {
+    let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let address = PeerAddress {
+        socket_addresses: vec![socket.local_addr().unwrap()],
+        ..address.clone()
+    };
+    let mut packet = Vec::with_capacity(1500);
+    tokio::select! {
+        result = client.connect(&address) => panic!("the dial ended: {:?}", result.err()),
+        result = socket.recv_buf(&mut packet) => result.unwrap(),
+    };
+    (packet, socket)
+}
+
+/// Sends only the first packet of `dial_count` dials. Returns the type of each response.
+async fn send_abandoned_dials(address: &PeerAddress, dial_count: u8) -> Vec<u8> {
+    let dials = (1..=dial_count).map(|key_byte| capture_abandoned_dial(address, key_byte));
+    let mut response_types = Vec::new();
+    for (packet, socket) in &join_all(dials).await {
+        let (server_address, mut response) = (address.socket_addresses[0], [0; 1500]);
+        socket.send_to(packet, server_address).await.unwrap();
+        while socket.recv_from(&mut response).await.unwrap().1 != server_address {}
+        response_types.push(response[0] & PACKET_TYPE_MASK);
+    }
+    response_types
+}
+
+/// Many peers that join at once abandon their dials to a saturated ticket contact. A handshake for
+/// each of them would keep it saturated.
+#[tokio::test]
+async fn abandoned_dials_start_at_most_16_handshakes_and_block_no_other_dial() {
+    let server = start_peer(0).await;
+    let address = get_address(&server);
+    let response_types = send_abandoned_dials(&address, 24).await;
+    assert_eq!(response_types[..16], [INITIAL_PACKET; 16]);
+    assert_eq!(response_types[16..], [RETRY_PACKET; 8]);
+    request_echo(&*start_peer(25).await, &address)
+        .await
+        .unwrap();
+}
