@@ -11,6 +11,8 @@ mod framing;
 mod iroh_transport;
 mod memory_transport;
 mod pool;
+#[cfg(feature = "iroh")]
+mod proxy;
 mod rate_limits;
 #[cfg(feature = "iroh")]
 mod stalled_link;

@@ -1,139 +1,138 @@
-//! The UDP payload of one short request over real sockets, while one direction of the link stalls.
+//! The UDP payload of one short request over real sockets, while the link stalls or loses packets.
 
-use std::cell::Cell;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_net::{Service, bind_iroh_transport, toggle_datagram_port};
-use tokio::net::UdpSocket;
-use tokio::time::{Instant, sleep, sleep_until};
+use lumen_net::{Network, PeerAddress, Service};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep};
 
-use crate::exchanges::serve_bytes;
-use crate::iroh_transport::create_options;
-use crate::support::{TIMEOUT, start_network};
+use crate::proxy::{Port, Sender, run_through_proxy};
+use crate::support::TIMEOUT;
 
 /// The request and the response are larger than those of a round in agreement.
 const REQUEST: (usize, &[u8]) = (400, &[0; 150]);
 const EXPECTED_RESPONSE_BYTES: usize = 600;
-/// Packets still count for this long after the response.
-const TRAILING_PERIOD: Duration = Duration::from_millis(500);
+const STALL_SECONDS: [u64; 5] = [0, 1, 2, 4, 7];
+const INTERNET_ONE_WAY_DELAY: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Copy, Debug)]
 struct Stall {
     seconds: u64,
-    /// Otherwise it affects the server's packets.
-    affects_client: bool,
+    affected_sender: Sender,
     /// Otherwise the packets arrive at its end.
     drops_packets: bool,
 }
 
-fn list_stalls(seconds: u64) -> [Stall; 4] {
-    [(true, true), (true, false), (false, true), (false, false)].map(
-        |(affects_client, drops_packets)| Stall {
-            seconds,
-            affects_client,
-            drops_packets,
-        },
-    )
-}
-
-async fn run_proxy(socket: UdpSocket, server: SocketAddr, stall: Stall, byte_count: &Cell<u64>) {
-    let stall_end = Instant::now() + Duration::from_secs(stall.seconds);
-    let (mut client, mut delayed_packets) = (server, Vec::<(Vec<u8>, SocketAddr)>::new());
-    loop {
-        let mut packet = Vec::with_capacity(1500);
-        tokio::select! {
-            biased;
-            () = sleep_until(stall_end), if !delayed_packets.is_empty() => {
-                for (packet, destination) in delayed_packets.drain(..) {
-                    socket.send_to(&packet, destination).await.unwrap();
-                }
+impl Stall {
+    /// The delay of each packet, if the stall starts at the affected sender's `first_packet_index`.
+    fn create_link(self, first_packet_index: usize) -> impl FnMut(Sender) -> Option<Duration> {
+        let (mut unaffected_indices, mut end) = (0..first_packet_index, None);
+        move |sender| {
+            if sender != self.affected_sender || unaffected_indices.next().is_some() {
+                return Some(Duration::ZERO);
             }
-            result = socket.recv_buf_from(&mut packet) => {
-                let (length, source) = result.unwrap();
-                byte_count.set(byte_count.get() + length as u64);
-                let is_from_client = source != server;
-                if is_from_client {
-                    client = source;
-                }
-                let destination = if is_from_client { server } else { client };
-                if is_from_client != stall.affects_client || Instant::now() >= stall_end {
-                    socket.send_to(&packet, destination).await.unwrap();
-                } else if !stall.drops_packets {
-                    delayed_packets.push((packet, destination));
-                }
-            }
+            let now = Instant::now();
+            let delay = *end.get_or_insert(now + Duration::from_secs(self.seconds)) - now;
+            (delay.is_zero() || !self.drops_packets).then_some(delay)
         }
     }
 }
 
-/// Returns whether the request succeeded, and the bytes that both sides sent.
-async fn measure_request(stall: Stall, uses_datagrams: bool) -> (bool, u64) {
-    let start_peer = async |key_byte| {
-        let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
-        start_network(transport, Default::default())
-    };
-    let select_port = |address| match uses_datagrams {
-        true => toggle_datagram_port(address),
-        false => address,
-    };
-    let client = start_peer(1).await;
-    let (mut address, _) = serve_bytes(start_peer(2).await, Duration::ZERO);
-    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-    let server = select_port(address.socket_addresses[0]);
-    address.socket_addresses = vec![select_port(socket.local_addr().unwrap())];
-    let requesting = async {
-        let response: Option<Vec<u8>> = if uses_datagrams {
-            let (response, traffic) = client
-                .send_datagram_request(
-                    &address,
-                    Service::Sync,
-                    &REQUEST,
-                    EXPECTED_RESPONSE_BYTES,
-                    TIMEOUT,
-                )
-                .await;
-            let total = client.transport().get_traffic();
-            assert_eq!(traffic.bytes_sent, total.bytes_sent);
-            // Duplicate responses can follow the first.
-            assert!((REQUEST.0 as u64..=total.bytes_received).contains(&traffic.bytes_received));
-            response
-        } else {
-            let request = client.send_request(&address, Service::Sync, &REQUEST, TIMEOUT);
-            request.await.ok()
-        };
-        sleep(TRAILING_PERIOD).await;
-        response.is_some()
-    };
-    let byte_count = Cell::new(0);
-    let is_answered = tokio::select! {
-        () = run_proxy(socket, server, stall, &byte_count) => unreachable!(),
-        is_answered = requesting => is_answered,
-    };
-    println!(
-        "{stall:?}, uses_datagrams {uses_datagrams}: is_answered {is_answered}, {} B",
-        byte_count.get()
-    );
-    (is_answered, byte_count.get())
+fn list_stalls(seconds: u64) -> impl Iterator<Item = Stall> {
+    let senders = [Sender::Client, Sender::Server].into_iter();
+    senders.flat_map(move |affected_sender| {
+        [true, false].map(|drops_packets| Stall {
+            seconds,
+            affected_sender,
+            drops_packets,
+        })
+    })
+}
+
+/// Returns whether the request succeeded.
+async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
+    let (response, traffic): (Option<Vec<u8>>, _) = client
+        .send_datagram_request(
+            address,
+            Service::Sync,
+            &REQUEST,
+            EXPECTED_RESPONSE_BYTES,
+            TIMEOUT,
+        )
+        .await;
+    let total = client.transport().get_traffic();
+    assert_eq!(traffic.bytes_sent, total.bytes_sent);
+    // Duplicate responses can follow the first.
+    assert!((REQUEST.0 as u64..=total.bytes_received).contains(&traffic.bytes_received));
+    response.is_some()
+}
+
+/// Returns the duration of the request, or `None` if it failed.
+async fn request_on_stream(client: &Network, address: &PeerAddress) -> Option<Duration> {
+    let started_at = Instant::now();
+    let request = client.send_request::<_, Vec<u8>>(address, Service::Sync, &REQUEST, TIMEOUT);
+    request.await.ok().map(|_| started_at.elapsed())
 }
 
 #[tokio::test]
 async fn datagram_request_costs_under_8_kilobytes_in_a_stall_of_7_seconds() {
-    let stalls = [0, 1, 2, 4, 7].into_iter().flat_map(list_stalls);
-    for (is_answered, byte_count) in
-        join_all(stalls.map(|stall| measure_request(stall, true))).await
-    {
+    let stalls = STALL_SECONDS.into_iter().flat_map(list_stalls);
+    join_all(stalls.map(async |stall| {
+        let (is_answered, byte_count) =
+            run_through_proxy(Port::Datagram, stall.create_link(0), request_in_datagrams).await;
+        println!("in datagrams, {stall:?}: {byte_count} B");
         assert!(
             is_answered && byte_count < 8000,
-            "byte_count = {byte_count}"
+            "{stall:?}: byte_count = {byte_count}"
         );
-    }
+    }))
+    .await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement"]
-async fn measure_request_with_a_handshake() {
-    let stalls = [0, 1, 2, 4, 7].into_iter().flat_map(list_stalls);
-    join_all(stalls.map(|stall| measure_request(stall, false))).await;
+async fn measure_handshake_in_a_stall() {
+    let stalls = STALL_SECONDS.into_iter().flat_map(list_stalls);
+    let rows = join_all(stalls.zip(0..).map(async |(stall, index)| {
+        // Simultaneous starts would delay packets, and so cause retransmissions.
+        sleep(Duration::from_millis(250 * index)).await;
+        let cells = join_all((0..4).map(async |first_packet_index| {
+            let mut link = stall.create_link(first_packet_index);
+            let link = |sender| Some(link(sender)? + INTERNET_ONE_WAY_DELAY);
+            match run_through_proxy(Port::Quic, link, request_on_stream).await {
+                (Some(_), byte_count) => format!("{byte_count} B"),
+                (None, byte_count) => format!("{byte_count} B (failed)"),
+            }
+        }));
+        format!("{stall:?}, from packets 0 to 3: {}", cells.await.join(", "))
+    }));
+    println!("{}", rows.await.join("\n"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn measure_handshake_at_15_percent_loss() {
+    const REQUEST_COUNT: usize = 1000;
+    let results = join_all((0..REQUEST_COUNT as u64).map(async |seed| {
+        sleep(Duration::from_millis(30 * seed)).await;
+        let mut rng = StdRng::seed_from_u64(seed);
+        let link = |_| rng.random_bool(0.85).then_some(INTERNET_ONE_WAY_DELAY);
+        run_through_proxy(Port::Quic, link, request_on_stream).await
+    }));
+    let (durations, mut byte_counts): (Vec<_>, Vec<_>) = results.await.into_iter().unzip();
+    let mut durations = Vec::from_iter(durations.into_iter().flatten());
+    durations.sort();
+    byte_counts.sort();
+    println!(
+        "of {REQUEST_COUNT} requests, {} failed and {} cost 16,000 B or more",
+        REQUEST_COUNT - durations.len(),
+        byte_counts.iter().filter(|count| **count >= 16_000).count()
+    );
+    for percentile in [50, 90, 99, 100] {
+        let duration = durations[(durations.len() - 1) * percentile / 100];
+        let byte_count = byte_counts[(REQUEST_COUNT - 1) * percentile / 100];
+        println!("p{percentile}: {duration:.2?}, {byte_count} B");
+    }
 }
