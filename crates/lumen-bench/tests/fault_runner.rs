@@ -33,6 +33,8 @@ fn promises_hold_under_process_and_disk_faults() -> anyhow::Result<()> {
         "/catch_ups/verified/count",
         "/convergence/converged/count",
         "/agreeing_round_count",
+        "/judged_peers/Durability/judged",
+        "/judged_peers/Convergence/judged",
     ] {
         let count = report.pointer(pointer).and_then(|value| value.as_u64());
         assert!(count > Some(0), "{pointer} is {count:?}:\n{text}");

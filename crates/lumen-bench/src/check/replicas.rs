@@ -41,6 +41,29 @@ pub(super) struct Coverage {
     pub mean_peer_count: f64,
 }
 
+/// The peers that are online at the end, by the least advanced state of their slice.
+#[derive(Default, Serialize)]
+pub(super) struct FinalStates {
+    pub complete: usize,
+    pub partial: usize,
+    pub syncing: usize,
+    pub without_slice: usize,
+}
+
+pub(super) fn count_final_states(run: &Run) -> FinalStates {
+    let (end, mut states) = (Timestamp::MAX, FinalStates::default());
+    for peer in (run.peers.values()).filter(|peer| peer.is_online_throughout(end..end)) {
+        let slice = peer.iter_slices(end..end).next();
+        match slice.and_then(|slice| slice.get_lowest_state(slice.range())) {
+            Some(ChunkState::Complete) => states.complete += 1,
+            Some(ChunkState::Partial) => states.partial += 1,
+            Some(ChunkState::Syncing) => states.syncing += 1,
+            None => states.without_slice += 1,
+        }
+    }
+    states
+}
+
 fn get_slice_range(peer: &PeerHistory, time: Timestamp) -> AddressRange {
     peer.iter_slices(time..time)
         .next()

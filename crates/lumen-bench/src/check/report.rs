@@ -1,14 +1,14 @@
 //! The verdict and the measurements of a run, as JSON or text.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lumen_core::Timestamp;
-use lumen_sim::checker::{self, Observation, Violation};
+use lumen_sim::checker::{self, JudgedPeers, Observation, Property, Violation};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::ExternalFaults;
-use super::replicas::{self, CatchUps, Convergence, Coverage};
+use super::replicas::{self, CatchUps, Convergence, Coverage, FinalStates};
 use super::requests::{Activity, Durations, get_start_time};
 use super::run::Run;
 use crate::history::{Entry, Usage};
@@ -19,6 +19,10 @@ const MAX_PRINTED_ITEM_COUNT: usize = 10;
 #[derive(Serialize)]
 pub(super) struct Report {
     pub violations: Vec<Violation>,
+    pub judged_peers: JudgedPeers,
+    /// Peers that ended online and unconverged before their deadline.
+    pub peers_without_convergence_verdict: Vec<String>,
+    pub final_states: FinalStates,
     load_start: Timestamp,
     machine_count: u32,
     peer_count: usize,
@@ -86,11 +90,23 @@ impl Report {
             });
         let iter_values =
             |get_value: fn(&checker::Report) -> u64| shard_reports.iter().map(get_value);
+        let mut judged_peers = JudgedPeers::default();
+        for report in shard_reports {
+            judged_peers.add_cases(&report.judged_peers);
+        }
+        // Every shard that has a peer reports a violation about its state.
+        let mut seen_violations = BTreeSet::new();
         Self {
-            violations: shard_reports
-                .iter()
-                .flat_map(|report| report.violations.clone())
+            violations: (shard_reports.iter().flat_map(|report| &report.violations))
+                .filter(|violation| seen_violations.insert((violation.time, &violation.message)))
+                .cloned()
                 .collect(),
+            peers_without_convergence_verdict: judged_peers
+                .iter_peers_without_verdict(Property::Convergence)
+                .map(|peer_id| format!("{peer_id:?}"))
+                .collect(),
+            judged_peers,
+            final_states: replicas::count_final_states(run),
             load_start,
             machine_count: run.plan.machine_count,
             peer_count: run.peers.len(),
@@ -147,6 +163,34 @@ impl Report {
             self.agreeing_round_count, self.max_agreeing_round_bytes
         );
         println!("Idle peer: {}", format_usage(self.idle_usage));
+        self.print_judged_peers();
+        self.print_violations();
+    }
+
+    fn print_judged_peers(&self) {
+        let states = &self.final_states;
+        println!(
+            "Online at the end: {} complete, {} partial, {} syncing, {} without a slice",
+            states.complete, states.partial, states.syncing, states.without_slice
+        );
+        println!("Peers by property  judged  partly judged  unjudged  without a case");
+        for (property, counts) in self.judged_peers.count_peers() {
+            let [judged, partly_judged, unjudged] =
+                [counts.judged, counts.partly_judged, counts.unjudged];
+            println!(
+                "  {:16} {judged:6} {partly_judged:14} {unjudged:9} {:15}",
+                format!("{property:?}"),
+                self.peer_count
+                    .saturating_sub(judged + partly_judged + unjudged)
+            );
+        }
+        println!(
+            "Online peers without a verdict on Convergence: {}",
+            format_items(&self.peers_without_convergence_verdict)
+        );
+    }
+
+    fn print_violations(&self) {
         let mut violation_counts = BTreeMap::<_, usize>::new();
         for Violation {
             property,

@@ -16,7 +16,7 @@ pub(super) struct Run {
     pub plan: Plan,
     pub table: RecordTable,
     pub peers: BTreeMap<PeerIdPrefix, PeerHistory>,
-    /// The clocks, the partitions and the end of the load, which concern every record.
+    /// The clocks, the partitions and the ends of the load and the run, which concern every record.
     pub global_events: Vec<Event>,
     /// The remaining entries, which concern neither the state of a peer nor the whole network.
     pub entries: Vec<(Timestamp, Entry)>,
@@ -145,6 +145,7 @@ impl Run {
             run.add_global_event(partition.interval.end, Observation::Healed);
         }
         run.add_global_event(run.convergence_start, Observation::LoadEnded);
+        run.add_global_event(run.plan.get_end(), Observation::RunTruncated);
         for summary in summaries {
             let is_destroyed = faults.destroyed_machines.0.contains(&summary.machine_index);
             run.add_summary(summary, is_destroyed)?;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, RING_LENGTH, RecordId, Timestamp};
 use lumen_sim::checker::{
-    Event, Inventory, Observation, Property, ReadOutcome, Report, WriteOutcome, check_history,
+    Event, Inventory, JudgedPeers, Observation, Property, ReadOutcome, Report, WriteOutcome,
+    check_history,
 };
 use rayon::prelude::*;
 
@@ -66,6 +67,7 @@ pub(super) fn check_shards(
             ranks: run.get_rank_range(range),
             events: run.global_events.clone(),
             named_peers: BTreeSet::new(),
+            judged_peers: JudgedPeers::default(),
         };
         entries
             .into_iter()
@@ -82,6 +84,7 @@ pub(super) fn check_shards(
         shard.events.sort_by_key(|event| event.time);
         visit_events(shard_index, &shard.events)?;
         let mut report = check_history(&shard.events);
+        report.judged_peers.add_cases(&shard.judged_peers);
         report.violations.retain(|violation| {
             shard_index == 0
                 || !matches!(violation.property, Property::Coverage | Property::RoundCost)
@@ -110,6 +113,8 @@ struct Shard<'a> {
     events: Vec<Event>,
     /// The peers that the shard's requests and responses name.
     named_peers: BTreeSet<PeerId>,
+    /// The cases of Durability.
+    judged_peers: JudgedPeers,
 }
 
 impl Shard<'_> {
@@ -204,30 +209,35 @@ impl Shard<'_> {
         let run = self.run;
         let rank = run.table.ranks[record_index as usize];
         let id = run.table.sorted_ids[rank as usize];
-        let is_refuted = |peer: &PeerHistory| {
+        // Returns `None` if no inspection can tell.
+        let has_durable_copy = |peer: &PeerHistory| {
             // A stopped peer acknowledges nothing, so its inspections need no margin.
             let latest_time = time.saturating_add(MAX_SYSTEM_CLOCK_DIFFERENCE);
             let is_running = peer.is_online_throughout(time..latest_time);
             let earliest_time = if is_running { latest_time } else { time };
-            peer.find_inspection_after(earliest_time)
-                .is_some_and(|inspection| {
-                    let mut slices =
-                        peer.iter_slices(time..inspection.time.saturating_add(MAX_SAMPLING_DELAY));
-                    !inspection.contains_rank(rank)
-                        && !peer.has_lost_data_during(
-                            run.plan.get_submission_time(record_index)..inspection.time,
-                        )
-                        && (peer.peer_id == author_id
-                            || slices.all(|slice| slice.range().contains(id.address())))
-                })
+            let inspection = peer.find_inspection_after(earliest_time)?;
+            if peer
+                .has_lost_data_during(run.plan.get_submission_time(record_index)..inspection.time)
+            {
+                return None;
+            }
+            let is_stored = inspection.contains_rank(rank);
+            let is_required = || {
+                peer.peer_id == author_id
+                    || peer
+                        .iter_slices(time..inspection.time.saturating_add(MAX_SAMPLING_DELAY))
+                        .all(|slice| slice.range().contains(id.address()))
+            };
+            (is_stored || is_required()).then_some(is_stored)
         };
-        let durable_peer_ids = (replica_ids.iter().copied().chain([author_id]))
-            .filter(|peer_id| {
-                !run.peers
-                    .get(&truncate_peer_id(*peer_id))
-                    .is_some_and(is_refuted)
-            })
-            .collect();
+        let mut durable_peer_ids = Vec::new();
+        for &peer_id in replica_ids.iter().chain([&author_id]) {
+            let verdict = (run.peers.get(&truncate_peer_id(peer_id))).and_then(has_durable_copy);
+            (self.judged_peers).add_case(Property::Durability, peer_id, verdict.is_some());
+            if verdict != Some(false) {
+                durable_peer_ids.push(peer_id);
+            }
+        }
         self.add_event(
             time.saturating_add(MAX_SAMPLING_DELAY),
             Observation::SaveInspected {

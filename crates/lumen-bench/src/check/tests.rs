@@ -1,8 +1,11 @@
 //! Violations in the summaries of an ideal network survive compression and sharding.
 
-use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp, VerifiedRecord};
-use lumen_sim::checker::{Inventory, Observation, Property};
+use std::time::Duration;
 
+use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp, VerifiedRecord};
+use lumen_sim::checker::{Inventory, Observation, PeerCounts, Property};
+
+use super::report::Report;
 use super::run::Run;
 use super::shards::check_shards;
 use super::{ExternalFaults, MachineSet};
@@ -36,14 +39,26 @@ fn get_holder_index(address: u32, holder_number: u32) -> u32 {
     (address / PEER_DISTANCE + PEER_COUNT - holder_number) % PEER_COUNT
 }
 
+fn create_slice(peer_index: u32, state: ChunkState) -> Slice {
+    let length = HOLDER_COUNT * PEER_DISTANCE;
+    Slice::with_state(
+        AddressRange::new(peer_index * PEER_DISTANCE, length.into()),
+        state,
+    )
+}
+
 impl IdealNetwork {
     fn new() -> Self {
+        Self::with_convergence_seconds(595)
+    }
+
+    fn with_convergence_seconds(convergence_seconds: u64) -> Self {
         let plan = Plan {
             seed: 1,
             machine_count: MACHINE_COUNT,
             start_time: 1_800_000_000,
             load: vec![LOAD.parse().unwrap()],
-            convergence_seconds: 595,
+            convergence_seconds,
             max_clock_offset_seconds: 0,
         };
         let mut network = Self {
@@ -52,21 +67,8 @@ impl IdealNetwork {
             inventories: vec![Inventory::default(); PEER_COUNT as usize],
         };
         for peer_index in 0..PEER_COUNT {
-            let (peer_id, machine) = (
-                get_peer_id(peer_index),
-                format_machine_name(peer_index % MACHINE_COUNT),
-            );
-            let range = AddressRange::new(
-                peer_index * PEER_DISTANCE,
-                (HOLDER_COUNT * PEER_DISTANCE).into(),
-            );
-            let slice = Slice::with_state(range, ChunkState::Complete);
-            for observation in [
-                Observation::PeerOnline { peer_id, machine },
-                Observation::SliceChanged { peer_id, slice },
-            ] {
-                network.add_entry(peer_index, Timestamp(0), Entry::Observed(observation));
-            }
+            let slice = create_slice(peer_index, ChunkState::Complete);
+            network.start_peer(peer_index, Timestamp(0), slice);
         }
         let round = Observation::Round {
             peer_id: get_peer_id(0),
@@ -124,11 +126,35 @@ impl IdealNetwork {
         self.add_entry(author_index, time, entry);
     }
 
-    fn remove_record(&mut self, holder_number: u32) {
+    /// Restarts a peer `seconds` before the end. It then keeps `slice`.
+    fn restart_peer(&mut self, peer_index: u32, seconds: u64, slice: Slice) {
+        let time = (self.plan.get_end()).saturating_sub(Duration::from_secs(seconds));
+        let peer_id = get_peer_id(peer_index);
+        self.add_entry(
+            peer_index,
+            time,
+            Entry::Observed(Observation::PeerOffline { peer_id }),
+        );
+        self.start_peer(peer_index, time, slice);
+    }
+
+    fn start_peer(&mut self, peer_index: u32, time: Timestamp, slice: Slice) {
+        let peer_id = get_peer_id(peer_index);
+        let machine = format_machine_name(peer_index % MACHINE_COUNT);
+        for observation in [
+            Observation::PeerOnline { peer_id, machine },
+            Observation::SliceChanged { peer_id, slice },
+        ] {
+            self.add_entry(peer_index, time, Entry::Observed(observation));
+        }
+    }
+
+    /// Returns the index of the holder.
+    fn remove_record(&mut self, holder_number: u32) -> u32 {
         let id = RecordGenerator::new(&self.plan).generate_id(RECORD_INDEX);
-        let inventory =
-            &mut self.inventories[get_holder_index(id.address(), holder_number) as usize];
-        assert!(inventory.valid_ids.remove(&id));
+        let peer_index = get_holder_index(id.address(), holder_number);
+        assert!(self.inventories[peer_index as usize].valid_ids.remove(&id));
+        peer_index
     }
 
     fn build_summaries(self) -> Vec<Summary> {
@@ -152,24 +178,97 @@ impl IdealNetwork {
     }
 
     fn find_violated_properties(self) -> Vec<Property> {
-        find_violated_properties(self.build_summaries())
+        list_violated_properties(&build_report(self.build_summaries()))
     }
 }
 
-fn find_violated_properties(summaries: Vec<Summary>) -> Vec<Property> {
-    let run = Run::merge(summaries, &ExternalFaults::default()).unwrap();
+fn build_report(summaries: Vec<Summary>) -> Report {
+    let faults = ExternalFaults::default();
+    let run = Run::merge(summaries, &faults).unwrap();
     let reports = check_shards(&run, |_, _| Ok(())).unwrap();
     assert!(reports.len() > 1, "the run must have several shards");
-    reports
-        .iter()
-        .flat_map(|report| &report.violations)
-        .map(|violation| violation.property)
-        .collect()
+    Report::new(&run, &faults, &reports)
+}
+
+fn list_violated_properties(report: &Report) -> Vec<Property> {
+    Vec::from_iter(report.violations.iter().map(|violation| violation.property))
 }
 
 #[test]
-fn ideal_network_passes() {
-    assert_eq!(IdealNetwork::new().find_violated_properties(), []);
+fn ideal_network_passes_with_every_peer_judged() {
+    let report = build_report(IdealNetwork::new().build_summaries());
+    assert_eq!(report.violations, []);
+    let expected_counts = PeerCounts {
+        judged: PEER_COUNT as usize,
+        ..PeerCounts::default()
+    };
+    let counts = report.judged_peers.count_peers();
+    assert_eq!(counts[&Property::Convergence], expected_counts);
+    assert_eq!(counts[&Property::RoundCost].judged, 1);
+    assert_eq!(report.final_states.complete, PEER_COUNT as usize);
+}
+
+#[test]
+fn late_peer_that_does_not_catch_up_is_unjudged_for_a_minute_and_then_fails() {
+    // Its slice extends into a second shard.
+    const PEER_INDEX: u32 = PEER_COUNT / 2 - 1;
+    for slice in [
+        create_slice(PEER_INDEX, ChunkState::Syncing),
+        Slice::default(),
+    ] {
+        let [short_report, long_report] = [59, 61].map(|online_seconds| {
+            let mut network = IdealNetwork::new();
+            network.restart_peer(PEER_INDEX, online_seconds, slice.clone());
+            build_report(network.build_summaries())
+        });
+        assert_eq!(short_report.violations, []);
+        let peer_name = format!("{:?}", get_peer_id(PEER_INDEX));
+        assert_eq!(short_report.peers_without_convergence_verdict, [peer_name]);
+        assert_eq!(short_report.final_states.complete, PEER_COUNT as usize - 1);
+        assert_eq!(
+            list_violated_properties(&long_report),
+            [Property::Convergence]
+        );
+        assert!(long_report.peers_without_convergence_verdict.is_empty());
+    }
+}
+
+#[test]
+fn peer_that_never_joined_fails_a_run_with_a_short_convergence_phase() {
+    let mut network = IdealNetwork::with_convergence_seconds(10);
+    network.restart_peer(7, 130, Slice::default());
+    assert_eq!(network.find_violated_properties(), [Property::Convergence]);
+}
+
+#[test]
+fn late_holder_without_a_record_is_listed_as_unjudged() {
+    let mut network = IdealNetwork::new();
+    let peer_index = network.remove_record(HOLDER_COUNT - 1);
+    network.restart_peer(
+        peer_index,
+        300,
+        create_slice(peer_index, ChunkState::Complete),
+    );
+    let report = build_report(network.build_summaries());
+    assert_eq!(report.violations, []);
+    let peer_name = format!("{:?}", get_peer_id(peer_index));
+    assert_eq!(report.peers_without_convergence_verdict, [peer_name]);
+}
+
+#[test]
+fn replica_whose_disk_was_lost_before_its_inspection_is_unjudged_on_durability() {
+    let mut network = IdealNetwork::new();
+    let id = RecordGenerator::new(&network.plan).generate_id(RECORD_INDEX);
+    let peer_index = get_holder_index(id.address(), 0);
+    let (peer_id, time) = (get_peer_id(peer_index), network.plan.get_load_end());
+    network.add_entry(
+        peer_index,
+        time,
+        Entry::Observed(Observation::DiskLost { peer_id }),
+    );
+    let report = build_report(network.build_summaries());
+    let counts = report.judged_peers.count_peers()[&Property::Durability];
+    assert_eq!((counts.partly_judged, counts.unjudged), (0, 1));
 }
 
 #[test]
@@ -182,12 +281,8 @@ fn holder_without_a_record_violates_convergence() {
 #[test]
 fn holder_that_caught_up_without_a_record_violates_catch_up() {
     let mut network = IdealNetwork::new();
-    network.remove_record(HOLDER_COUNT - 1);
-    let id = RecordGenerator::new(&network.plan).generate_id(RECORD_INDEX);
-    let (peer_index, time) = (
-        get_holder_index(id.address(), HOLDER_COUNT - 1),
-        network.plan.get_load_end(),
-    );
+    let peer_index = network.remove_record(HOLDER_COUNT - 1);
+    let time = network.plan.get_load_end();
     let entry = Entry::CaughtUp {
         peer_id: get_peer_id(peer_index),
         started_at: time,
@@ -225,7 +320,7 @@ fn inspection_of_a_running_holder_refutes_a_save_only_beyond_the_clock_precision
         let mut summaries = network.build_summaries();
         let summary = &mut summaries[(peer_index % MACHINE_COUNT) as usize];
         summary.inspections.insert(0, inspection);
-        find_violated_properties(summaries)
+        list_violated_properties(&build_report(summaries))
     };
     assert_eq!(check_inspection(99_000), []);
     assert_eq!(check_inspection(100_000), [Property::Durability]);

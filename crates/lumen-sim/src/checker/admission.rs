@@ -73,6 +73,11 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
             timeline.get_peer(peer_id),
             Interval::new(*started_at, event.time),
         );
+        report.add_case(
+            Property::Admission,
+            *peer_id,
+            *outcome != WriteOutcome::Failed,
+        );
         let property = match (verification, outcome) {
             (_, WriteOutcome::Failed) => continue,
             (Err(error), WriteOutcome::Refused(code)) if code == error.code() => continue,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lumen_core::{Address, ChunkState, RecordId, Timestamp};
+use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
 use super::admission::get_admission_bounds;
 use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
@@ -13,6 +13,7 @@ const MIN_SAVED_PERCENT: u64 = 99;
 /// A write of a valid record that every peer must admit.
 struct AdmissibleWrite<'a> {
     id: RecordId,
+    author_id: PeerId,
     author: &'a PeerTimeline<'a>,
     interval: Interval,
     outcome: &'a WriteOutcome,
@@ -42,6 +43,7 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
         let bounds = get_admission_bounds(timeline, author, Interval::new(*started_at, decided_at));
         (timestamp <= bounds.start).then_some(AdmissibleWrite {
             id,
+            author_id: *peer_id,
             author,
             interval: Interval::new(*started_at, event.time),
             outcome,
@@ -53,7 +55,9 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
 pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
     let mut first_late_write = None;
     for write in get_admissible_writes(timeline) {
-        if is_savable(timeline, write.author, write.id.address(), write.interval) {
+        let is_judged = is_savable(timeline, write.author, write.id.address(), write.interval);
+        report.add_case(Property::Availability, write.author_id, is_judged);
+        if is_judged {
             report.savable_write_count += 1;
             if !matches!(write.outcome, WriteOutcome::Saved(_)) {
                 report.late_write_count += 1;

@@ -44,9 +44,11 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
         }
         // A side of a partition can consist of several rings that have no address of each other.
         let is_in_ring = |id: &PeerId| !is_partitioned || neighbor_ids.contains(id);
-        let is_due =
-            |id: &&RecordId| is_record_obtainable(timeline, peer, id, interval, is_in_ring);
-        if let Some(id) = missing_ids.into_iter().find(is_due) {
+        let due_id = (missing_ids.iter())
+            .find(|id| is_record_obtainable(timeline, peer, id, interval, is_in_ring));
+        let is_judged = missing_ids.is_empty() || due_id.is_some();
+        report.add_case(Property::CatchUp, *peer_id, is_judged);
+        if let Some(id) = due_id {
             let message = format!("peer {peer_id:?} completed {range:?} without record {id:?}");
             report.add_violation(Property::CatchUp, event.time, message);
         }

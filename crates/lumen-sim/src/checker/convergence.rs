@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{Address, ChunkState, RecordId, Timestamp};
+use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
 use super::timeline::{
     Interval, PeerTimeline, RING_MERGE_TIME, RecordTimeline, Save, Timeline,
     count_distinct_machines,
 };
 use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
+
+/// How long a peer may have been `syncing` or without a slice at the end of a truncated run.
+const MAX_FINAL_STALL_TIME: Duration = Duration::from_secs(60);
 
 /// A record is due at a peer that was online and covered its address throughout the last 10 minutes
 /// or, before the deadline, since the load ended. Each peer needs one inventory by the deadline that
@@ -28,6 +31,7 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
         .map(|(id, _, save)| (*id, save.time))
         .collect();
     for (peer_id, peer) in &timeline.peers {
+        let initial_violation_count = report.violations.len();
         let mut converged_at = None;
         let mut inventories = peer
             .inventories
@@ -55,20 +59,9 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
                 report.add_violation(Property::Convergence, time, message);
             }
             if time >= deadline
-                && peer
-                    .slices
-                    .get_values(interval)
-                    .all(|slice| slice.range().is_empty())
+                && let Some(description) = describe_stall(peer, interval)
             {
-                let message = format!("peer {peer_id:?} still has no slice after {elapsed:.0?}");
-                report.add_violation(Property::Convergence, time, message);
-            }
-            if time >= deadline
-                && let Some(address) = find_address_always_syncing(peer, interval)
-            {
-                let message = format!(
-                    "peer {peer_id:?} is still syncing address {address:08x} after {elapsed:.0?}"
-                );
+                let message = format!("peer {peer_id:?} {description} after {elapsed:.0?}");
                 report.add_violation(Property::Convergence, time, message);
             }
         }
@@ -84,7 +77,52 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
                 report.add_violation(Property::Convergence, time, message);
             }
         }
+        let has_failed = report.violations.len() > initial_violation_count;
+        if has_failed || peer.is_online_at_end() {
+            let is_judged =
+                has_failed || check_final_state(timeline, peer_id, &obtainable_records, report);
+            report.add_case(Property::Convergence, *peer_id, is_judged);
+        }
     }
+}
+
+/// Returns whether the peer's last inspection gives a verdict on its whole slice and all `records`.
+/// It gives none if the peer is still catching up on something whose deadline has not passed.
+fn check_final_state(
+    timeline: &Timeline,
+    peer_id: &PeerId,
+    records: &[(RecordId, Timestamp)],
+    report: &mut Report,
+) -> bool {
+    let peer = timeline.get_peer(peer_id);
+    let Some(&(time, inventory)) = peer.inventories.last() else {
+        return false;
+    };
+    let interval = Interval::new(time.saturating_sub(MAX_FINAL_STALL_TIME), time);
+    if timeline.is_truncated
+        && peer.is_online_throughout(interval)
+        && let Some(description) = describe_stall(peer, interval)
+    {
+        let message = format!(
+            "peer {peer_id:?} on {} {description} at the end, after over {MAX_FINAL_STALL_TIME:?}",
+            peer.machine
+        );
+        report.add_violation(Property::Convergence, time, message);
+        return true;
+    }
+    let instant = Interval::from_instant(time);
+    peer.is_online_during(instant)
+        && describe_stall(peer, instant).is_none()
+        && find_missing_records(peer, inventory, records, instant).is_empty()
+}
+
+/// Describes a peer that has no slice, or is syncing one address, throughout `interval`.
+fn describe_stall(peer: &PeerTimeline, interval: Interval) -> Option<String> {
+    if (peer.slices.get_values(interval)).all(|slice| slice.range().is_empty()) {
+        return Some("still has no slice".into());
+    }
+    let address = find_address_always_syncing(peer, interval)?;
+    Some(format!("is still syncing address {address:08x}"))
 }
 
 /// `records` are in ID order.

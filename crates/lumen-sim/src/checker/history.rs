@@ -127,6 +127,9 @@ pub enum Observation {
         peer_id: PeerId,
         contact_ids: Vec<PeerId>,
     },
+    /// The run ends at a fixed time instead of waiting for every peer's deadline. A peer then also
+    /// fails if it spends the minute before its last inspection `syncing` or without a slice.
+    RunTruncated,
 }
 
 /// The response to a write.

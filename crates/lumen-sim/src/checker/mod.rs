@@ -12,6 +12,7 @@ mod convergence;
 mod durability;
 mod history;
 mod inventory;
+mod judged_peers;
 mod reads;
 mod timeline;
 
@@ -21,7 +22,8 @@ pub use history::{
     Event, MachineName, Observation, ReadOutcome, WriteOutcome, read_history, write_history,
 };
 pub use inventory::{DiskInspector, Inventory};
-use lumen_core::Timestamp;
+pub use judged_peers::{JudgedPeers, PeerCounts};
+use lumen_core::{PeerId, Timestamp};
 use serde::Serialize;
 pub(crate) use timeline::RING_MERGE_TIME;
 use timeline::Timeline;
@@ -71,6 +73,8 @@ pub struct Violation {
 pub struct Report {
     /// Empty if the run passes.
     pub violations: Vec<Violation>,
+    /// Omits Durability: only the producer of `SaveInspected` knows which disks it could read.
+    pub judged_peers: JudgedPeers,
     /// From `LoadEnded` until the last peer that stayed online was first seen with all its records.
     pub convergence_time: Option<Duration>,
     /// Whether a partition healed at most a second before `LoadEnded`.
@@ -100,6 +104,10 @@ pub struct Report {
 }
 
 impl Report {
+    fn add_case(&mut self, property: Property, peer_id: PeerId, is_judged: bool) {
+        self.judged_peers.add_case(property, peer_id, is_judged);
+    }
+
     fn add_violation(&mut self, property: Property, time: Timestamp, message: String) {
         self.violations.push(Violation {
             property,
@@ -159,12 +167,16 @@ fn check_completeness(timeline: &Timeline, report: &mut Report) {
 
 fn check_round_costs(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
-        if let Observation::Round {
+        let Observation::Round {
             peer_id,
-            record_count: 0,
+            record_count,
             byte_count,
         } = event.observation
-        {
+        else {
+            continue;
+        };
+        report.add_case(Property::RoundCost, peer_id, record_count == 0);
+        if record_count == 0 {
             report.max_agreeing_round_bytes = report.max_agreeing_round_bytes.max(byte_count);
             if byte_count >= MAX_AGREEING_ROUND_BYTES {
                 let message =

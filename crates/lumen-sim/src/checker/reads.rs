@@ -29,6 +29,7 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
         else {
             continue;
         };
+        let mut is_judged = *outcome != ReadOutcome::Unavailable;
         match outcome {
             ReadOutcome::Unavailable => report.unavailable_read_count += 1,
             ReadOutcome::Found(bytes) => {
@@ -42,38 +43,34 @@ pub(super) fn check_reads(timeline: &Timeline, report: &mut Report) {
             }
             ReadOutcome::NotFound => {
                 report.not_found_read_count += 1;
-                let Some(save) = timeline
-                    .records
-                    .get(id)
-                    .and_then(|record| record.save.as_ref())
-                else {
-                    continue;
-                };
-                let age = started_at.saturating_duration_since(save.time);
-                if age <= CONVERGENCE_DEADLINE {
-                    continue;
-                }
-                let miss = Miss {
-                    timeline,
-                    reader_id: *peer_id,
-                    reader: timeline.get_peer(peer_id),
-                    interval: Interval::new(*started_at, event.time),
-                    id,
-                    save,
-                };
-                if miss.is_record_destroyed() {
-                    continue;
-                }
-                if miss.is_excused() || miss.is_excused_by_ring() {
-                    report.excused_read_count += 1;
-                } else {
-                    let message = format!(
-                        "peer {peer_id:?} reported not_found for record {id:?}, saved {age:.0?} earlier"
-                    );
-                    report.add_violation(Property::Integrity, event.time, message);
+                if let Some(save) =
+                    (timeline.records.get(id)).and_then(|record| record.save.as_ref())
+                    && let age = started_at.saturating_duration_since(save.time)
+                    && age > CONVERGENCE_DEADLINE
+                {
+                    let miss = Miss {
+                        timeline,
+                        reader_id: *peer_id,
+                        reader: timeline.get_peer(peer_id),
+                        interval: Interval::new(*started_at, event.time),
+                        id,
+                        save,
+                    };
+                    if miss.is_record_destroyed() {
+                        is_judged = false;
+                    } else if miss.is_excused() || miss.is_excused_by_ring() {
+                        is_judged = false;
+                        report.excused_read_count += 1;
+                    } else {
+                        let message = format!(
+                            "peer {peer_id:?} reported not_found for record {id:?}, saved {age:.0?} earlier"
+                        );
+                        report.add_violation(Property::Integrity, event.time, message);
+                    }
                 }
             }
         }
+        report.add_case(Property::Integrity, *peer_id, is_judged);
     }
 }
 

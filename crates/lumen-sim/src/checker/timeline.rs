@@ -179,6 +179,7 @@ pub(super) struct Timeline<'a> {
     pub records: BTreeMap<RecordId, RecordTimeline<'a>>,
     pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
     pub load_ended_at: Option<Timestamp>,
+    pub is_truncated: bool,
     rings: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
@@ -350,6 +351,7 @@ impl<'a> Timeline<'a> {
                 .or_default()
                 .set_value(time, *offset_us),
             Observation::LoadEnded => self.load_ended_at = Some(time),
+            Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {
                 peer_id,
                 started_at,
