@@ -10,7 +10,7 @@ use crate::lthash::LtHash;
 use crate::snapshot::{Snapshot, to_short_id};
 use crate::{IndexEntry, RegionIndex, RoundError};
 
-const PROTOCOL_VERSION: u8 = 4;
+const PROTOCOL_VERSION: u8 = 5;
 /// No round sends or accepts a larger message.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 const MAX_MESSAGE_COUNT: usize = 256;
@@ -66,6 +66,8 @@ enum Phase {
     AwaitingVerdict,
     Narrowing,
     Agreed,
+    /// A probe has ended. Only its initiator can reach `Agreed` instead.
+    Probed,
     Failed,
 }
 
@@ -83,6 +85,7 @@ pub struct Round {
     discovery: Discovery,
     message_count: usize,
     remote_record_count: usize,
+    is_probe: bool,
     /// Records of the snapshot that the root digest leaves out.
     omitted_ids: Vec<IdPrefix>,
     /// The hash of the snapshot and of the received records.
@@ -92,22 +95,22 @@ pub struct Round {
 impl Round {
     /// Creates the initiator and its first message.
     pub fn initiate(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, Vec::new())
+        Self::create_initiator(input, options, false, None)
     }
 
     /// Like `initiate`, with salted fingerprints only, so crafted records cannot hide a difference.
     pub fn initiate_fallback(input: RoundInput, options: RoundOptions) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, true, Vec::new())
+        Self::create_initiator(input, options, true, None)
     }
 
-    /// Like `initiate`, but `is_agreed` tells whether the other side has exactly the own records
-    /// without the distinct `omitted_ids`. The caller ends the round after the response.
+    /// Like `initiate`, but the round ends with the response, without discovery. `is_agreed` then
+    /// tells whether the other side has exactly the own records without the distinct `omitted_ids`.
     pub fn initiate_probe(
         input: RoundInput,
         options: RoundOptions,
         omitted_ids: Vec<IdPrefix>,
     ) -> (Self, Vec<u8>) {
-        Self::create_initiator(input, options, false, omitted_ids)
+        Self::create_initiator(input, options, false, Some(omitted_ids))
     }
 
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
@@ -133,7 +136,9 @@ impl Round {
             Phase::AwaitingResponse => self.handle_response(&mut reader, &mut writer)?,
             Phase::AwaitingVerdict => self.handle_verdict(&mut reader)?,
             Phase::Narrowing => self.handle_actions(&mut reader)?,
-            Phase::Agreed | Phase::Failed => return Err(RoundError::UnexpectedMessage),
+            Phase::Agreed | Phase::Probed | Phase::Failed => {
+                return Err(RoundError::UnexpectedMessage);
+            }
         };
         reader.check_end()?;
         if !self.discovery.is_finished() {
@@ -169,7 +174,8 @@ impl Round {
 
     /// Whether this side expects no further message.
     pub fn is_discovery_finished(&self) -> bool {
-        matches!(self.phase, Phase::Agreed | Phase::Narrowing) && self.discovery.is_finished()
+        matches!(self.phase, Phase::Agreed | Phase::Probed | Phase::Narrowing)
+            && self.discovery.is_finished()
     }
 
     /// Whether the root digests were equal, so that no final digest is needed.
@@ -206,16 +212,18 @@ impl Round {
             discovery: Discovery::default(),
             message_count: 0,
             remote_record_count: 0,
+            is_probe: false,
             omitted_ids: Vec::new(),
             hash: Box::new(LtHash::EMPTY),
         }
     }
 
+    /// `omitted_ids` is `Some` for a probe.
     fn create_initiator(
         mut input: RoundInput,
         options: RoundOptions,
         is_fallback: bool,
-        omitted_ids: Vec<IdPrefix>,
+        omitted_ids: Option<Vec<IdPrefix>>,
     ) -> (Self, Vec<u8>) {
         let proposed = std::mem::take(&mut input.recent_arrivals.proposed);
         let mut round = Self::new(input, Phase::AwaitingResponse);
@@ -224,7 +232,8 @@ impl Round {
         round
             .snapshot
             .restrict_ranges(round.own_range, AddressRange::FULL);
-        round.omitted_ids = omitted_ids;
+        round.is_probe = omitted_ids.is_some();
+        round.omitted_ids = omitted_ids.unwrap_or_default();
         round.update_hash();
         let max_count = if options.excludes_recent_arrivals {
             MAX_EXCLUDED_COUNT
@@ -236,6 +245,7 @@ impl Round {
         writer.write_bits(PROTOCOL_VERSION.into(), 8);
         writer.write_bits(options.salt, 64);
         writer.write_flag(is_fallback);
+        writer.write_flag(round.is_probe);
         writer.write_flag(options.excludes_recent_arrivals);
         round.create_handshake(excluded).write_to(&mut writer);
         (round, writer.into_bytes())
@@ -253,6 +263,7 @@ impl Round {
         }
         self.snapshot.salt = reader.read_bits(64)?;
         self.snapshot.is_fallback = reader.read_flag()?;
+        self.is_probe = reader.read_flag()?;
         let max_count = if reader.read_flag()? {
             MAX_EXCLUDED_COUNT
         } else {
@@ -283,6 +294,9 @@ impl Round {
             response.digest = None;
         }
         response.write_to(writer);
+        if self.is_probe {
+            return Ok(Phase::Probed);
+        }
         // A narrower scope can only remove records from the initiator's set.
         let has_verdict = is_agreed || is_scope_unchanged || response.count >= request.count;
         writer.write_flag(has_verdict);
@@ -305,6 +319,13 @@ impl Round {
         let is_agreed = self.has_digest_of(&response);
         if self.snapshot.ranges.is_empty() && !is_agreed {
             return Err(RoundError::Malformed);
+        }
+        if self.is_probe {
+            return Ok(if is_agreed {
+                Phase::Agreed
+            } else {
+                Phase::Probed
+            });
         }
         if !reader.read_flag()? {
             return self.write_verdict(writer, is_agreed, response.count);

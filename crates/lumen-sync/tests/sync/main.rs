@@ -4,4 +4,5 @@ mod dense_differences;
 mod harness;
 mod index;
 mod invalid_input;
+mod probes;
 mod rounds;
