@@ -136,6 +136,48 @@ fn readers_of_an_old_snapshot_miss_nothing_during_compaction() {
     assert_eq!(store.get_index().len(), retained.len());
 }
 
+/// Appends index their replicas outside the writer's lock, which one simulated thread cannot test.
+#[test]
+fn appends_during_deletions_compactions_and_snapshots_leave_what_the_log_replays() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let contested = create_records(0, 40);
+    let change_records = |author| {
+        let records = create_records(author, 200);
+        for (batch, contested) in records.chunks(10).zip(contested.chunks(8).cycle()) {
+            let replicas = [batch, contested].concat();
+            let new_flags = store.append_records(&replicas, Origin::Replica).unwrap();
+            assert_eq!(new_flags[..10], [true; 10]);
+            let new_flags = store.append_records(&batch[..2], Origin::Own).unwrap();
+            assert_eq!(new_flags, [false; 2]);
+            let writes = [(collect_ids(&batch[..1]), Vec::new())];
+            store.mark_saved(&writes, Timestamp(1)).unwrap();
+            assert_eq!(store.delete_records(&collect_ids(batch)).unwrap(), 8);
+            store.append_records(&batch[..4], Origin::Replica).unwrap();
+            store.delete_records(&collect_ids(contested)).unwrap();
+        }
+    };
+    thread::scope(|scope| {
+        let writers =
+            Vec::from_iter((1..=6).map(|author| scope.spawn(move || change_records(author))));
+        while !writers.iter().all(|writer| writer.is_finished()) {
+            store.run_maintenance().unwrap();
+        }
+    });
+    let describe_store = |store: Store| {
+        assert_eq!(store.take_damaged_ranges(), []);
+        let entries = Vec::from_iter(store.get_index().iter_range(AddressRange::FULL));
+        assert_eq!(store.read_records(&entries).unwrap().len(), 6 * 20 * 4);
+        let statistics = store.get_statistics();
+        assert_eq!(statistics.pending_write_count, 6 * 20);
+        (entries, statistics.record_count, statistics.record_bytes)
+    };
+    let expected = describe_store(store);
+    assert_eq!(describe_store(open_store(directory.path())), expected);
+    fs::remove_file(directory.path().join("index.snapshot")).unwrap();
+    assert_eq!(describe_store(open_store(directory.path())), expected);
+}
+
 #[test]
 fn snapshot_with_a_valid_checksum_and_an_impossible_length_is_discarded() {
     let directory = tempfile::tempdir().unwrap();

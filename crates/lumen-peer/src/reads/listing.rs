@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_net::MAX_BATCH_BYTES;
 use tokio::time::Instant;
 
-use super::listing_step::{Scan, run_step};
+use super::listing_step::run_step;
 use super::message::ScanRequest;
 use super::scan::{get_inclusive_range, get_last_id};
 use super::{ListQuery, ReadError, RecordPage};
@@ -56,15 +56,12 @@ pub(crate) async fn list_records(
             requires_complete: true,
             known_digest: None,
         };
-        let (mut scan, is_covered) = run_step(node, request).await;
+        let mut scan = run_step(node, request).await;
         if scan.records.len() > max_record_count {
-            scan = Scan::new(
-                scan.records[max_record_count - 1].id().prefix(),
-                scan.records,
-            );
+            scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);
         }
-        if !is_covered {
+        if scan.is_inconclusive {
             append_range(
                 &mut page.uncovered_ranges,
                 first_id.address(),

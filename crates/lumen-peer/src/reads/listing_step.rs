@@ -38,25 +38,35 @@ const LAST_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) struct Scan {
     pub last_id: IdPrefix,
     pub records: Vec<VerifiedRecord>,
+    /// Whether saved records of the range may be missing.
+    pub is_inconclusive: bool,
 }
 
 impl Scan {
-    pub fn new(last_id: IdPrefix, mut records: Vec<VerifiedRecord>) -> Self {
+    fn new(last_id: IdPrefix, mut records: Vec<VerifiedRecord>, is_inconclusive: bool) -> Self {
         records.retain(|record| record.id().prefix() <= last_id);
         records.sort_by_key(|record| record.id());
         records.dedup_by_key(|record| record.id());
-        Self { last_id, records }
+        Self {
+            last_id,
+            records,
+            is_inconclusive,
+        }
     }
 
     /// The union, as far as both scans reach.
     fn merge(mut self, mut other: Self) -> Self {
         self.records.append(&mut other.records);
-        Self::new(self.last_id.min(other.last_id), self.records)
+        Self::new(
+            self.last_id.min(other.last_id),
+            self.records,
+            self.is_inconclusive || other.is_inconclusive,
+        )
     }
 }
 
-/// Scans from `request.first_id` on, and returns whether enough holders answered.
-pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> (Scan, bool) {
+/// Scans from `request.first_id` on.
+pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> Scan {
     let address = request.first_id.address();
     // A cached look-up could lack the holders that acknowledged a recent save.
     let holders = node
@@ -75,7 +85,7 @@ pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> (Scan, bo
 
     let scan = scan_complete_holder(node, &mut sources, request).await;
     let has_complete_holder = scan.is_some();
-    let scan = scan.unwrap_or_else(|| Scan::new(request.last_id, Vec::new()));
+    let mut scan = scan.unwrap_or_else(|| Scan::new(request.last_id, Vec::new(), true));
     let comparison = ScanRequest {
         last_id: scan.last_id,
         requires_complete: false,
@@ -95,13 +105,11 @@ pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> (Scan, bo
         scan_own_store(node, comparison, &scan.records),
     )
     .await;
-    (
-        remote_scans
-            .into_iter()
-            .chain(local_scan)
-            .fold(scan, Scan::merge),
-        has_complete_holder && has_enough_answers,
-    )
+    scan.is_inconclusive |= !has_enough_answers;
+    remote_scans
+        .into_iter()
+        .chain(local_scan)
+        .fold(scan, Scan::merge)
 }
 
 /// The last address from `address` on that has the same holders in the same states.
@@ -196,12 +204,14 @@ async fn scan_own_store(
     request: ScanRequest,
     known_records: &[VerifiedRecord],
 ) -> Option<Scan> {
-    let (last_id, records) = scan_local_records(node, request).await?;
-    let encoded = records
+    let scan = scan_local_records(node, request).await?;
+    let encoded = scan
+        .records
         .iter()
         .map(|record| record.bytes().clone())
         .collect();
-    verify_scan(node, request, last_id, encoded, known_records).await
+    let records = verify_new_records(node, request, encoded, known_records).await?;
+    Some(Scan::new(scan.last_id, records, scan.is_inconclusive))
 }
 
 async fn scan_holder(
@@ -210,9 +220,8 @@ async fn scan_holder(
     request: ScanRequest,
     known_records: &[VerifiedRecord],
 ) -> Option<Scan> {
-    let ScanResponse { last_id, batch } =
-        send_request(node, holder, Request::Scan(request)).await?;
-    let encoded = match batch {
+    let response: ScanResponse = send_request(node, holder, Request::Scan(request)).await?;
+    let encoded = match response.batch {
         Some(batch) => node
             .executor()
             .run_compute_job(move || decode_batch(&batch))
@@ -220,23 +229,20 @@ async fn scan_holder(
             .ok()?,
         None => Vec::new(),
     };
-    let scan = verify_scan(node, request, last_id, encoded, known_records).await?;
-    let has_future_record = scan
-        .records
-        .iter()
-        .any(|record| is_future_record(node, record));
-    (!has_future_record).then_some(scan)
+    let records = verify_new_records(node, request, encoded, known_records).await?;
+    let is_valid = (request.first_id..=request.last_id).contains(&response.last_id)
+        && !records.iter().any(|record| is_future_record(node, record));
+    is_valid.then(|| Scan::new(response.last_id, records, response.is_inconclusive))
 }
 
 /// Verifies and returns the records that are not among `known_records`, which are in ID order.
-/// `None` if any part of the response is forged or does not answer `request`.
-async fn verify_scan(
+/// `None` if any is forged or does not match `request`.
+async fn verify_new_records(
     node: &Node,
     request: ScanRequest,
-    last_id: IdPrefix,
     mut encoded: Vec<Bytes>,
     known_records: &[VerifiedRecord],
-) -> Option<Scan> {
+) -> Option<Vec<VerifiedRecord>> {
     if !known_records.is_empty() {
         encoded.retain(|bytes| {
             known_records
@@ -245,10 +251,7 @@ async fn verify_scan(
         });
     }
     let results = verify_records(node, encoded).await.into_iter();
-    let records = results
+    results
         .map(|result| result.ok().filter(|record| request.matches_record(record)))
-        .collect::<Option<_>>()?;
-    (request.first_id..=request.last_id)
-        .contains(&last_id)
-        .then(|| Scan::new(last_id, records))
+        .collect()
 }

@@ -90,6 +90,9 @@ pub(super) struct ScanResponse {
     pub last_id: IdPrefix,
     /// The matching records as a batch; `None` if there are none or they match `known_digest`.
     pub batch: Option<Bytes>,
+    /// Whether the holder suspects a partition or expects a handoff, so that all holders may lack a
+    /// saved record.
+    pub is_inconclusive: bool,
 }
 
 /// Returns the response, or `None` after any failure.

@@ -64,8 +64,8 @@ pub struct ListQuery {
 pub struct RecordPage {
     /// Distinct records in ID order.
     pub records: Vec<VerifiedRecord>,
-    /// Ranges passed by this page for which too few holders answered. `records` may still have
-    /// some of their records.
+    /// Ranges passed by this page for which too few holders answered, or one suspects a partition
+    /// or expects a handoff. `records` may still have some of their records.
     pub uncovered_ranges: Vec<AddressRange>,
     /// `None` after the last page. A page can be empty and still have a cursor.
     pub next_cursor: Option<IdPrefix>,

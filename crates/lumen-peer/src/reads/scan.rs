@@ -44,12 +44,15 @@ pub(super) fn compute_id_digest(ids: impl Iterator<Item = IdPrefix>) -> [u8; 32]
     blake3::hash(&Vec::from_iter(ids.flat_map(|id| id.0))).into()
 }
 
-/// Returns the last ID covered and the matching records, which are omitted if they match
-/// `known_digest`. `None` if the store failed or the required state does not hold.
-pub(super) async fn scan_local_records(
-    node: &Node,
-    mut request: ScanRequest,
-) -> Option<(IdPrefix, Vec<Record>)> {
+/// A [`ScanResponse`](super::message::ScanResponse) whose records are not encoded.
+pub(super) struct LocalScan {
+    pub last_id: IdPrefix,
+    pub records: Vec<Record>,
+    pub is_inconclusive: bool,
+}
+
+/// `None` if the store failed or the required state does not hold.
+pub(super) async fn scan_local_records(node: &Node, mut request: ScanRequest) -> Option<LocalScan> {
     let version = node.slice.get_version();
     let first_address = request.first_id.address();
     if request.requires_complete {
@@ -64,13 +67,10 @@ pub(super) async fn scan_local_records(
                 request.last_id = request.last_id.min(get_last_id(range.start() - 1));
             }
         }
-        if node.slice.is_handoff_pending(get_inclusive_range(
-            first_address,
-            request.last_id.address(),
-        )) {
-            return None;
-        }
     }
+    let requested_range = get_inclusive_range(first_address, request.last_id.address());
+    let is_inconclusive = node.slice.is_handoff_pending(requested_range)
+        || node.membership.get_neighborhood().is_partition_suspected;
     let result = node
         .run_store_job(move |store| scan_store(store, &request))
         .await;
@@ -89,7 +89,11 @@ pub(super) async fn scan_local_records(
         .sum();
     let is_complete =
         complete_length == range.length() && node.slice.is_merge_finished(range, version);
-    (!request.requires_complete || is_complete).then_some((last_id, records))
+    (!request.requires_complete || is_complete).then_some(LocalScan {
+        last_id,
+        records,
+        is_inconclusive,
+    })
 }
 
 fn scan_store(store: &Store, request: &ScanRequest) -> Result<(IdPrefix, Vec<Record>), StoreError> {

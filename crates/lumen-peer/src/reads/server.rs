@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use super::message::{
     Absence, GetResponse, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request, ScanResponse,
 };
-use super::scan::scan_local_records;
+use super::scan::{LocalScan, scan_local_records};
 use crate::node::Node;
 
 /// Serves one request of the read service.
@@ -38,14 +38,23 @@ async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> 
             stream.sender.send_message(&response).await
         }
         Request::Scan(request) => {
-            let Some((last_id, records)) = scan_local_records(node, request).await else {
+            let Some(LocalScan {
+                last_id,
+                records,
+                is_inconclusive,
+            }) = scan_local_records(node, request).await
+            else {
                 return Ok(());
             };
             let encode = move || (!records.is_empty()).then(|| encode_batch(&records));
             let batch = node.executor().run_compute_job(encode).await;
             stream
                 .sender
-                .send_message(&ScanResponse { last_id, batch })
+                .send_message(&ScanResponse {
+                    last_id,
+                    batch,
+                    is_inconclusive,
+                })
                 .await
         }
     }

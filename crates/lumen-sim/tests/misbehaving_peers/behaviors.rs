@@ -157,11 +157,11 @@ impl MockHolder {
             }
             (Behavior::EmptyBatches, Service::Read, [_, scan @ ..]) => {
                 let first_id = IdPrefix(*scan.first_chunk().unwrap());
-                sender.send_message(&(first_id, None::<Bytes>)).await
+                sender.send_message(&(first_id, None::<Bytes>, false)).await
             }
             (_, Service::Read, _) => {
                 sender
-                    .send_message(&(read_last_id(&request), Some(self.create_batch())))
+                    .send_message(&(read_last_id(&request), Some(self.create_batch()), false))
                     .await
             }
             (_, Service::Sync, _) => {

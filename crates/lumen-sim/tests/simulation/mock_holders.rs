@@ -107,7 +107,7 @@ async fn forge_read_response(mut stream: Stream, key: SecretKey) -> Result<(), N
     let batch = encode_batch([&create_forged_record(&key)]);
     stream
         .sender
-        .send_message(&(IdPrefix([0xff; 16]), Some(batch)))
+        .send_message(&(IdPrefix([0xff; 16]), Some(batch), false))
         .await
 }
 

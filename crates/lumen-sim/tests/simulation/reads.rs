@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH, RecordId, VerifiedRecord};
+use lumen_peer::NetworkChoice;
 use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_sim::{Direction, LinkProfile, SimulatedPeer, run_simulation};
 use tokio::time::{Instant, sleep};
@@ -245,6 +246,40 @@ fn record_of_the_other_side_is_never_not_found_during_or_after_a_partition() {
         assert_eq!(
             peers[0].peer().read_record(UNKNOWN_ID).await,
             Err(ReadError::NotFound)
+        );
+    });
+}
+
+#[test]
+fn listing_in_a_partition_names_the_ranges_of_the_records_that_it_lacks() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        sleep(Duration::from_secs(60)).await;
+        simulation.network().partition_machines(
+            peers[..6].iter().map(SimulatedPeer::machine),
+            Direction::Both,
+        );
+        sleep(Duration::from_secs(120)).await;
+        let records = simulation.create_records(20, 100);
+        peers[0].save_records(&records).await;
+        sleep(Duration::from_secs(660)).await;
+        // A peer that joins now has lost no neighbor, so only the others suspect the partition.
+        let new_peer = simulation.create_peer(simulation.allocate_machine());
+        let ticket = peers[6].peer().create_ticket();
+        new_peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+        new_peer.start().await;
+        sleep(Duration::from_secs(60)).await;
+        for reader in [&peers[6], &new_peer] {
+            assert_eq!(
+                list_all_pages(reader, UNFILTERED_QUERY).await,
+                (Vec::new(), vec![AddressRange::FULL])
+            );
+        }
+        simulation.network().heal_partitions();
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(
+            list_all_pages(&new_peer, UNFILTERED_QUERY).await,
+            (get_sorted_ids(&records), Vec::new())
         );
     });
 }

@@ -175,7 +175,7 @@ pub struct WriteSession {
 pub struct RecordPage<R> {
     /// The records. A page can be empty and still have a successor.
     pub records: Vec<R>,
-    /// The ranges of this page in which records may be missing, because too few holders answered.
+    /// The ranges of this page in which records may be missing.
     pub uncovered_ranges: Vec<AddressRange>,
     /// The `cursor` of the next page; null after the last page.
     pub next_cursor: Option<IdPrefix>,

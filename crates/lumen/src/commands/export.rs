@@ -77,7 +77,7 @@ pub(super) async fn run_command(
     }
     for &range in &report.uncovered_ranges {
         eprintln!(
-            "incomplete: the range {} is uncovered. Too few of its holders answered, so records may be missing.",
+            "incomplete: the range {} is uncovered. Too few of its holders answered, or they suspect a partition, so records may be missing.",
             format_range(range)
         );
     }
