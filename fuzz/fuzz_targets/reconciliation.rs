@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 
 use lumen_fuzz::write_seeds;
 use lumen_sync::{
-    AddressRange, IdPrefix, IndexEntry, MAX_MESSAGE_BYTES, RecentArrivals, RegionIndex, Round,
-    RoundInput, RoundOptions, Timestamp,
+    AddressRange, IdPrefix, IndexEntry, MAX_MESSAGE_BYTES, RegionIndex, Round, RoundInput,
+    RoundOptions, Timestamp,
 };
 
 const ADMISSION_LIMIT: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -52,12 +52,12 @@ fn create_input(record_numbers: Range<u32>) -> RoundInput {
     let entries: Vec<_> = record_numbers.map(create_entry).collect();
     let mut index = RegionIndex::default();
     index.insert_batch(&entries);
-    let proposed = entries.iter().take(1).map(|entry| entry.id).collect();
+    let recent_arrivals = entries.iter().take(1).map(|entry| entry.id).collect();
     RoundInput {
         index,
         range,
         admission_limit: ADMISSION_LIMIT,
-        recent_arrivals: RecentArrivals { proposed },
+        recent_arrivals,
     }
 }
 

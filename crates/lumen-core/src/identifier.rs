@@ -110,6 +110,17 @@ impl RecordId {
 }
 
 impl IdPrefix {
+    /// The inverse of [`to_u128`](Self::to_u128).
+    pub fn from_u128(number: u128) -> Self {
+        Self(number.to_be_bytes())
+    }
+
+    /// An integer with the same order, which compares faster.
+    #[inline]
+    pub fn to_u128(self) -> u128 {
+        u128::from_be_bytes(self.0)
+    }
+
     /// The record's address on the ring.
     pub fn address(&self) -> Address {
         read_address(&self.0)

@@ -72,19 +72,22 @@ pub struct Record {
 impl Record {
     /// Checks the length and version of `bytes` and computes the ID.
     pub fn decode(bytes: Bytes) -> Result<Self, RecordError> {
-        let payload_length = bytes
-            .len()
-            .checked_sub(MIN_RECORD_BYTES)
-            .ok_or(RecordError::Truncated(bytes.len()))?;
-        check_payload_length(payload_length)?;
+        let timestamp = Self::read_timestamp(&bytes).ok_or(RecordError::Truncated(bytes.len()))?;
+        check_payload_length(bytes.len() - MIN_RECORD_BYTES)?;
         if bytes[0] != RECORD_VERSION {
             return Err(RecordError::UnknownVersion(bytes[0]));
         }
         Ok(Self {
             id: RecordId::from_record_bytes(&bytes),
-            timestamp: Timestamp((&bytes[TIMESTAMP_OFFSET..]).get_i64()),
+            timestamp,
             bytes,
         })
+    }
+
+    /// Reads the timestamp of an encoded record without hashing it. `None` if `bytes` is truncated.
+    #[inline]
+    pub fn read_timestamp(bytes: &[u8]) -> Option<Timestamp> {
+        (bytes.len() >= MIN_RECORD_BYTES).then(|| Timestamp((&bytes[TIMESTAMP_OFFSET..]).get_i64()))
     }
 
     pub(crate) fn sign(

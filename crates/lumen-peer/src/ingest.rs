@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{IdPrefix, RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, StoreError};
-use lumen_sync::RecentArrivals;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -63,14 +62,12 @@ impl Default for Ingest {
 impl Ingest {
     /// The arrivals within `max_age` that may still be in flight to other holders. A record is listed
     /// before it is indexed, so call this after taking the index snapshot.
-    pub fn get_recent_arrivals(&self, max_age: Duration) -> RecentArrivals {
+    pub fn get_recent_arrivals(&self, max_age: Duration) -> Vec<IdPrefix> {
         let mut arrivals = self.arrivals.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
         let start = arrivals.partition_point(|(time, _)| now - *time > max_age);
-        RecentArrivals {
-            proposed: arrivals.range(start..).map(|(_, id)| *id).collect(),
-        }
+        arrivals.range(start..).map(|(_, id)| *id).collect()
     }
 
     fn add_arrivals(&self, ids: Vec<IdPrefix>) {
@@ -190,9 +187,9 @@ mod tests {
             tokio::time::advance(Duration::from_secs(seconds)).await;
         }
         let arrivals = ingest.get_recent_arrivals(Duration::MAX);
-        assert_eq!(arrivals.proposed, [create_id(1), create_id(2)]);
+        assert_eq!(arrivals, [create_id(1), create_id(2)]);
         let arrivals = ingest.get_recent_arrivals(Duration::from_secs(2));
-        assert_eq!(arrivals.proposed, [create_id(2)]);
+        assert_eq!(arrivals, [create_id(2)]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -200,7 +197,7 @@ mod tests {
         let ingest = Ingest::default();
         ingest.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect());
         ingest.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)]);
-        let proposed = ingest.get_recent_arrivals(Duration::MAX).proposed;
+        let proposed = ingest.get_recent_arrivals(Duration::MAX);
         assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
         assert_eq!(proposed[0], create_id(1));
     }

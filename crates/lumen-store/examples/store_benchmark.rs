@@ -298,6 +298,7 @@ fn measure_own_records(directory: &Path, records: &[VerifiedRecord]) -> Result<(
     })?;
     store.write_snapshot()?;
     let store = measure_open("all saved", store, directory)?;
-    ensure!(store.list_saved_writes(Timestamp(0))?.len() == records.len());
+    let saved_ids = store.list_saved_writes(.., None, usize::MAX);
+    ensure!(saved_ids.len() == records.len());
     Ok(())
 }

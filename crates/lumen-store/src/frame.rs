@@ -108,16 +108,6 @@ impl LogEntry {
     }
 }
 
-/// Reads the timestamp from the `bytes` of a record entry, without the hashing of `Record::decode`.
-pub(crate) fn read_record_timestamp(bytes: &[u8]) -> Timestamp {
-    /// After the version and the author.
-    const TIMESTAMP_OFFSET: usize = 33;
-    let field = bytes[TIMESTAMP_OFFSET..]
-        .first_chunk()
-        .expect("a record entry has at least MIN_RECORD_BYTES");
-    Timestamp(i64::from_be_bytes(*field))
-}
-
 /// Appends to `output` the frame of `entry` for `offset` in the file `file_number`.
 pub(crate) fn encode_frame(
     entry: LogEntry,

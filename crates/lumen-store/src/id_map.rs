@@ -6,8 +6,6 @@ use std::sync::Arc;
 
 use lumen_core::IdPrefix;
 
-use crate::sharded_index::to_sort_key;
-
 /// The IDs of own records are uniform, so a million of them give about 250 entries per bucket.
 const BUCKET_BITS: u32 = 12;
 
@@ -32,7 +30,7 @@ fn get_bucket_key(id: &IdPrefix) -> u32 {
 }
 
 fn search_bucket<V>(bucket: &[(IdPrefix, V)], id: &IdPrefix) -> Result<usize, usize> {
-    bucket.binary_search_by_key(&to_sort_key(id), |(key, _)| to_sort_key(key))
+    bucket.binary_search_by_key(&id.to_u128(), |(key, _)| key.to_u128())
 }
 
 impl<V: Copy> IdMap<V> {

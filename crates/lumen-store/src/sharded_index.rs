@@ -62,7 +62,7 @@ impl ShardedIndex {
     /// Gives the result of [`get`](Self::get) for each ID, and locks each shard at most once.
     pub fn get_batch(&self, ids: &[IdPrefix]) -> Vec<Option<IndexEntry>> {
         let mut positions = Vec::from_iter(0..ids.len());
-        positions.sort_unstable_by_key(|position| to_sort_key(&ids[*position]));
+        positions.sort_unstable_by_key(|position| ids[*position].to_u128());
         let sorted_ids: Vec<_> = positions.iter().map(|position| ids[*position]).collect();
         let sorted_entries = self.visit_shards(
             &sorted_ids,
@@ -84,7 +84,7 @@ impl ShardedIndex {
     /// Like [`RegionIndex::remove_batch`].
     pub fn remove_batch(&self, ids: &[IdPrefix]) -> Vec<IndexEntry> {
         let mut sorted_ids = ids.to_vec();
-        sorted_ids.sort_unstable_by_key(to_sort_key);
+        sorted_ids.sort_unstable_by_key(|id| id.to_u128());
         self.update_shards(&sorted_ids, |id| id, RegionIndex::remove_batch)
     }
 
@@ -138,13 +138,8 @@ impl ShardedIndex {
     }
 }
 
-/// An integer with the same order as `id`, which compares faster.
-pub(crate) fn to_sort_key(id: &IdPrefix) -> u128 {
-    u128::from_be_bytes(id.0)
-}
-
 fn find_shard(shards: &[Shard], id: &IdPrefix) -> usize {
-    shards[1..].partition_point(|shard| to_sort_key(&shard.start) <= to_sort_key(id))
+    shards[1..].partition_point(|shard| shard.start.to_u128() <= id.to_u128())
 }
 
 fn create_shards(indexes: impl IntoIterator<Item = RegionIndex>) -> Vec<Shard> {
@@ -171,7 +166,7 @@ mod tests {
             timestamp: Timestamp(number as i64),
             location: number,
         }));
-        entries.sort_unstable_by_key(|entry| to_sort_key(&entry.id));
+        entries.sort_unstable_by_key(|entry| entry.id.to_u128());
         entries
     }
 

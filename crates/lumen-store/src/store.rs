@@ -181,14 +181,9 @@ impl Store {
             .collect()
     }
 
-    /// Blocks for a scan of all receipts. The own records saved at or after `since`, in ID order.
-    pub fn list_saved_writes(&self, since: Timestamp) -> Result<Vec<IdPrefix>, StoreError> {
-        Ok(self.list_saved_writes_after(since.., None, usize::MAX))
-    }
-
     /// Blocks for a scan of the receipts. Up to `limit` own records after `after` that were saved
     /// within `period`, in ID order.
-    pub fn list_saved_writes_after(
+    pub fn list_saved_writes(
         &self,
         period: impl std::ops::RangeBounds<Timestamp>,
         after: Option<IdPrefix>,

@@ -3,8 +3,8 @@
 use std::hash::{BuildHasher, RandomState};
 
 use lumen_sync::{
-    AddressRange, IdPrefix, IndexEntry, RecentArrivals, RegionIndex, Round, RoundError, RoundInput,
-    RoundOptions, Timestamp,
+    AddressRange, IdPrefix, IndexEntry, RegionIndex, Round, RoundError, RoundInput, RoundOptions,
+    Timestamp,
 };
 
 /// An item's ID must be a cryptographic hash, and its timestamp must be the same on both sides.
@@ -28,7 +28,7 @@ fn run_round(indexes: &mut [RegionIndex; 2], is_fallback: bool) -> Result<bool, 
         index,
         range: AddressRange::FULL,
         admission_limit: Timestamp::MAX,
-        recent_arrivals: RecentArrivals::default(),
+        recent_arrivals: Vec::new(),
     });
     let options = RoundOptions {
         salt: RandomState::new().hash_one(()),

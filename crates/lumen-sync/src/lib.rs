@@ -24,4 +24,4 @@ mod tag;
 pub use error::RoundError;
 pub use index::{IndexEntry, RegionIndex};
 pub use lumen_core::{AddressRange, IdPrefix, Timestamp};
-pub use round::{MAX_MESSAGE_BYTES, RecentArrivals, Round, RoundInput, RoundOptions, RoundStep};
+pub use round::{MAX_MESSAGE_BYTES, Round, RoundInput, RoundOptions, RoundStep};

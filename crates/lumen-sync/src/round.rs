@@ -25,16 +25,10 @@ pub struct RoundInput {
     pub range: AddressRange,
     /// The round covers timestamps up to the lower of the two sides' limits, inclusive.
     pub admission_limit: Timestamp,
-    /// Used only if the initiator sets [`RoundOptions::excludes_recent_arrivals`].
-    pub recent_arrivals: RecentArrivals,
-}
-
-/// Records that may still be in flight to the other side.
-#[derive(Clone, Default)]
-pub struct RecentArrivals {
-    /// Arrivals of the last 3 s, which both sides leave out. A side proposes none if the two lists
+    /// Records that may still be in flight to the other side. Both sides leave them out if the
+    /// initiator sets [`RoundOptions::excludes_recent_arrivals`]. A side lists none if the two lists
     /// together would exceed 250 records within the round's range.
-    pub proposed: Vec<IdPrefix>,
+    pub recent_arrivals: Vec<IdPrefix>,
 }
 
 /// The initiator's choices.
@@ -115,7 +109,7 @@ impl Round {
 
     /// Creates the responder, whose first `handle_message` takes the initiator's first message.
     pub fn respond(mut input: RoundInput) -> Self {
-        let proposed = std::mem::take(&mut input.recent_arrivals.proposed);
+        let proposed = std::mem::take(&mut input.recent_arrivals);
         Self::new(input, Phase::AwaitingRequest { proposed })
     }
 
@@ -225,7 +219,7 @@ impl Round {
         is_fallback: bool,
         omitted_ids: Option<Vec<IdPrefix>>,
     ) -> (Self, Vec<u8>) {
-        let proposed = std::mem::take(&mut input.recent_arrivals.proposed);
+        let proposed = std::mem::take(&mut input.recent_arrivals);
         let mut round = Self::new(input, Phase::AwaitingResponse);
         round.snapshot.salt = options.salt;
         round.snapshot.is_fallback = is_fallback;

@@ -13,7 +13,7 @@ const ADDRESS_PERIOD: usize = 1 << ADDRESS_BITS;
 
 /// The tag in stored sketches. It is never 0, which a sketch cannot hold.
 pub(crate) fn to_unsalted_tag(id: &IdPrefix) -> u32 {
-    ((u128::from_be_bytes(id.0) >> (64 + ADDRESS_BITS)) as u32).max(1)
+    ((id.to_u128() >> (64 + ADDRESS_BITS)) as u32).max(1)
 }
 
 /// The tag in lists, and in the sketches of a fallback round. It is never 0.

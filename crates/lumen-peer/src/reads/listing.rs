@@ -74,8 +74,8 @@ pub(crate) async fn list_records(
             .map(|record| record.bytes().len())
             .sum::<usize>();
         page.records.append(&mut scan.records);
-        page.next_cursor = (scan.last_id < last_id)
-            .then(|| IdPrefix((u128::from_be_bytes(scan.last_id.0) + 1).to_be_bytes()));
+        page.next_cursor =
+            (scan.last_id < last_id).then(|| IdPrefix::from_u128(scan.last_id.to_u128() + 1));
     }
     Ok(page)
 }

@@ -195,7 +195,7 @@ async fn compare_holders(
 /// under the same work limit. Merging it would let one holder shorten every step to one ID.
 fn is_scan_truncated(scan: &Scan, request: &ScanRequest) -> bool {
     let [first, last, reached] =
-        [request.first_id, request.last_id, scan.last_id].map(|id| u128::from_be_bytes(id.0));
+        [request.first_id, request.last_id, scan.last_id].map(IdPrefix::to_u128);
     scan.records.is_empty() && reached < first.midpoint(last)
 }
 

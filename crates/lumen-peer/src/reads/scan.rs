@@ -14,7 +14,7 @@ const MAX_FILTERED_BYTES: usize = 4 << 20;
 
 /// The highest ID with `address`.
 pub(super) fn get_last_id(address: Address) -> IdPrefix {
-    IdPrefix((u128::from(address) << 96 | u128::MAX >> 32).to_be_bytes())
+    IdPrefix::from_u128(u128::from(address) << 96 | u128::MAX >> 32)
 }
 
 /// The addresses from `first` to `last`, inclusive.

@@ -108,12 +108,12 @@ impl Audit<'_> {
     async fn check_arc(&mut self, arc: AddressRange, checked_ids: &[IdPrefix]) {
         let mut cursor = (u128::from(arc.start()) << 96)
             .checked_sub(1)
-            .map(|number| IdPrefix(number.to_be_bytes()));
+            .map(IdPrefix::from_u128);
         loop {
             let period = self.period.clone();
             let mut ids = (self.node)
                 .run_store_job(move |store| {
-                    store.list_saved_writes_after(period, cursor, MAX_STEP_ID_COUNT)
+                    store.list_saved_writes(period, cursor, MAX_STEP_ID_COUNT)
                 })
                 .await;
             ids.retain(|id| arc.contains(id.address()) && !checked_ids.contains(id));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{ChunkState, IdPrefix, Timestamp};
-use lumen_store::{StateFiles, Store, StoreError};
+use lumen_store::{StateFiles, Store};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -129,10 +129,7 @@ pub(super) async fn run_recheck_loop(node: Arc<Node>) {
         let has_connectivity_changed = connectivity.replace(current) != Some(current);
         let work = (node.writes.recheck_schedule.lock()).take_due_ids(has_connectivity_changed);
         let started_at = node.membership.get_network_time();
-        if let Err(error) = Box::pin(run_pass(&node, &work, checkpoint)).await {
-            tracing::warn!(%error, "saved writes could not be listed for the recheck");
-            (node.writes.recheck_schedule.lock().due).includes_recent_saves = true;
-        }
+        Box::pin(run_pass(&node, &work, checkpoint)).await;
         if node.writes.recheck_schedule.lock().has_finished_work(&work) {
             set_checkpoint(&node, &mut checkpoint, started_at).await;
         }
@@ -211,7 +208,7 @@ async fn set_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at
     }
 }
 
-async fn run_pass(node: &Arc<Node>, work: &IdSet, checkpoint: Timestamp) -> Result<(), StoreError> {
+async fn run_pass(node: &Arc<Node>, work: &IdSet, checkpoint: Timestamp) {
     let mut recent_ids = Vec::new();
     if work.includes_recent_saves {
         let now = node.membership.get_network_time();
@@ -220,8 +217,8 @@ async fn run_pass(node: &Arc<Node>, work: &IdSet, checkpoint: Timestamp) -> Resu
             now.saturating_sub(NETWORK_TIME_MARGIN),
         );
         recent_ids = node
-            .run_store_job(move |store| store.list_saved_writes(since))
-            .await?;
+            .run_store_job(move |store| store.list_saved_writes(since.., None, usize::MAX))
+            .await;
         recent_ids.retain(|id| !work.ids.contains(id));
     }
     for mut ids in [Vec::from_iter(work.ids.iter().copied()), recent_ids] {
@@ -230,7 +227,6 @@ async fn run_pass(node: &Arc<Node>, work: &IdSet, checkpoint: Timestamp) -> Resu
             recheck_records(node, page).await;
         }
     }
-    Ok(())
 }
 
 /// If many of `ids` lie in the own slice, rechecks those by rounds and removes them.

@@ -161,7 +161,10 @@ impl Workload {
             (ids.len() as u64, bytes)
         );
         let (ids, _) = select_records(|state| state >= RecordState::Saved(100));
-        assert_eq!(store.list_saved_writes(Timestamp(100)).unwrap(), ids);
+        assert_eq!(
+            store.list_saved_writes(Timestamp(100).., None, usize::MAX),
+            ids
+        );
         let (ids, _) = select_records(|state| state == RecordState::Pending);
         assert_eq!(statistics.pending_write_count, ids.len() as u64);
         let get_next_id = |after| {

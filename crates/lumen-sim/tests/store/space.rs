@@ -92,7 +92,9 @@ fn receipts_for_a_full_outbox_fit_the_quota() {
     }
     store.write_snapshot().unwrap();
     assert_eq!(
-        store.list_saved_writes(Timestamp(1)).unwrap().len(),
+        store
+            .list_saved_writes(Timestamp(1).., None, usize::MAX)
+            .len(),
         records.len()
     );
 }

@@ -5,17 +5,17 @@ mod file_table;
 
 use std::sync::Arc;
 
-use lumen_core::{IdPrefix, Timestamp};
+use lumen_core::{IdPrefix, Record, Timestamp};
 use lumen_sync::IndexEntry;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::damage::Damage;
 pub(crate) use self::file_table::{FileState, FileTable};
 use crate::Origin;
-use crate::frame::{ControlEntry, Frame, LogEntry, read_record_timestamp};
+use crate::frame::{ControlEntry, Frame, LogEntry};
 use crate::id_map::IdMap;
 use crate::location::Location;
-use crate::sharded_index::{ShardedIndex, to_sort_key};
+use crate::sharded_index::ShardedIndex;
 
 /// Bounds the memory of replay. Larger batches insert faster.
 const MAX_STAGED_ENTRY_COUNT: usize = 1 << 17;
@@ -90,14 +90,14 @@ pub(crate) fn create_index_entry(file_number: u32, frame: &Frame) -> Option<Inde
     };
     Some(IndexEntry {
         id: *id,
-        timestamp: read_record_timestamp(bytes),
+        timestamp: Record::read_timestamp(bytes)?,
         location: Location::new(file_number, frame.offset, bytes.len() as u64, *origin).0,
     })
 }
 
 /// Sorts by ID, and the entries of one ID in log order.
 pub(crate) fn sort_entries(entries: &mut [IndexEntry]) {
-    entries.sort_unstable_by_key(|entry| (to_sort_key(&entry.id), entry.location));
+    entries.sort_unstable_by_key(|entry| (entry.id.to_u128(), entry.location));
 }
 
 impl Catalog {
@@ -178,13 +178,8 @@ impl Catalog {
     pub fn index_staged_records(&mut self) {
         let mut entries = std::mem::take(&mut self.staged_entries);
         sort_entries(&mut entries);
-        self.index_records(&entries);
-    }
-
-    /// Inserts durable records, which must be in the order of [`sort_entries`].
-    pub fn index_records(&mut self, entries: &[IndexEntry]) {
         self.applied_id_count += entries.len() as u64;
-        let mut replaced = self.index.insert_batch(entries).into_iter().peekable();
+        let mut replaced = self.index.insert_batch(&entries).into_iter().peekable();
         for same_id in entries.chunk_by(|left, right| left.id == right.id) {
             let replaced_entry = replaced.next_if(|entry| entry.id == same_id[0].id);
             let mut previous = replaced_entry.as_ref().map(Location::from_entry);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lumen_core::IdPrefix;
 
 use super::IndexEntry;
-use super::node::{MAX_LEAF_ENTRIES, to_sort_key};
+use super::node::MAX_LEAF_ENTRIES;
 
 /// A leaf is reallocated once per this many inserts, which costs about 2.5 B per record.
 const CAPACITY_STEP: usize = 8;
@@ -49,11 +49,11 @@ impl Leaf {
 
     /// Gives the result of a binary search for `id`, by a linear search outward from `index`.
     fn search_from(&self, mut index: usize, id: &IdPrefix) -> Result<usize, usize> {
-        let (entries, key) = (&**self, to_sort_key(id));
-        while index > 0 && to_sort_key(&entries[index - 1].id) >= key {
+        let (entries, key) = (&**self, id.to_u128());
+        while index > 0 && entries[index - 1].id.to_u128() >= key {
             index -= 1;
         }
-        while index < entries.len() && to_sort_key(&entries[index].id) < key {
+        while index < entries.len() && entries[index].id.to_u128() < key {
             index += 1;
         }
         match entries.get(index) {
@@ -112,7 +112,7 @@ impl<'a> EstimatedPosition<'a> {
     /// Interpolates the index of `id` between the `bounds` of the leaf's IDs.
     pub fn new(leaf: &'a Leaf, bounds: Range<&IdPrefix>, id: &IdPrefix) -> Self {
         let get_distance =
-            |id| (to_sort_key(id).saturating_sub(to_sort_key(bounds.start)) >> 64) as u64;
+            |id: &IdPrefix| (id.to_u128().saturating_sub(bounds.start.to_u128()) >> 64) as u64;
         let mean_gap = (get_distance(bounds.end) / leaf.length as u64).max(1);
         let index = (get_distance(id) / mean_gap).min(leaf.length as u64) as usize;
         Self { leaf, index }

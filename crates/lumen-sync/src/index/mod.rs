@@ -15,7 +15,7 @@ use self::accumulator::{Accumulator, Fingerprints};
 use self::leaf::EstimatedPosition;
 pub(crate) use self::leaf::Leaf;
 pub(crate) use self::node::MAX_LEAF_ENTRIES;
-use self::node::{Content, Insertion, Node, to_sort_key};
+use self::node::{Content, Insertion, Node};
 use self::query::{LeafPart, Subtree};
 use crate::lthash::LtHash;
 
@@ -50,7 +50,7 @@ impl RegionIndex {
             return Vec::new();
         }
         let mut sorted: Vec<_> = entries.iter().rev().copied().collect();
-        sorted.sort_by_key(|entry| to_sort_key(&entry.id));
+        sorted.sort_by_key(|entry| entry.id.to_u128());
         sorted.dedup_by_key(|entry| entry.id);
         let mut insertion = Insertion::default();
         let nodes = match self.root.take() {
@@ -64,14 +64,14 @@ impl RegionIndex {
         };
         self.root = Node::build_root(nodes);
         let mut replaced = insertion.replaced_entries;
-        replaced.sort_unstable_by_key(|entry| to_sort_key(&entry.id));
+        replaced.sort_unstable_by_key(|entry| entry.id.to_u128());
         replaced
     }
 
     /// Removes entries and returns those that were present, in ID order.
     pub fn remove_batch(&mut self, ids: &[IdPrefix]) -> Vec<IndexEntry> {
         let mut sorted = ids.to_vec();
-        sorted.sort_unstable_by_key(to_sort_key);
+        sorted.sort_unstable_by_key(|id| id.to_u128());
         let (mut removed, mut removed_fingerprints) = (Vec::new(), Fingerprints::EMPTY);
         let root = self.root.take();
         self.root = root
@@ -81,7 +81,7 @@ impl RegionIndex {
         {
             self.root = Some(only_child.clone());
         }
-        removed.sort_unstable_by_key(|entry| to_sort_key(&entry.id));
+        removed.sort_unstable_by_key(|entry| entry.id.to_u128());
         removed
     }
 

@@ -15,11 +15,6 @@ pub(super) const MAX_BRANCH_CHILDREN: usize = 32;
 /// A branch reallocates its children once per this many splits.
 const CHILD_CAPACITY_STEP: usize = 8;
 
-/// An integer with the same order as `id`.
-pub(super) fn to_sort_key(id: &IdPrefix) -> u128 {
-    u128::from_be_bytes(id.0)
-}
-
 /// A non-empty subtree. All its leaves have the same depth.
 #[derive(Clone)]
 pub(super) struct Node {
@@ -249,8 +244,8 @@ impl Branch {
 
     /// The index of the child whose key range contains `id`.
     pub fn find_child(&self, id: &IdPrefix) -> usize {
-        let key = to_sort_key(id);
-        self.children[1..].partition_point(|child| to_sort_key(&child.first_id) <= key)
+        let key = id.to_u128();
+        self.children[1..].partition_point(|child| child.first_id.to_u128() <= key)
     }
 
     /// Removes the suffix of the sorted `items` that belongs to one child, and returns it with
@@ -264,9 +259,9 @@ impl Branch {
         let first_key = if index == 0 {
             0
         } else {
-            to_sort_key(&self.children[index].first_id)
+            self.children[index].first_id.to_u128()
         };
-        let start = items.partition_point(|item| to_sort_key(get_id(item)) < first_key);
+        let start = items.partition_point(|item| get_id(item).to_u128() < first_key);
         Some((index, items.split_off(start..)?))
     }
 
@@ -311,8 +306,8 @@ impl Insertion {
     ) -> impl Iterator<Item = Node> + use<'_> {
         self.merged_entries.clear();
         for entry in inserted {
-            let key = to_sort_key(&entry.id);
-            let lower_count = existing.partition_point(|other| to_sort_key(&other.id) < key);
+            let key = entry.id.to_u128();
+            let lower_count = existing.partition_point(|other| other.id.to_u128() < key);
             self.merged_entries
                 .extend_from_slice(&existing[..lower_count]);
             self.merged_entries.push(*entry);

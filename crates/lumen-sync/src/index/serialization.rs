@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lumen_core::{IdPrefix, Timestamp};
 
 use super::accumulator::Fingerprints;
-use super::node::{Branch, Content, MAX_BRANCH_CHILDREN, MAX_LEAF_ENTRIES, Node, to_sort_key};
+use super::node::{Branch, Content, MAX_BRANCH_CHILDREN, MAX_LEAF_ENTRIES, Node};
 use super::{IndexEntry, RegionIndex};
 use crate::lthash::LtHash;
 
@@ -106,7 +106,7 @@ fn read_node(reader: &mut dyn Read, height: u8, last_key: &mut Option<u128>) -> 
     for entry_bytes in &buffer.as_chunks::<ENTRY_BYTES>().0[..length] {
         let bytes = &mut &entry_bytes[..];
         let id = IdPrefix(read_array(bytes)?);
-        let key = to_sort_key(&id);
+        let key = id.to_u128();
         if last_key.replace(key) >= Some(key) {
             return Err(create_error(format!("ID {id} is out of order")));
         }

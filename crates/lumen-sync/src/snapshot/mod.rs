@@ -20,7 +20,7 @@ const TAG_BUFFER_LENGTH: usize = 1024;
 
 /// The first 8 bytes of `id`, by which a recent arrival is excluded.
 pub(crate) fn to_short_id(id: &IdPrefix) -> u64 {
-    (u128::from_be_bytes(id.0) >> 64) as u64
+    (id.to_u128() >> 64) as u64
 }
 
 pub(crate) struct Snapshot {

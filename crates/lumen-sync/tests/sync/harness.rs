@@ -61,7 +61,7 @@ pub fn create_input(parts: &[&[IndexEntry]]) -> RoundInput {
         index,
         range: AddressRange::FULL,
         admission_limit: Timestamp::MAX,
-        recent_arrivals: RecentArrivals::default(),
+        recent_arrivals: Vec::new(),
     }
 }
 

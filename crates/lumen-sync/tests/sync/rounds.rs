@@ -44,12 +44,12 @@ fn records_in_flight_do_not_prevent_agreement() {
         create_input(&[&entries[20..]]),
     ];
     // Each side also proposes records that the other side received long ago.
-    inputs[0].recent_arrivals.proposed = entries[..20]
+    inputs[0].recent_arrivals = entries[..20]
         .iter()
         .chain(&entries[50..70])
         .map(|entry| entry.id)
         .collect();
-    inputs[1].recent_arrivals.proposed = entries[20..60].iter().map(|entry| entry.id).collect();
+    inputs[1].recent_arrivals = entries[20..60].iter().map(|entry| entry.id).collect();
     let outcome = run_round(&inputs, create_options(0), false);
     assert!(outcome.rounds[0].is_agreed());
     assert!(outcome.count_bytes() < 100 + 70 * 8);
@@ -76,10 +76,10 @@ fn exclusion_leaves_out_exactly_the_proposed_records() {
                 .index
                 .iter_range(AddressRange::FULL)
                 .map(|entry| entry.id);
-            input.recent_arrivals.proposed = ids.filter(|_| rng.random()).take(100).collect();
+            input.recent_arrivals = ids.filter(|_| rng.random()).take(100).collect();
             expected
                 .iter_mut()
-                .for_each(|ids| ids.retain(|id| !input.recent_arrivals.proposed.contains(id)));
+                .for_each(|ids| ids.retain(|id| !input.recent_arrivals.contains(id)));
         }
         let outcome = run_round(&inputs, create_options(seed), false);
         assert!(
@@ -94,7 +94,7 @@ fn agreement_costs_one_round_trip_and_bounded_bytes_at_any_write_rate() {
     let entries = generate_entries(&mut create_rng(0), 20_000, AddressRange::FULL, 3);
     let mut input = create_input(&[&entries]);
     for (arrival_count, max_bytes) in [(0, 100), (250, 2100), (251, 100), (10_000, 100)] {
-        input.recent_arrivals.proposed = entries[..arrival_count]
+        input.recent_arrivals = entries[..arrival_count]
             .iter()
             .map(|entry| entry.id)
             .collect();
