@@ -236,7 +236,8 @@ fn late_peer_that_does_not_catch_up_is_unjudged_for_a_minute_and_then_fails() {
 #[test]
 fn peer_that_never_joined_fails_a_run_with_a_short_convergence_phase() {
     let mut network = IdealNetwork::with_convergence_seconds(10);
-    network.restart_peer(7, 130, Slice::default());
+    network.start_peer(PEER_COUNT, Timestamp(0), Slice::default());
+    network.inventories.push(Inventory::default());
     assert_eq!(network.find_violated_properties(), [Property::Convergence]);
 }
 
