@@ -105,7 +105,8 @@ pub(super) async fn run_step(node: &Node, mut request: ScanRequest) -> Scan {
         scan_own_store(node, comparison, &scan.records),
     )
     .await;
-    scan.is_inconclusive |= !has_enough_answers;
+    // After a failed look-up, no other holder was asked.
+    scan.is_inconclusive |= !has_enough_answers || last_address.is_none();
     remote_scans
         .into_iter()
         .chain(local_scan)
