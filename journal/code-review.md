@@ -82,3 +82,41 @@ A later pass over the warnings and limits in the manual found three more.
 | `lumen run --join TICKET` | Every user of the machine could read the network secret in the process list. | b13b76e: the process replaces itself, with the ticket in a variable. It is visible only during start-up. |
 | After `lumen leave`, the directory can be deleted | An author without replicas left at once, even with the last copies of its saved records. | 960ea37: it waits until 4 other machines hold its slice. |
 | Each new stream first receives one window at full speed | Windows and streams both grew with the download limit. Real processes were 1.52 s of allowance ahead at 1.2 MB/s, and 0.64 s at 500 kB/s. | 525b96b: smaller windows, 0.55 and 0.52 s (one run each). |
+
+## Second review
+
+Another model read the code that was added after f8203e3, with `lumen-core` (without its SIMD code), `lumen-sync`, `lumen-store` and
+most of `lumen-peer`. It found no way to lose a saved record, no panic on outside input and no unused dependency.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| With 12 peers split in half, a listing on one side lacked all 20 records that the other had saved 11 minutes earlier, and named no uncovered range. An export would exit with 0, and the ring-wide check of an import would miss published rows. | Reads gained the rule that any holder's suspicion of a partition forbids `not_found`. Listings had their own conditions, without it. | b0f3e70: every scan response carries the suspicion and any announcement. As for reads, a mass failure now makes exports incomplete for up to an hour. |
+| After a failed look-up, a complete own store made a step of a listing exact (by reading; no test) | No holder was asked, so none was silent | The range is uncovered |
+| A probe of unequal sets ran the first step of discovery on both sides, and discarded it | Only the stream's frame knew that the round was a probe | 3a56347: the round ends with the digests |
+
+Both sides of one probe, in one process, in the test profile (3 runs each):
+
+| Records of the initiator and the responder | Before | After |
+|---|---|---|
+| 0 and 1,000,000 | 27 to 46 ms, and a list of 32 MB | At most 0.1 ms |
+| 500,000 and 1,000,000 | 149 to 150 ms, and a response of 4,302 B | At most 0.1 ms, and 4 B |
+| 1,000,000 and 999,999 | 8 ms, and 79 B | At most 0.1 ms, and 4 B |
+
+The store's parallel indexing was the main suspect, because the simulator has one thread. Reading found no race. A new test with
+threads that append, delete, compact and write snapshots passed 150 of 150 runs.
+
+The reader also missed a fault in code that it had read: a cross-check counted as finished when it reached its limit of 4 listings
+of holders. Seed 5000163 found that.
+
+cd9c3d0 removed a second definition of an ID's sort key and of the timestamp's offset, a wrapper type and an impossible error. The
+histories of 4 seeds were identical before and after.
+
+These were judged by reading, and not changed:
+
+- **A cross-check round with a far emptier holder** lists and hashes every record that the holder lacks, only to leave them out of
+  the digest. Such rounds are canceled if at most 2 holders are in that state.
+- **`fallocate` on macOS.** rustix requests the whole new length beyond the end of the file, so growing the reserve can need about
+  twice its size in free space.
+
+The library assumptions above still hold for ed25519-zebra 5.0.1 and zstd 0.14.6. The batch equation is now the project's own. Like
+ed25519-zebra's single verification, it requires a canonical `s`, accepts any encoding of a point and multiplies by the cofactor.
