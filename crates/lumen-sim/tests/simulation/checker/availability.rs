@@ -1,0 +1,71 @@
+//! Late writes, pending writes and unavailable records.
+
+use lumen_core::Timestamp;
+use lumen_sim::checker::{Observation, Property, ReadOutcome, WriteOutcome, check_history};
+
+use super::history::{History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id};
+
+#[test]
+fn unavailable_record_fails_after_convergence() {
+    History::new()
+        .add_read(LOAD_END_SECONDS, ReadOutcome::Unavailable)
+        .assert_violations(&[Property::Availability]);
+}
+
+#[test]
+fn write_is_savable_only_if_its_author_can_join() {
+    // Peers 10 and 11 have no slice. Peer 10 has a ticket of 11, and 11 has one of 0.
+    let count_late_writes = |author_index, offline_index| {
+        let mut history = History::new();
+        for (index, contact_index) in [(10, 11), (11, 0), (1, 0)] {
+            let (peer_id, contact_ids) = (get_peer_id(index), vec![get_peer_id(contact_index)]);
+            let machine = index.to_string();
+            history = history
+                .add_event(
+                    0,
+                    Observation::TicketUsed {
+                        peer_id,
+                        contact_ids,
+                    },
+                )
+                .add_event(0, Observation::PeerOnline { peer_id, machine });
+        }
+        let write = Observation::Write {
+            peer_id: get_peer_id(author_index),
+            started_at: Timestamp(SAVE_SECONDS * 1_000_000),
+            record: create_record(1).bytes().to_vec(),
+            outcome: WriteOutcome::Pending,
+        };
+        let peer_id = get_peer_id(offline_index);
+        let history = history
+            .add_event(1, Observation::PeerOffline { peer_id })
+            .add_event(SAVE_SECONDS + 30, write);
+        check_history(&history.events).late_write_count
+    };
+    assert_eq!(count_late_writes(10, 9), 1);
+    assert_eq!(count_late_writes(10, 11), 0);
+    assert_eq!(count_late_writes(10, 0), 0);
+    // A peer that has joined does not depend on its ticket.
+    assert_eq!(count_late_writes(1, 0), 1);
+}
+
+#[test]
+fn write_that_stays_pending_after_a_partition_fails() {
+    let record = create_record(1);
+    let history = History::new()
+        .add_partition(900, 1)
+        .add_write(record.bytes(), WriteOutcome::Pending);
+    history.assert_violations(&[Property::Availability]);
+    let outcome = WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into());
+    history
+        .add_event(
+            LOAD_END_SECONDS + 1,
+            Observation::WriteQueried {
+                peer_id: get_peer_id(0),
+                id: record.id(),
+                outcome,
+            },
+        )
+        .add_inventory(20, 0, &[&record, &create_record(SAVE_SECONDS)])
+        .assert_violations(&[]);
+}

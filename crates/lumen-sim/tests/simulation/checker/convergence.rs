@@ -1,0 +1,95 @@
+//! P2, the coverage of the ring and the completeness of catch-ups.
+
+use lumen_core::{AddressRange, ChunkState, Timestamp};
+use lumen_sim::checker::{Observation, Property};
+
+use super::history::{History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id};
+
+#[test]
+fn missing_record_fails_until_a_restart_renews_the_deadline() {
+    let history = History::new().add_inventory(600, 5, &[]);
+    history.assert_violations(&[Property::Convergence]);
+    let peer_id = get_peer_id(5);
+    let history = history
+        .add_event(LOAD_END_SECONDS + 50, Observation::PeerOffline { peer_id })
+        .add_event(
+            LOAD_END_SECONDS + 60,
+            Observation::PeerOnline {
+                peer_id,
+                machine: "5".into(),
+            },
+        );
+    history.assert_violations(&[]);
+    history
+        .add_inventory(661, 5, &[])
+        .assert_violations(&[Property::Convergence]);
+}
+
+#[test]
+fn one_address_with_three_holders_fails() {
+    let shrink_slices = |peer_count| {
+        let range = AddressRange::new(77, 1).complement();
+        (0..peer_count).fold(History::new(), |history, index| {
+            history.add_slice(2000, index, range, ChunkState::Complete)
+        })
+    };
+    shrink_slices(6).assert_violations(&[]);
+    shrink_slices(7).assert_violations(&[Property::Coverage]);
+}
+
+#[test]
+fn peer_that_is_syncing_or_without_a_slice_at_the_deadline_fails() {
+    for range in [AddressRange::FULL, AddressRange::EMPTY] {
+        History::new()
+            .add_slice(2000, 5, range, ChunkState::Syncing)
+            .add_inventory(600, 5, &[&create_record(SAVE_SECONDS)])
+            .assert_violations(&[Property::Convergence]);
+    }
+}
+
+#[test]
+fn catch_up_without_an_earlier_record_fails_if_its_replicas_were_online() {
+    let create_history = |start_seconds: i64| {
+        let observation = Observation::CaughtUp {
+            peer_id: get_peer_id(9),
+            started_at: Timestamp(start_seconds * 1_000_000),
+            range: AddressRange::FULL,
+            neighbor_ids: Vec::new(),
+            stored_ids: [].into(),
+        };
+        History::new()
+            .add_slice(SAVE_SECONDS + 1, 2, AddressRange::FULL, ChunkState::Syncing)
+            .add_event(SAVE_SECONDS + 10, observation)
+    };
+    create_history(SAVE_SECONDS - 1).assert_violations(&[]);
+    let history = create_history(SAVE_SECONDS + 1);
+    history.assert_violations(&[Property::CatchUp]);
+    let peer_id = get_peer_id(2);
+    history
+        .add_event(SAVE_SECONDS + 5, Observation::PeerOffline { peer_id })
+        .assert_violations(&[]);
+}
+
+#[test]
+fn truncated_run_fails_a_peer_that_is_stalled_for_its_last_minute() {
+    for range in [AddressRange::FULL, AddressRange::EMPTY] {
+        let create_history = |stall_seconds: i64| {
+            History::new()
+                .add_slice(
+                    LOAD_END_SECONDS + 100 - stall_seconds,
+                    5,
+                    range,
+                    ChunkState::Syncing,
+                )
+                .add_inventory(100, 5, &[&create_record(SAVE_SECONDS)])
+        };
+        let truncate_run = |history: History| history.add_event(0, Observation::RunTruncated);
+        for history in [create_history(61), truncate_run(create_history(59))] {
+            history.assert_violations(&[]);
+            assert_eq!(history.count_peers(Property::Convergence), [9, 0, 1]);
+        }
+        let history = truncate_run(create_history(61));
+        history.assert_violations(&[Property::Convergence]);
+        assert_eq!(history.count_peers(Property::Convergence), [10, 0, 0]);
+    }
+}

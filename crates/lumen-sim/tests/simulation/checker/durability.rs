@@ -1,0 +1,65 @@
+//! P1: the copies of a saved record.
+
+use lumen_sim::checker::{Observation, Property};
+
+use super::history::{History, PEER_COUNT, SAVE_SECONDS, get_peer_id};
+
+#[test]
+fn replica_on_the_machine_of_the_author_or_of_another_replica_fails() {
+    for machine in ["0", "2"] {
+        History::new()
+            .add_event(
+                0,
+                Observation::PeerOnline {
+                    peer_id: get_peer_id(1),
+                    machine: machine.into(),
+                },
+            )
+            .assert_violations(&[Property::Durability]);
+    }
+}
+
+#[test]
+fn three_fsynced_copies_fail_unless_the_fourth_disk_was_lost() {
+    let (id, durable_peer_ids) = (
+        History::new().record.id(),
+        Vec::from([0, 1, 2].map(get_peer_id)),
+    );
+    let inspections = [
+        Observation::SaveInspected {
+            id,
+            durable_peer_ids: durable_peer_ids.clone(),
+        },
+        Observation::DeletionInspected {
+            peer_id: get_peer_id(5),
+            id,
+            durable_peer_ids,
+        },
+    ];
+    for inspection in inspections {
+        let history = History::new().add_event(SAVE_SECONDS, inspection);
+        history.assert_violations(&[Property::Durability]);
+        history
+            .add_event(
+                SAVE_SECONDS,
+                Observation::DiskLost {
+                    peer_id: get_peer_id(3),
+                },
+            )
+            .assert_violations(&[]);
+    }
+}
+
+#[test]
+fn record_lost_with_two_disks_fails() {
+    let mut history = History::new();
+    for index in 0..PEER_COUNT {
+        history = history.add_inventory(20, index, &[]).add_event(
+            2000,
+            Observation::DiskLost {
+                peer_id: get_peer_id(index % 2),
+            },
+        );
+    }
+    history.assert_violations(&[Property::Durability]);
+}

@@ -1,0 +1,169 @@
+//! Builds the histories of these tests.
+
+use lumen_core::{AddressRange, ChunkState, PeerId, SecretKey, Slice, Timestamp, VerifiedRecord};
+use lumen_sim::checker::{
+    Event, Inventory, Observation, Property, ReadOutcome, WriteOutcome, check_history,
+};
+
+pub const PEER_COUNT: u8 = 10;
+pub const SAVE_SECONDS: i64 = 1000;
+pub const LOAD_END_SECONDS: i64 = 3000;
+
+pub fn get_peer_id(index: u8) -> PeerId {
+    PeerId([index; 32])
+}
+
+pub fn create_record(seconds: i64) -> VerifiedRecord {
+    VerifiedRecord::sign(
+        &SecretKey::from_bytes([1; 32]),
+        Timestamp(seconds * 1_000_000),
+        b"payload",
+    )
+    .unwrap()
+}
+
+/// Ten complete peers on their own machines. Peer 0 saved `record` at peers 1 to 3, and all have it.
+pub struct History {
+    pub events: Vec<Event>,
+    pub record: VerifiedRecord,
+}
+
+impl History {
+    pub fn new() -> Self {
+        let record = create_record(SAVE_SECONDS);
+        let mut history = Self {
+            events: Vec::new(),
+            record: record.clone(),
+        }
+        .add_write(
+            record.bytes(),
+            WriteOutcome::Saved([1, 2, 3].map(get_peer_id).into()),
+        )
+        .add_event(
+            LOAD_END_SECONDS,
+            Observation::Round {
+                peer_id: get_peer_id(0),
+                record_count: 0,
+                byte_count: 300,
+            },
+        )
+        .add_event(LOAD_END_SECONDS, Observation::LoadEnded);
+        for index in 0..PEER_COUNT {
+            history = history
+                .add_event(
+                    0,
+                    Observation::PeerOnline {
+                        peer_id: get_peer_id(index),
+                        machine: index.to_string(),
+                    },
+                )
+                .add_slice(0, index, AddressRange::FULL, ChunkState::Complete)
+                .add_inventory(10, index, &[&record]);
+        }
+        history
+    }
+
+    pub fn add_event(mut self, seconds: i64, observation: Observation) -> Self {
+        self.events.push(Event {
+            time: Timestamp(seconds * 1_000_000),
+            observation,
+        });
+        self
+    }
+
+    pub fn add_slice(
+        self,
+        seconds: i64,
+        index: u8,
+        range: AddressRange,
+        state: ChunkState,
+    ) -> Self {
+        self.add_event(
+            seconds,
+            Observation::SliceChanged {
+                peer_id: get_peer_id(index),
+                slice: Slice::with_state(range, state),
+            },
+        )
+    }
+
+    pub fn add_write(self, record: &[u8], outcome: WriteOutcome) -> Self {
+        let (peer_id, started_at) = (get_peer_id(0), Timestamp(SAVE_SECONDS * 1_000_000));
+        self.add_event(
+            SAVE_SECONDS,
+            Observation::Write {
+                peer_id,
+                started_at,
+                record: record.into(),
+                outcome,
+            },
+        )
+    }
+
+    pub fn add_read(self, age_seconds: i64, outcome: ReadOutcome) -> Self {
+        let (seconds, id) = (SAVE_SECONDS + age_seconds, self.record.id());
+        self.add_event(
+            seconds,
+            Observation::Read {
+                peer_id: get_peer_id(9),
+                started_at: Timestamp(seconds * 1_000_000),
+                id,
+                outcome,
+            },
+        )
+    }
+
+    pub fn add_partition(self, seconds: i64, machine_count: u8) -> Self {
+        self.add_event(
+            seconds,
+            Observation::Partitioned {
+                machines: (0..machine_count).map(|index| index.to_string()).collect(),
+            },
+        )
+    }
+
+    /// The peers in `indexes` form one ring, and the others a second.
+    pub fn add_rings(self, seconds: i64, indexes: &[u8]) -> Self {
+        let (first, second) = (0..PEER_COUNT)
+            .map(get_peer_id)
+            .partition(|peer_id| indexes.contains(&peer_id.0[0]));
+        let rings = vec![first, second];
+        self.add_event(seconds, Observation::RingsChanged { rings })
+    }
+
+    pub fn add_inventory(
+        self,
+        seconds_after_load: i64,
+        index: u8,
+        records: &[&VerifiedRecord],
+    ) -> Self {
+        let inventory = Inventory {
+            valid_ids: records.iter().map(|record| record.id()).collect(),
+            ..Inventory::default()
+        };
+        self.add_event(
+            LOAD_END_SECONDS + seconds_after_load,
+            Observation::DiskInspected {
+                peer_id: get_peer_id(index),
+                inventory,
+            },
+        )
+    }
+
+    /// Returns the numbers of judged, partly judged and unjudged peers.
+    pub fn count_peers(&self, property: Property) -> [usize; 3] {
+        let counts = check_history(&self.events).judged_peers.count_peers()[&property];
+        [counts.judged, counts.partly_judged, counts.unjudged]
+    }
+
+    #[track_caller]
+    pub fn assert_violations(&self, expected: &[Property]) {
+        let violations = check_history(&self.events).violations;
+        let mut properties: Vec<_> = violations
+            .iter()
+            .map(|violation| violation.property)
+            .collect();
+        properties.dedup();
+        assert_eq!(properties, expected, "{violations:#?}");
+    }
+}
