@@ -10,7 +10,8 @@ use lumen_core::{ChunkState, RecordId};
 use lumen_peer::reads::ReadError;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::{
-    Direction, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, run_simulation,
+    Direction, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, WRITE_TIMEOUT,
+    run_simulation,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -19,7 +20,6 @@ use tokio::time::{Instant, sleep};
 const ROW_SECONDS: u64 = 10;
 /// The target for the p99 of reads. Slower reads are counted.
 const SLOW_READ_SECONDS: f64 = 1.5;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Fault {

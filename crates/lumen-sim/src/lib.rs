@@ -20,6 +20,7 @@ pub mod checker;
 mod clock;
 pub mod disk;
 mod executor;
+mod listing;
 mod mock_peer;
 mod network;
 mod peer;
@@ -31,6 +32,7 @@ mod simulation;
 
 pub use clock::{START_TIME, SimulatedClock};
 pub use disk::{CrashKind, SimulatedDisk};
+pub use listing::{UNFILTERED_QUERY, list_all_pages};
 pub use mock_peer::MockPeer;
 pub use network::{
     Direction, IDLE_TIMEOUT, LinkProfile, MachineIndex, MessageCounts, PacketFaults,

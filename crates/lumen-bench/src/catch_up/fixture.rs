@@ -118,14 +118,14 @@ impl Fixture {
     /// Fills the stopped returning peer's store up to the sources' record count with new records,
     /// which have the timestamps of the missing ones. Returns their IDs and total size.
     pub fn add_exclusive_records(&self, case: Case) -> anyhow::Result<(Vec<RecordId>, u64)> {
-        let saved_count = self.writer.ledger.lock().saved_ids.len() as u64;
+        let saved_count = self.writer.write_history.lock().saved_ids.len() as u64;
         let records = self
             .corpus
             .generate_variants(self.corpus.get_first_missing_index(case)..saved_count)?;
         let store = open_store(&self.peers[self.returning_index].spec.data_directory)?;
         store.append_records(&records, Origin::Replica)?;
         let ids: Vec<_> = records.iter().map(|record| record.id()).collect();
-        self.writer.ledger.lock().submitted_ids.extend(&ids);
+        self.writer.write_history.lock().submitted_ids.extend(&ids);
         Ok((
             ids,
             records

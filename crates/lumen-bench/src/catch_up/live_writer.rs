@@ -22,7 +22,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 512;
 
 /// What the benchmark itself knows to have been written.
 #[derive(Default)]
-pub struct Ledger {
+pub struct WriteHistory {
     pub submitted_ids: HashSet<RecordId>,
     /// In the order of their acknowledgements.
     pub saved_ids: Vec<RecordId>,
@@ -32,24 +32,24 @@ pub struct Ledger {
     latencies_ms: Vec<f64>,
 }
 
-/// Writes through one peer and keeps the ledger.
+/// Writes through one peer and records its writes.
 #[derive(Clone)]
 pub struct Writer {
     client: Client,
-    pub ledger: Arc<Mutex<Ledger>>,
+    pub write_history: Arc<Mutex<WriteHistory>>,
 }
 
 impl Writer {
     pub fn new(client: Client) -> Self {
         Self {
             client,
-            ledger: Arc::default(),
+            write_history: Arc::default(),
         }
     }
 
     pub async fn save_records(&self, records: Vec<VerifiedRecord>) -> anyhow::Result<()> {
         let ids = records.iter().map(|record| record.id());
-        self.ledger.lock().submitted_ids.extend(ids);
+        self.write_history.lock().submitted_ids.extend(ids);
         let encoded: Vec<_> = records
             .iter()
             .map(|record| record.bytes().clone())
@@ -72,12 +72,12 @@ impl Writer {
         {
             bail!("a write was not saved: {result:?}");
         }
-        let mut ledger = self.ledger.lock();
-        ledger
+        let mut write_history = self.write_history.lock();
+        write_history
             .saved_ids
             .extend(records.iter().map(|record| record.id()));
-        ledger.saved_bytes += encoded.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
-        ledger
+        write_history.saved_bytes += encoded.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+        write_history
             .latencies_ms
             .push(started_at.elapsed().as_secs_f64() * 1e3);
         Ok(())
@@ -85,7 +85,7 @@ impl Writer {
 
     /// Returns and clears the latencies of the requests that finished since the previous call.
     pub fn take_latencies_ms(&self) -> Vec<f64> {
-        std::mem::take(&mut self.ledger.lock().latencies_ms)
+        std::mem::take(&mut self.write_history.lock().latencies_ms)
     }
 
     /// Writes new records at `records_per_second` until the future is dropped.
@@ -107,7 +107,7 @@ impl Writer {
             let writer = self.clone();
             requests.spawn(async move {
                 if let Err(error) = writer.save_records(records).await {
-                    writer.ledger.lock().error.get_or_insert(error);
+                    writer.write_history.lock().error.get_or_insert(error);
                 }
             });
         }

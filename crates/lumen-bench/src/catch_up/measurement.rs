@@ -87,8 +87,11 @@ pub async fn measure_catch_up(
     set_link_disturbance(fixture, disturbance, true)?;
     fixture.writer.take_latencies_ms();
     let (saved_count, saved_bytes) = {
-        let ledger = fixture.writer.ledger.lock();
-        (ledger.saved_ids.len() as u64, ledger.saved_bytes)
+        let write_history = fixture.writer.write_history.lock();
+        (
+            write_history.saved_ids.len() as u64,
+            write_history.saved_bytes,
+        )
     };
     let missing_record_count = saved_count - fixture.corpus.get_first_missing_index(case);
     let initial_link_bytes = read_link_bytes(fixture);
@@ -198,10 +201,10 @@ async fn wait_for_replication(
     byte_count: u64,
 ) -> anyhow::Result<()> {
     let saved_count = {
-        let mut ledger = fixture.writer.ledger.lock();
-        ledger.saved_ids.extend(ids);
-        ledger.saved_bytes += byte_count;
-        ledger.saved_ids.len()
+        let mut write_history = fixture.writer.write_history.lock();
+        write_history.saved_ids.extend(ids);
+        write_history.saved_bytes += byte_count;
+        write_history.saved_ids.len()
     };
     for index in (0..fixture.returning_index).filter(|&index| index != fixture.offline_index) {
         let started_at = Instant::now();
@@ -235,16 +238,16 @@ async fn count_missing_records(
     let peer = &fixture.peers[peer_index];
     peer.wait_until_complete(TIMEOUT).await?;
     let local_ids: HashSet<_> = peer.client().list_local_ids().await?.into_iter().collect();
-    let mut ledger = fixture.writer.ledger.lock();
-    let missing_count = ledger.saved_ids[..saved_count]
+    let mut write_history = fixture.writer.write_history.lock();
+    let missing_count = write_history.saved_ids[..saved_count]
         .iter()
         .filter(|id| !local_ids.contains(id))
         .count();
     ensure!(
-        local_ids.is_subset(&ledger.submitted_ids),
+        local_ids.is_subset(&write_history.submitted_ids),
         "the peer holds a record that was never written"
     );
-    ledger.error.take().map_or(Ok(missing_count), Err)
+    write_history.error.take().map_or(Ok(missing_count), Err)
 }
 
 /// The online source after the offline one, never source 0, which takes the writes.

@@ -14,6 +14,7 @@ use lumen_sim::checker::{
 };
 use rayon::prelude::*;
 
+use super::requests::get_start_time;
 use super::run::{PeerHistory, Run};
 use crate::history::{Entry, PeerIdPrefix, ReadResponse, WriteResponse, truncate_peer_id};
 use crate::plan::RecordGenerator;
@@ -156,7 +157,7 @@ impl Shard<'_> {
                 } else {
                     Observation::Write {
                         peer_id,
-                        started_at: self.run.plan.get_submission_time(record_index),
+                        started_at: get_start_time(self.run, time, entry),
                         record: self.generator.generate_record(record_index).into(),
                         outcome,
                     }
@@ -165,13 +166,13 @@ impl Shard<'_> {
             Entry::Read {
                 peer_id,
                 record_index,
-                latency_us,
                 ref response,
+                ..
             } => {
                 self.named_peers.insert(peer_id);
                 Observation::Read {
                     peer_id,
-                    started_at: Timestamp(time.0 - i64::from(latency_us)),
+                    started_at: get_start_time(self.run, time, entry),
                     id: get_record_id(self.run, self.generator, record_index),
                     outcome: match response {
                         ReadResponse::Exact => {

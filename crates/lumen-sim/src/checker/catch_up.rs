@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use lumen_core::{AddressRange, PeerId, RecordId};
+use lumen_core::{PeerId, RecordId};
 
 use super::admission::get_admission_bounds;
-use super::timeline::{Interval, PeerTimeline, Timeline};
+use super::timeline::{Interval, PeerTimeline, Timeline, iter_items_in_range};
 use super::{Observation, Property, Report};
 
 /// The time in which the start of a peer, or a change of its slice or address, reaches its neighbors.
@@ -13,13 +13,6 @@ const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(5);
 
 pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
     let saved_records = Vec::from_iter(timeline.get_saved_records());
-    let list_records = |range: AddressRange| {
-        let start = u64::from(range.start());
-        let [first, last] = [start, start + range.length()].map(|address| {
-            saved_records.partition_point(|(id, ..)| u64::from(id.address()) < address)
-        });
-        &saved_records[first..last]
-    };
     for event in &timeline.events {
         let Observation::CaughtUp {
             peer_id,
@@ -33,10 +26,13 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
         };
         let peer = timeline.get_peer(peer_id);
         let interval = Interval::new(*started_at, event.time);
-        let missing_ids: Vec<_> = (range.split_at_zero().flat_map(list_records))
-            .filter(|(id, _, save)| save.time < *started_at && !stored_ids.contains(&id.prefix()))
-            .map(|(id, ..)| *id)
-            .collect();
+        let missing_ids: Vec<_> =
+            iter_items_in_range(&saved_records, *range, |(id, ..)| id.address())
+                .filter(|(id, _, save)| {
+                    save.time < *started_at && !stored_ids.contains(&id.prefix())
+                })
+                .map(|(id, ..)| *id)
+                .collect();
         let is_partitioned = timeline.is_partitioned_during(interval);
         if !is_partitioned {
             report.catch_up_count += 1;

@@ -7,7 +7,7 @@ use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
 use super::timeline::{
     Interval, PeerTimeline, RING_MERGE_TIME, RecordTimeline, Save, Timeline,
-    count_distinct_machines,
+    count_distinct_machines, iter_items_in_range,
 };
 use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
 
@@ -139,15 +139,9 @@ fn find_missing_records(
                 .all(|state| state.is_some())
             && !inventory.valid_ids.contains(id)
     };
-    let find_index =
-        |address: u64| records.partition_point(|(id, _)| u64::from(id.address()) < address);
     let first_slice = peer.slices.get_values(interval).take(1);
     first_slice
-        .flat_map(|slice| slice.range().split_at_zero())
-        .flat_map(|range| {
-            let start = u64::from(range.start());
-            &records[find_index(start)..find_index(start + range.length())]
-        })
+        .flat_map(|slice| iter_items_in_range(records, slice.range(), |(id, _)| id.address()))
         .filter(is_missing)
         .map(|(id, _)| *id)
         .collect()

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{
-    Address, ChunkState, PeerId, RecordError, RecordId, Slice, Timestamp, VerifiedRecord,
+    Address, AddressRange, ChunkState, PeerId, RecordError, RecordId, Slice, Timestamp,
+    VerifiedRecord,
 };
 
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
@@ -135,6 +136,20 @@ pub(super) fn count_distinct_machines<'a>(
     peers: impl Iterator<Item = &'a PeerTimeline<'a>>,
 ) -> usize {
     BTreeSet::from_iter(peers.map(|peer| peer.machine)).len()
+}
+
+/// The `items` whose address is in `range`. They must be in address order.
+pub(super) fn iter_items_in_range<T>(
+    items: &[T],
+    range: AddressRange,
+    get_address: impl Fn(&T) -> Address,
+) -> impl Iterator<Item = &T> {
+    range.split_at_zero().flat_map(move |part| {
+        let start = u64::from(part.start());
+        let [start_index, end_index] = [start, start + part.length()]
+            .map(|address| items.partition_point(|item| u64::from(get_address(item)) < address));
+        &items[start_index..end_index]
+    })
 }
 
 pub(super) struct Partition<'a> {

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{Address, IdPrefix, RecordId, VerifiedRecord};
+use lumen_core::{RecordId, VerifiedRecord};
 use lumen_peer::reads::ListQuery;
-use lumen_sim::{LinkProfile, SimulatedPeer, Simulation};
+use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages};
 use lumen_store::{Origin, read_stored_records};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -82,19 +82,10 @@ pub async fn check_honest_peers(simulation: &Simulation, mut records: Vec<Verifi
 }
 
 async fn list_ids(peer: &SimulatedPeer) -> BTreeSet<RecordId> {
-    let (mut ids, mut next_cursor) = (BTreeSet::new(), Some(IdPrefix([0; 16])));
-    while let Some(cursor) = next_cursor {
-        let query = ListQuery {
-            since: None,
-            until: None,
-            author: None,
-            cursor,
-            last_address: Address::MAX,
-            max_record_count: 100,
-        };
-        let page = peer.peer().list_records(query).await.unwrap();
-        ids.extend(page.records.iter().map(|record| record.id()));
-        next_cursor = page.next_cursor;
-    }
-    ids
+    let query = ListQuery {
+        max_record_count: 100,
+        ..UNFILTERED_QUERY
+    };
+    let (ids, _) = list_all_pages(peer, query).await;
+    BTreeSet::from_iter(ids)
 }

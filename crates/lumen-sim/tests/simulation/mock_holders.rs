@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, Record, RecordId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Network, Service, Stream, decode_batch, encode_batch};
-use lumen_sim::{MockPeer, Simulation, run_simulation};
+use lumen_sim::{MockPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation};
 use tokio::time::sleep;
 
-use crate::reads::{UNFILTERED_QUERY, UNKNOWN_ID, get_sorted_ids, list_all_pages};
+use crate::reads::{UNKNOWN_ID, get_sorted_ids};
 use crate::writes::assert_writes_stay_pending;
 
 /// The encoding of `Targets::ReceiverOnly`.

@@ -2,39 +2,15 @@
 
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH, RecordId, VerifiedRecord};
+use lumen_core::{AddressRange, RING_LENGTH, RecordId, VerifiedRecord};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::{ListQuery, ReadError};
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, run_simulation};
+use lumen_sim::{
+    Direction, LinkProfile, SimulatedPeer, UNFILTERED_QUERY, list_all_pages, run_simulation,
+};
 use tokio::time::{Instant, sleep};
 
 pub const UNKNOWN_ID: RecordId = RecordId([0x77; 32]);
-pub const UNFILTERED_QUERY: ListQuery = ListQuery {
-    since: None,
-    until: None,
-    author: None,
-    cursor: IdPrefix([0; 16]),
-    last_address: Address::MAX,
-    max_record_count: 37,
-};
-
-/// Returns the IDs and the uncovered ranges of all pages.
-pub async fn list_all_pages(
-    peer: &SimulatedPeer,
-    mut query: ListQuery,
-) -> (Vec<RecordId>, Vec<AddressRange>) {
-    let (mut ids, mut uncovered_ranges) = (Vec::new(), Vec::new());
-    loop {
-        let page = peer.peer().list_records(query.clone()).await.unwrap();
-        assert!(page.records.len() <= query.max_record_count);
-        ids.extend(page.records.iter().map(|record| record.id()));
-        uncovered_ranges.extend(page.uncovered_ranges);
-        match page.next_cursor {
-            Some(cursor) => query.cursor = cursor,
-            None => return (ids, uncovered_ranges),
-        }
-    }
-}
 
 pub fn get_sorted_ids(records: &[VerifiedRecord]) -> Vec<RecordId> {
     let mut ids: Vec<_> = records.iter().map(|record| record.id()).collect();

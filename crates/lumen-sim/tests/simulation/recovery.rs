@@ -5,11 +5,12 @@ use std::time::Duration;
 use lumen_core::{AddressRange, ChunkState, RecordId};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::ReadError;
-use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{
+    Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
+};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
-use crate::reads::{UNFILTERED_QUERY, list_all_pages};
 
 const ABSENT_ID: RecordId = RecordId([7; 32]);
 

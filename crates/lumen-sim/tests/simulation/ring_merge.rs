@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use lumen_core::{ChunkState, IdPrefix, RING_LENGTH};
+use lumen_core::{ChunkState, RING_LENGTH};
 use lumen_peer::reads::{ListQuery, ReadError};
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{
+    Direction, LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages,
+    run_simulation,
+};
 use tokio::time::sleep;
 
 #[test]
@@ -100,6 +103,33 @@ fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
     });
 }
 
+/// Starts 50 peers and partitions the last `group_count` groups of 5 from all others for 2 minutes.
+async fn isolate_small_groups(simulation: &Simulation, group_count: usize) -> Vec<SimulatedPeer> {
+    simulation.set_replication(5);
+    let peers = create_network(simulation, 50).await;
+    for first in (0..group_count).map(|index| 45 - 5 * index) {
+        simulation
+            .network()
+            .partition_machines(first..first + 5, Direction::Both);
+    }
+    sleep(Duration::from_secs(120)).await;
+    peers
+}
+
+async fn heal_and_restart_on_slow_uplinks(simulation: &Simulation, group: &[SimulatedPeer]) {
+    let network = simulation.network();
+    group.iter().for_each(SimulatedPeer::kill);
+    network.heal_partitions();
+    for peer in group {
+        let profile = LinkProfile {
+            upload_bytes_per_second: Some(30_000),
+            ..LinkProfile::HOME
+        };
+        network.set_link_profile(peer.machine(), profile);
+        peer.start().await;
+    }
+}
+
 #[test]
 fn small_group_uploads_its_records_before_it_withdraws() {
     merge_small_groups(1);
@@ -112,14 +142,7 @@ fn small_groups_do_not_rely_on_each_other() {
 
 fn merge_small_groups(group_count: usize) {
     run_simulation(4, async |simulation| {
-        simulation.set_replication(5);
-        let peers = create_network(&simulation, 50).await;
-        for first in (0..group_count).map(|index| 45 - 5 * index) {
-            simulation
-                .network()
-                .partition_machines(first..first + 5, Direction::Both);
-        }
-        sleep(Duration::from_secs(120)).await;
+        let peers = isolate_small_groups(&simulation, group_count).await;
         let records = simulation.create_records(200, 100);
         peers[49].save_records(&records).await;
 
@@ -151,26 +174,13 @@ fn merge_small_groups(group_count: usize) {
 #[test]
 fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
     run_simulation(2, async |simulation| {
-        simulation.set_replication(5);
-        let peers = create_network(&simulation, 50).await;
+        let peers = isolate_small_groups(&simulation, 1).await;
         let (readers, group) = peers.split_at(45);
-        let network = simulation.network();
-        network.partition_machines(45..50, Direction::Both);
-        sleep(Duration::from_secs(120)).await;
         let mut records = simulation.create_records(620, 2000);
         let unsaved_records = records.split_off(600);
         group[0].save_records(&records).await;
         sleep(Duration::from_secs(620)).await;
-        group.iter().for_each(SimulatedPeer::kill);
-        network.heal_partitions();
-        for peer in group {
-            let profile = LinkProfile {
-                upload_bytes_per_second: Some(30_000),
-                ..LinkProfile::HOME
-            };
-            network.set_link_profile(peer.machine(), profile);
-            peer.start().await;
-        }
+        heal_and_restart_on_slow_uplinks(&simulation, group).await;
 
         sleep(Duration::from_secs(3)).await;
         let reads = records.iter().enumerate().map(async |(index, record)| {
@@ -180,27 +190,16 @@ fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
         });
         let listing = async {
             sleep(Duration::from_secs(5)).await;
+            let query = ListQuery {
+                max_record_count: 1000,
+                ..UNFILTERED_QUERY
+            };
+            let (listed_ids, uncovered_ranges) = list_all_pages(&readers[0], query).await;
             let mut omitted_records = records.clone();
-            let mut next_cursor = Some(IdPrefix([0; 16]));
-            while let Some(cursor) = next_cursor {
-                let query = ListQuery {
-                    since: None,
-                    until: None,
-                    author: None,
-                    cursor,
-                    last_address: u32::MAX,
-                    max_record_count: 1000,
-                };
-                let page = readers[0].peer().list_records(query).await.unwrap();
-                omitted_records.retain(|record| {
-                    page.records.iter().all(|listed| listed.id() != record.id())
-                        && !page
-                            .uncovered_ranges
-                            .iter()
-                            .any(|range| range.contains(record.address()))
-                });
-                next_cursor = page.next_cursor;
-            }
+            omitted_records.retain(|record| {
+                !listed_ids.contains(&record.id())
+                    && !(uncovered_ranges.iter()).any(|range| range.contains(record.address()))
+            });
             assert_eq!(omitted_records.len(), 0);
         };
         join(join_all(reads), listing).await;
@@ -229,25 +228,13 @@ fn records_pending_handoff_after_a_restart_are_never_reported_absent() {
 #[test]
 fn announcements_end_soon_after_their_cancellations_are_lost() {
     run_simulation(2, async |simulation| {
-        simulation.set_replication(5);
-        let peers = create_network(&simulation, 50).await;
+        let peers = isolate_small_groups(&simulation, 1).await;
         let (readers, group) = peers.split_at(45);
         let network = simulation.network();
-        network.partition_machines(45..50, Direction::Both);
-        sleep(Duration::from_secs(120)).await;
         let mut records = simulation.create_records(620, 2000);
         let unsaved_records = records.split_off(600);
         group[0].save_records(&records).await;
-        group.iter().for_each(SimulatedPeer::kill);
-        network.heal_partitions();
-        for peer in group {
-            let profile = LinkProfile {
-                upload_bytes_per_second: Some(30_000),
-                ..LinkProfile::HOME
-            };
-            network.set_link_profile(peer.machine(), profile);
-            peer.start().await;
-        }
+        heal_and_restart_on_slow_uplinks(&simulation, group).await;
         let count_unavailable_reads = async || {
             let reader = readers[0].peer();
             let reads = unsaved_records
