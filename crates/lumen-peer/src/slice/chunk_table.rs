@@ -65,6 +65,11 @@ impl ChunkTable {
         self.grown_at > Some(version)
     }
 
+    /// Whether an address of `range` joined the slice or returned to `syncing` after `version`.
+    pub fn has_reset_since(&self, range: AddressRange, version: SliceVersion) -> bool {
+        (self.statuses.iter_range(range)).any(|(_, status)| status.reset_at > version)
+    }
+
     /// Returns `range` to `syncing`.
     pub fn reset_range(&mut self, range: AddressRange) {
         let version = self.advance_version();

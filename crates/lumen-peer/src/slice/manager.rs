@@ -242,6 +242,11 @@ impl SliceManager {
         self.lock_state().chunks.get_version()
     }
 
+    /// Whether an address of `range` joined the slice or returned to `syncing` after `version`.
+    pub fn has_reset_since(&self, range: AddressRange, version: SliceVersion) -> bool {
+        self.lock_state().chunks.has_reset_since(range, version)
+    }
+
     /// The chunks covered without interruption since `version`, each with its lowest state since.
     pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
         let state = self.lock_state();

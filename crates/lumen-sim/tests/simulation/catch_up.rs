@@ -360,3 +360,39 @@ fn cross_check_does_not_rediscover_uploaded_records() {
         });
     }
 }
+
+#[test]
+fn range_that_rejoins_the_slice_during_a_pass_gets_the_records_saved_before() {
+    for seed in 17..22 {
+        run_simulation(seed, async |simulation| {
+            (simulation.network()).set_default_link_profile(LinkProfile::HOME);
+            let sources = simulation
+                .add_configured_peers(SOURCE_COUNT, |config| config.is_push_enabled = false)
+                .await;
+            append_records(&sources, &simulation.create_records(200, 100));
+            let joining = simulation.create_peer(simulation.allocate_machine());
+            // This limit allows 2 rounds at a time, so most rounds start after the slice is regained.
+            joining.configure(|config| config.limits.download_bytes_per_second = Some(250_000));
+            let peer = joining.start().await;
+            let has_records = || peer.get_status().record_count > 0;
+            (simulation.wait_until("the pass runs", Duration::from_secs(10), has_records)).await;
+            let records = simulation.create_records(10, 100);
+            sources[0].save_records(&records).await;
+            // A departure that times out withdraws the slice and takes it again.
+            peer.leave_network(Duration::ZERO).await;
+            assert!(joining.count_missing_records(&records) > 0);
+
+            let mut slices = peer.watch_slice();
+            let deadline = Instant::now() + Duration::from_secs(30);
+            while timeout_at(deadline, slices.changed()).await.is_ok() {
+                let slice = slices.borrow_and_update().clone();
+                for record in &records {
+                    let is_complete =
+                        slice.get_state_at(record.address()) == Some(ChunkState::Complete);
+                    assert!(!is_complete || joining.has_record(record.id()));
+                }
+            }
+            assert_eq!(peer.get_status().state, ChunkState::Complete);
+        });
+    }
+}

@@ -14,12 +14,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use lumen_core::AddressRange;
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use self::sources::Sources;
 use crate::node::Node;
-use crate::ranges::{get_incomplete_ranges, merge_ranges, subtract_ranges};
+use crate::ranges::{get_incomplete_ranges, merge_ranges};
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -50,18 +51,19 @@ pub(super) async fn run_catch_up_loop(node: Arc<Node>) {
 /// Completes the ranges that have a usable source now. Returns whether any round succeeded.
 async fn run_pass(node: &Arc<Node>, sources: &mut Sources) -> Result<bool, StoreError> {
     let started_at = Instant::now();
-    let initial_ranges = get_incomplete_ranges(&node.slice.get_slice());
+    let version = node.slice.get_version();
     let units = transfer::transfer_ranges(node, sources).await?;
     if units.is_empty() {
         return Ok(false);
     }
     let transfer_duration = started_at.elapsed();
     let ranges = merge_ranges(units.iter().map(|unit| unit.range));
-    // A range that was added during the pass also needs the records saved after `started_at`.
-    let arrival_cutoff = if subtract_ranges(ranges.clone(), initial_ranges).is_empty() {
-        started_at
-    } else {
+    // A range that was added or reset during the pass also needs the records saved after `started_at`.
+    let has_reset = |range: &AddressRange| node.slice.has_reset_since(*range, version);
+    let arrival_cutoff = if ranges.iter().any(has_reset) {
         Instant::now()
+    } else {
+        started_at
     };
     cross_check::cross_check_ranges(node, sources, &units, arrival_cutoff).await?;
     // After a shutdown every dial fails locally, so the cross-check has counted online holders as offline.
