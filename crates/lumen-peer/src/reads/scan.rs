@@ -60,7 +60,7 @@ pub(super) async fn scan_local_records(node: &Node, mut request: ScanRequest) ->
             &node.slice.get_slice(),
             first_address,
         )?);
-        for range in node.slice.get_ranges_without_history(AddressRange::FULL) {
+        for (range, _) in node.slice.get_ranges_without_history(AddressRange::FULL) {
             if range.contains(first_address) {
                 return None;
             } else if range.start() > first_address {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, Chunk, IdPrefix};
+use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every [`Request`].
@@ -73,8 +73,9 @@ pub type Response = Result<Acceptance, Refusal>;
 pub struct Acceptance {
     /// The responder's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
-    /// The parts of the range in which the responder lacked the history before its snapshot.
-    pub ranges_without_history: Vec<AddressRange>,
+    /// The parts of the range in which the responder lacked the history before its snapshot, each
+    /// with the network time at which a holder of the history was last seen.
+    pub ranges_without_history: Vec<(AddressRange, Timestamp)>,
     /// The reply to [`Request::message`]; empty in a handoff.
     pub message: Bytes,
 }

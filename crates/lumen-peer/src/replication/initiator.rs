@@ -21,7 +21,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 
 /// The chunks, the ranges without history and the time bound of a [`RoundOutcome`].
-type RemoteState = (Vec<Chunk>, Vec<AddressRange>, Timestamp);
+type RemoteState = (Vec<Chunk>, Vec<(AddressRange, Timestamp)>, Timestamp);
 
 /// The parameters of a round that this peer starts.
 pub(super) struct Initiator<'a> {

@@ -92,7 +92,7 @@ pub(crate) struct RoundOutcome {
     /// it withdrew meanwhile is absent.
     pub remote_chunks: Vec<Chunk>,
     /// The remote peer's `SliceManager::get_ranges_without_history`.
-    pub remote_ranges_without_history: Vec<AddressRange>,
+    pub remote_ranges_without_history: Vec<(AddressRange, Timestamp)>,
     /// Records with later timestamps were not compared.
     pub time_bound: Timestamp,
 }

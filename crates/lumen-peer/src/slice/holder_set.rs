@@ -15,6 +15,11 @@ use crate::ranges::iter_complete_ranges;
 /// How long a departed holder stays in the set, so that a network that shuts down peer by peer
 /// does not end with a set of one.
 const DEPARTED_HOLDER_RETENTION: Duration = Duration::from_secs(120);
+/// An unchanged holder set is recorded again after this time, so that it dates the store.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(300);
+/// How far the holder set of a complete peer can lag another peer's evidence of it: by
+/// [`REFRESH_INTERVAL`], [`DEPARTED_HOLDER_RETENTION`] and 8 minutes between two network times.
+const MAX_RECORDING_LAG: Duration = Duration::from_secs(900);
 
 /// For each address at which this store has been complete, the latest holder set.
 pub(super) type HolderHistory = RingMap<Arc<HolderSet>>;
@@ -34,6 +39,17 @@ pub(super) struct HolderSet {
 }
 
 impl HolderSet {
+    /// Whether the store with this set was no longer complete at the network time `held_at`.
+    pub fn is_outdated(&self, held_at: Timestamp) -> bool {
+        held_at.saturating_duration_since(self.recorded_at) > MAX_RECORDING_LAG
+    }
+
+    /// Whether `other` has the same holders and a time within [`REFRESH_INTERVAL`].
+    pub fn is_equivalent_to(&self, other: &Self) -> bool {
+        let difference = Duration::from_micros(self.recorded_at.0.abs_diff(other.recorded_at.0));
+        difference < REFRESH_INTERVAL && self.holders == other.holders
+    }
+
     pub fn iter_holders_at(&self, address: Address) -> impl Iterator<Item = &Holder> {
         self.holders
             .iter()

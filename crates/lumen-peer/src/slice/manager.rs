@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId, RING_LENGTH, Slice};
+use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp};
 use lumen_store::{StateFiles, Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use super::announcements::Announcements;
 use super::chunk_table::{ChunkTable, SliceVersion};
 use super::holder_set::{HolderHistory, HolderSet, RecentHolders};
 use super::merge_progress::{MergeLevel, MergeProgress};
+use super::observations::{HolderObservations, ObservationTimes};
 use super::ring_map::RingMap;
 use super::sizing::{Sizer, round_outward};
 use crate::Environment;
@@ -74,8 +75,10 @@ pub(super) struct SliceState {
     pub running_deletion_count: usize,
     pub has_possible_loss: bool,
     /// The addresses that became complete without any store that has their history, directly or by
-    /// a catch-up from such a holder. They get no holder set, so they confirm no absence.
-    ranges_without_history: RingMap<()>,
+    /// a catch-up from such a holder. They get no holder set, so they confirm no absence. Each has
+    /// the time at which a holder of the history was last seen.
+    ranges_without_history: ObservationTimes,
+    pub observations: HolderObservations,
     /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
     pub surplus_range: AddressRange,
     pub merge_progress: MergeProgress,
@@ -92,11 +95,26 @@ pub(super) struct SliceState {
 }
 
 impl SliceState {
-    /// Records that `range` becomes complete although no reconciled store has its history.
-    pub fn record_missing_history(&mut self, range: AddressRange) {
+    /// What this store knows about earlier holders.
+    pub fn clone_history(&self) -> (HolderHistory, ObservationTimes) {
+        (
+            self.persisted.history.clone(),
+            self.observations.times.clone(),
+        )
+    }
+
+    /// Records that `range` becomes complete although no reconciled store has its history, whose
+    /// last known holder was online at `held_at`. An own history that is outdated is discarded.
+    pub fn record_missing_history(&mut self, range: AddressRange, held_at: Timestamp) {
+        for (part, holder_set) in self.persisted.history.clone().iter_range(range) {
+            if holder_set.is_outdated(held_at) {
+                self.persisted.history.remove(part);
+            }
+        }
         for gap in self.persisted.history.iter_gaps(range) {
             for part in gap.intersect(self.range) {
-                self.ranges_without_history.insert(part, ());
+                self.ranges_without_history.insert(part, held_at);
+                self.observations.times.insert(part, held_at);
                 // After a restart, the search for a holder of the history is not repeated in full.
                 self.persisted.partial_seconds.insert(part, u32::MAX);
             }
@@ -105,7 +123,7 @@ impl SliceState {
 
     /// Records that `range` was reconciled with a store that has its history.
     pub fn record_found_history(&mut self, range: AddressRange) {
-        for (part, ()) in self.ranges_without_history.iter_range(range) {
+        for (part, _) in self.ranges_without_history.iter_range(range) {
             self.persisted.partial_seconds.remove(part);
         }
         self.ranges_without_history.remove(range);
@@ -120,11 +138,13 @@ impl SliceState {
 }
 
 /// The addresses at which the remote peer of a round lacked the history.
-fn collect_ranges_without_history(outcome: &RoundOutcome) -> RingMap<()> {
+fn collect_ranges_without_history(outcome: &RoundOutcome) -> ObservationTimes {
     let mut ranges = RingMap::default();
     match &outcome.remote_ranges_without_history {
-        list if list.len() > MAX_CHUNK_COUNT => ranges.insert(AddressRange::FULL, ()),
-        list => list.iter().for_each(|&range| ranges.insert(range, ())),
+        list if list.len() > MAX_CHUNK_COUNT => ranges.insert(AddressRange::FULL, Timestamp::MIN),
+        list => list
+            .iter()
+            .for_each(|&(range, held_at)| ranges.insert(range, held_at)),
     }
     ranges
 }
@@ -176,6 +196,7 @@ impl SliceManager {
             running_deletion_count: 0,
             has_possible_loss: false,
             ranges_without_history: RingMap::default(),
+            observations: HolderObservations::load(environment).await,
             surplus_range: AddressRange::EMPTY,
             merge_progress: MergeProgress::default(),
             undelivered_ranges: RingMap::default(),
@@ -253,12 +274,15 @@ impl SliceManager {
         state.chunks.get_chunks_since(state.range, version)
     }
 
-    /// The parts of `range` that became complete without their history. Read this before taking an
-    /// index snapshot.
-    pub fn get_ranges_without_history(&self, range: AddressRange) -> Vec<AddressRange> {
+    /// The parts of `range` that became complete without their history, each with the time at which
+    /// a holder of it was last seen. Read this before taking an index snapshot.
+    pub fn get_ranges_without_history(
+        &self,
+        range: AddressRange,
+    ) -> Vec<(AddressRange, Timestamp)> {
         let state = self.state.lock();
         let parts = state.ranges_without_history.iter_range(range);
-        parts.map(|(part, ())| part).collect()
+        parts.map(|(part, held_at)| (part, *held_at)).collect()
     }
 
     /// Records a cross-checked round of catch-up, which completes the addresses, of any alignment,
@@ -268,8 +292,8 @@ impl SliceManager {
         if let Some(time) = self.record_round(version, peer_id, &RoundKind::Full, outcome) {
             let ranges_without_history = collect_ranges_without_history(outcome);
             for range in iter_complete_ranges(&outcome.remote_chunks) {
-                for (part, ()) in ranges_without_history.iter_range(range) {
-                    self.lock_state().record_missing_history(part);
+                for (part, held_at) in ranges_without_history.iter_range(range) {
+                    self.lock_state().record_missing_history(part, *held_at);
                 }
             }
             let chunks = outcome.remote_chunks.iter().copied();
@@ -399,6 +423,9 @@ impl SliceManager {
         state.merge_progress.apply_neighborhood(&neighborhood);
         let is_reconnecting = !neighborhood.is_known
             || (state.epoch, state.merge_count) != (neighborhood.epoch, neighborhood.merge_count);
+        if is_reconnecting {
+            state.observations.postpone_update();
+        }
         if is_reconnecting && !self.store.get_index().is_empty() {
             state.reconnected_at = Some(Instant::now());
         }
@@ -483,25 +510,30 @@ impl SliceManager {
             .send_if_modified(|published| std::mem::replace(published, slice) != *published)
     }
 
-    /// Records the present holder set for the complete chunks, if it changed.
+    /// Records the present holder set for the complete chunks, if it changed or is due for a
+    /// refresh, and updates the observations.
     pub(super) fn record_holder_set(&self, state: &mut SliceState) {
         let own_record = self.membership.get_own_record();
         let slice = self.slice.borrow().clone();
-        let holders = state.recent_holders.update_holders(
-            &own_record,
-            &slice,
-            &self.membership.get_neighborhood(),
-        );
+        let neighborhood = self.membership.get_neighborhood();
+        let recorded_at = self.membership.get_network_time();
+        if (state.observations).update_times(
+            &neighborhood,
+            recorded_at,
+            &state.ranges_without_history,
+        ) {
+            self.persistence_request.notify_one();
+        }
         let holder_set = Arc::new(HolderSet {
-            recorded_at: self.membership.get_network_time(),
-            holders,
+            recorded_at,
+            holders: (state.recent_holders).update_holders(&own_record, &slice, &neighborhood),
         });
         for range in state.list_ranges_with_history(&slice) {
             let current = state
                 .persisted
                 .history
                 .iter_range(range)
-                .filter(|(_, recorded)| recorded.holders == holder_set.holders);
+                .filter(|(_, recorded)| recorded.is_equivalent_to(&holder_set));
             if current.map(|(part, _)| part.length()).sum::<u64>() < range.length() {
                 state.persisted.history.insert(range, holder_set.clone());
                 self.persistence_request.notify_one();

@@ -8,6 +8,7 @@ mod holder_set;
 mod manager;
 mod merge_progress;
 mod merge_rounds;
+mod observations;
 mod protocol;
 mod recovery;
 mod resizing;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::AddressRange;
+use lumen_core::{AddressRange, Timestamp};
 use lumen_net::{NetError, Service, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::announcer::has_undelivered_replicas;
 use super::holder_set::{HolderHistory, HolderSet};
+use super::observations::{MAX_OBSERVED_RANGE_COUNT, ObservationTimes};
 use super::resizing::estimate_density;
 use crate::membership::PeerRecord;
 use crate::node::Node;
@@ -36,7 +37,11 @@ enum Request {
     HandoffState(AddressRange),
 }
 
-type HistoryResponse = Vec<(AddressRange, Arc<HolderSet>)>;
+#[derive(Serialize, Deserialize)]
+struct HistoryResponse {
+    holder_sets: Vec<(AddressRange, Arc<HolderSet>)>,
+    observation_times: Vec<(AddressRange, Timestamp)>,
+}
 
 pub(super) async fn request_density(node: &Node, peer: &PeerRecord) -> Result<f64, NetError> {
     let density: f64 = node
@@ -61,7 +66,7 @@ pub(super) async fn request_history(
     node: &Node,
     peer: &PeerRecord,
     mut ranges: &[AddressRange],
-) -> Result<HolderHistory, NetError> {
+) -> Result<(HolderHistory, ObservationTimes), NetError> {
     if ranges.len() > MAX_HISTORY_RANGE_COUNT {
         ranges = &[AddressRange::FULL];
     }
@@ -76,20 +81,21 @@ pub(super) async fn request_history(
         )
         .await?;
     if response
+        .holder_sets
         .iter()
         .map(|(_, set)| set.holders.len().max(1))
         .sum::<usize>()
         > MAX_HISTORY_HOLDER_COUNT
+        || response.observation_times.len() > MAX_OBSERVED_RANGE_COUNT
     {
         return Err(NetError::Protocol(format!(
-            "the history has over {MAX_HISTORY_HOLDER_COUNT} holders"
+            "the history has over {MAX_HISTORY_HOLDER_COUNT} holders or {MAX_OBSERVED_RANGE_COUNT} observations"
         )));
     }
-    let mut history = HolderHistory::default();
-    response
-        .into_iter()
-        .for_each(|(range, holder_set)| history.insert(range, holder_set));
-    Ok(history)
+    Ok((
+        response.holder_sets.into_iter().collect(),
+        response.observation_times.into_iter().collect(),
+    ))
 }
 
 pub(super) async fn announce_pending_range(
@@ -144,16 +150,20 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
             stream.sender.send_message(&is_pending).await
         }
         Request::History(ranges) => {
-            let history = node.slice.lock_state().persisted.history.clone();
+            let (history, times) = node.slice.lock_state().clone_history();
             stream
                 .sender
-                .send_message(&select_history(&history, &ranges))
+                .send_message(&select_history(&history, &times, &ranges))
                 .await
         }
     }
 }
 
-fn select_history(history: &HolderHistory, ranges: &[AddressRange]) -> HistoryResponse {
+fn select_history(
+    history: &HolderHistory,
+    times: &ObservationTimes,
+    ranges: &[AddressRange],
+) -> HistoryResponse {
     let is_requested = |part: AddressRange| ranges.iter().any(|range| range.overlaps(part));
     let select_holders = |(range, set): (AddressRange, &Arc<HolderSet>)| {
         let holders = (set.holders.iter())
@@ -164,8 +174,15 @@ fn select_history(history: &HolderHistory, ranges: &[AddressRange]) -> HistoryRe
         };
         (range, Arc::new(set))
     };
-    (history.iter_range(AddressRange::FULL))
-        .filter(|(range, _)| is_requested(*range))
-        .map(select_holders)
-        .collect()
+    HistoryResponse {
+        holder_sets: (history.iter_range(AddressRange::FULL))
+            .filter(|(range, _)| is_requested(*range))
+            .map(select_holders)
+            .collect(),
+        observation_times: (times.iter_range(AddressRange::FULL))
+            .filter(|(range, _)| is_requested(*range))
+            .map(|(range, time)| (range, *time))
+            .take(MAX_OBSERVED_RANGE_COUNT)
+            .collect(),
+    }
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId};
+use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::SliceVersion;
 use super::holder_set::HolderHistory;
+use super::observations::ObservationTimes;
 use super::protocol::request_history;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
@@ -68,6 +69,7 @@ impl Evidence {
 struct StoreReport {
     reconciled_ranges: Vec<AddressRange>,
     history: HolderHistory,
+    observation_times: ObservationTimes,
 }
 
 /// How much of the newest recorded holder set an attempt reconciled with.
@@ -169,10 +171,7 @@ async fn recover_ranges(
     evidence.reports.extend(collect_reports(attempts).await);
     let mut reports = evidence.reports.clone();
 
-    let own_report = StoreReport {
-        reconciled_ranges: ranges.to_vec(),
-        history: node.slice.lock_state().persisted.history.clone(),
-    };
+    let own_report = StoreReport::new(ranges.to_vec(), node.slice.lock_state().clone_history());
     reports.insert(node.identity.peer_key.peer_id(), own_report);
     add_former_holders(node, ranges, &mut reports).await;
 
@@ -232,10 +231,11 @@ async fn recover_ranges(
                 _ => ChunkState::Partial,
             };
             if new_state == ChunkState::Complete {
-                if (reports.values()).any(|report| report.is_intact_at(range.start())) {
+                let held_at = find_latest_holder_time(&reports, range.start());
+                if (reports.values()).any(|report| report.is_intact_at(range.start(), held_at)) {
                     state.record_found_history(range);
                 } else {
-                    state.record_missing_history(range);
+                    state.record_missing_history(range, held_at);
                 }
             }
             promotions.push(Chunk {
@@ -302,13 +302,7 @@ async fn add_former_holders(
         if recorded_ids.contains(&peer.peer_id()) && !reports.contains_key(&peer.peer_id()) {
             attempts.push(async move {
                 let history = request_history(node, peer, ranges).await.ok()?;
-                Some((
-                    peer.peer_id(),
-                    StoreReport {
-                        reconciled_ranges: Vec::new(),
-                        history,
-                    },
-                ))
+                Some((peer.peer_id(), StoreReport::new(Vec::new(), history)))
             });
         }
     }
@@ -337,24 +331,31 @@ async fn reconcile_with_holder(
     reconciled_ranges.first()?;
     // The history is requested last, so a store that was lost meanwhile does not count as intact.
     let history = request_history(node, peer, ranges).await.ok()?;
-    Some((
-        peer.peer_id(),
-        StoreReport {
-            reconciled_ranges,
-            history,
-        },
-    ))
+    Some((peer.peer_id(), StoreReport::new(reconciled_ranges, history)))
 }
 
 impl StoreReport {
+    fn new(
+        reconciled_ranges: Vec<AddressRange>,
+        (history, observation_times): (HolderHistory, ObservationTimes),
+    ) -> Self {
+        Self {
+            reconciled_ranges,
+            history,
+            observation_times,
+        }
+    }
+
     fn is_reconciled_at(&self, address: Address) -> bool {
         self.reconciled_ranges
             .iter()
             .any(|range| range.contains(address))
     }
 
-    fn is_intact_at(&self, address: Address) -> bool {
-        self.is_reconciled_at(address) && self.history.get(address).is_some()
+    /// Whether the store was reconciled at `address`, and was still complete there at `held_at`.
+    fn is_intact_at(&self, address: Address, held_at: Timestamp) -> bool {
+        self.is_reconciled_at(address)
+            && (self.history.get(address)).is_some_and(|set| !set.is_outdated(held_at))
     }
 
     /// Every range at whose ends the result of [`evaluate_quorum`] can change.
@@ -368,12 +369,25 @@ impl StoreReport {
                         .map(|holder| holder.complete_range)
                         .chain([range])
                 });
-        history_ranges.chain(self.reconciled_ranges.iter().copied())
+        let observed = self.observation_times.iter_range(AddressRange::FULL);
+        history_ranges
+            .chain(observed.map(|(range, _)| range))
+            .chain(self.reconciled_ranges.iter().copied())
     }
 }
 
-/// A member of the holder set that has lost its store or released the address is not counted. A
-/// release suggests newer holders, so it rules out [`Quorum::All`] and the search goes on.
+/// The latest network time at which any store knew a complete holder of `address`.
+fn find_latest_holder_time(reports: &BTreeMap<PeerId, StoreReport>, address: Address) -> Timestamp {
+    let get_time = |report: &StoreReport| {
+        let recorded_at = report.history.get(address).map(|set| set.recorded_at);
+        recorded_at.max(report.observation_times.get(address).copied())
+    };
+    (reports.values().filter_map(get_time).max()).unwrap_or(Timestamp::MIN)
+}
+
+/// A member of the holder set that has lost its store, has an outdated one or has released the
+/// address is not counted. A release suggests newer holders, so it rules out [`Quorum::All`] and the
+/// search goes on.
 fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) -> Quorum {
     let holder_sets = reports
         .values()
@@ -381,6 +395,7 @@ fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) ->
     let Some(newest_set) = holder_sets.max_by_key(|set| set.recorded_at) else {
         return Quorum::None;
     };
+    let held_at = find_latest_holder_time(reports, address);
     let (mut intact_count, mut missing_count, mut released_count) = (0, 0, 0);
     for holder in newest_set.iter_holders_at(address) {
         let Some(report) = reports.get(&holder.peer_id) else {
@@ -389,9 +404,9 @@ fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) ->
         };
         let is_reconciled = report.is_reconciled_at(address);
         match (report.history.get(address).is_some(), is_reconciled) {
-            (true, true) => intact_count += 1,
+            _ if report.is_intact_at(address, held_at) => intact_count += 1,
             (true, false) => missing_count += 1,
-            (false, true) => {}
+            (_, true) => {}
             (false, false) => released_count += 1,
         }
     }
@@ -404,8 +419,6 @@ fn evaluate_quorum(reports: &BTreeMap<PeerId, StoreReport>, address: Address) ->
 
 #[cfg(test)]
 mod tests {
-    use lumen_core::Timestamp;
-
     use super::*;
     use crate::slice::holder_set::{Holder, HolderSet};
 
@@ -429,10 +442,10 @@ mod tests {
             }
             (
                 PeerId([peer; 32]),
-                StoreReport {
-                    reconciled_ranges: vec![AddressRange::FULL],
-                    history,
-                },
+                StoreReport::new(
+                    vec![AddressRange::FULL],
+                    (history, ObservationTimes::default()),
+                ),
             )
         });
         evaluate_quorum(&reports.collect(), 0)

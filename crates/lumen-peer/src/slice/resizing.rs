@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::HANDOFF_MACHINE_COUNT;
 use super::manager::SliceState;
 use super::merge_progress::MergeLevel;
+use super::observations::persist_observations;
 use super::protocol::request_density;
 use super::sizing::{
     MIN_WRITABLE_MACHINE_COUNT, SizingInput, Successor, compute_chunk_length, compute_grace_period,
@@ -74,6 +75,7 @@ pub(super) async fn run_resizing_loop(node: Arc<Node>) {
 }
 
 pub(super) async fn run_persistence_loop(node: Arc<Node>) {
+    let mut stored_times = node.slice.lock_state().observations.times.clone();
     loop {
         let _ = timeout(
             MAX_PERSISTENCE_INTERVAL,
@@ -82,6 +84,13 @@ pub(super) async fn run_persistence_loop(node: Arc<Node>) {
         .await;
         if let Err(error) = node.slice.persist_state(&node.environment).await {
             tracing::warn!(%error, "the slice state was not stored");
+        }
+        let times = node.slice.lock_state().observations.times.clone();
+        if times != stored_times {
+            match persist_observations(&node.environment, times.clone()).await {
+                Ok(()) => stored_times = times,
+                Err(error) => tracing::warn!(%error, "the holder observations were not stored"),
+            }
         }
         sleep(MIN_PERSISTENCE_INTERVAL).await;
     }

@@ -15,6 +15,16 @@ impl<V: Clone + Eq> Default for RingMap<V> {
     }
 }
 
+impl<V: Clone + Eq> FromIterator<(AddressRange, V)> for RingMap<V> {
+    fn from_iter<I: IntoIterator<Item = (AddressRange, V)>>(entries: I) -> Self {
+        let mut map = Self::default();
+        for (range, value) in entries {
+            map.insert(range, value);
+        }
+        map
+    }
+}
+
 impl<V: Clone + Eq> RingMap<V> {
     pub fn get(&self, address: Address) -> Option<&V> {
         self.0.get(&address.into())

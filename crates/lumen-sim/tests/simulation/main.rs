@@ -9,6 +9,7 @@ mod lifecycle;
 mod load_test;
 mod membership;
 mod mock_holders;
+mod outdated_stores;
 mod overload;
 mod reads;
 mod recheck;
