@@ -20,9 +20,10 @@ use lumen_store::ScrubReport;
 use serde::de::DeserializeOwned;
 
 use crate::api::{
-    Coverage, ErrorDetail, ErrorResponse, Invite, LeaveResult, ListParameters, MAX_PAGE_RECORDS,
-    NEXT_CURSOR_HEADER, PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest,
-    UNCOVERED_RANGES_HEADER, WriteListParameters, WriteResult, WriteSession, decode_id_prefixes,
+    Coverage, ErrorDetail, ErrorResponse, IdSum, Invite, LeaveResult, ListParameters,
+    MAX_PAGE_RECORDS, NEXT_CURSOR_HEADER, PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage,
+    SyncRequest, UNCOVERED_RANGES_HEADER, WriteListParameters, WriteResult, WriteSession,
+    decode_id_prefixes,
 };
 use crate::data_directory;
 
@@ -223,6 +224,15 @@ impl Client {
         parse_page_headers(&response, ids).map_err(ClientError::from_invalid_response)
     }
 
+    /// The count and sum of all pages of [`Client::list_write_ids`].
+    pub async fn sum_write_ids(
+        &self,
+        parameters: &WriteListParameters,
+    ) -> Result<IdSum, ClientError> {
+        self.get_json(&append_query("/v1/write-ids/sum", parameters))
+            .await
+    }
+
     /// Like [`Client::list_writes`], but reads only the records with the ascending `ids`. Those from
     /// the page's `next_cursor` on need another call.
     pub async fn look_up_writes(
@@ -251,9 +261,8 @@ impl Client {
         path: &str,
         parameters: &impl serde::Serialize,
     ) -> Result<Response<Bytes>, ClientError> {
-        let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
         let request = self
-            .build_request(Method::GET, &format!("{path}?{query}"))
+            .build_request(Method::GET, &append_query(path, parameters))
             .header(header::ACCEPT, RECORD_STREAM_MEDIA_TYPE);
         require_success(self.send_request(request, Bytes::new()).await?)
     }
@@ -400,6 +409,11 @@ pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>
         }
     }
     send_request().await
+}
+
+fn append_query(path: &str, parameters: &impl serde::Serialize) -> String {
+    let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
+    format!("{path}?{query}")
 }
 
 /// Returns the error in `response`, or else `cause` as an invalid response.

@@ -164,7 +164,7 @@ impl RingWalk {
 
 /// The lowest ID with this address.
 pub(crate) fn get_first_id(address: Address) -> IdPrefix {
-    IdPrefix((u128::from(address) << 96).to_be_bytes())
+    IdPrefix::from_u128(u128::from(address) << 96)
 }
 
 fn get_cursor_after(address: Address) -> Option<IdPrefix> {

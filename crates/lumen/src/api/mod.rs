@@ -70,6 +70,7 @@ fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(writes::write_batch))
         .routes(routes!(own_records::list_writes))
         .routes(routes!(own_records::list_write_ids))
+        .routes(routes!(own_records::sum_write_ids))
         .routes(routes!(own_records::look_up_writes))
         .routes(routes!(own_records::start_write_session))
         .routes(routes!(local_ids::list_local_ids))

@@ -13,7 +13,7 @@ use super::error::ApiError;
 use super::extract::{Parameters, read_body};
 use super::reads::{encode_binary_page, encode_record_stream};
 use super::{
-    ErrorResponse, MAX_PAGE_RECORDS, SharedState, WriteListParameters, WriteSession,
+    ErrorResponse, IdSum, MAX_PAGE_RECORDS, SharedState, WriteListParameters, WriteSession,
     decode_id_prefixes,
 };
 
@@ -89,6 +89,27 @@ pub(super) async fn list_write_ids(
         )
     };
     state.executor.run_compute_job(job).await
+}
+
+/// Count and sum the ID prefixes of all pages of `GET /v1/write-ids`.
+#[utoipa::path(
+    get, path = "/v1/write-ids/sum", params(WriteListParameters),
+    responses(
+        (status = 200, description = "The count and sum", body = IdSum),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn sum_write_ids(
+    state: SharedState,
+    Parameters(parameters): Parameters<WriteListParameters>,
+) -> Json<IdSum> {
+    let store = state.peer.store().clone();
+    let job = move || {
+        let mut sum = IdSum::default();
+        sum.extend(iter_writes(&store, &store.get_index(), &parameters).map(|entry| entry.id));
+        sum
+    };
+    Json(state.executor.run_compute_job(job).await)
 }
 
 /// Read one page of the given records, omitting those that were not written through this peer.

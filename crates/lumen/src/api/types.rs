@@ -152,6 +152,34 @@ pub struct WriteListParameters {
     pub pending: bool,
 }
 
+/// The response of `GET /v1/write-ids/sum`. IDs are hashes, so different sets have different sums,
+/// unless their author has searched for a collision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct IdSum {
+    /// The number of IDs.
+    pub count: u64,
+    /// The sum of their 16-byte prefixes as big-endian numbers, modulo 2^128.
+    pub sum: IdPrefix,
+}
+
+impl Default for IdSum {
+    fn default() -> Self {
+        Self {
+            count: 0,
+            sum: IdPrefix::from_u128(0),
+        }
+    }
+}
+
+impl Extend<IdPrefix> for IdSum {
+    fn extend<I: IntoIterator<Item = IdPrefix>>(&mut self, ids: I) {
+        ids.into_iter().for_each(|id| {
+            self.count += 1;
+            self.sum = IdPrefix::from_u128(self.sum.to_u128().wrapping_add(id.to_u128()));
+        });
+    }
+}
+
 /// Splits the body of `GET /v1/write-ids` or `POST /v1/write-lookup`.
 pub(crate) fn decode_id_prefixes(body: &[u8]) -> Result<Vec<IdPrefix>, String> {
     match body.as_chunks() {

@@ -1,6 +1,5 @@
 //! Selects the own records that can equal or resemble a row of a file, without reading the others.
 
-use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 
@@ -17,7 +16,7 @@ use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGT
 use super::row_outline::{KeyFunction, RowOutline};
 use super::spelling::Notation;
 use super::{MIN_ROWS_PER_JOB, ValidatedFile};
-use crate::api::WriteListParameters;
+use crate::api::{IdSum, WriteListParameters};
 use crate::client::{Client, retry_while_overloaded};
 use crate::ring_walk::{Listing, RingWalk, get_first_id};
 
@@ -30,7 +29,26 @@ pub(super) struct Candidates {
     /// The number of the author's other rows.
     pub excluded_count: usize,
     /// What [`RowDigester::digest_records`] would learn about the columns from all rows.
-    notations: HashSet<(u64, Notation)>,
+    notations: foldhash::HashSet<(u64, Notation)>,
+}
+
+impl Candidates {
+    fn add_block(&mut self, block: &Block, filter: &RowFilter) {
+        for (group, columns) in block.iter_row_groups() {
+            let function = KeyFunction::new(&columns, &filter.columns, &filter.mixed_columns);
+            if function.is_comparable {
+                let is_shared = |(column, _): &(u64, Notation)| filter.columns.contains(column);
+                self.notations.extend(columns.into_iter().filter(is_shared));
+            }
+            for (id, cell_hashes) in group.iter_entries() {
+                if filter.keys.contains(&function.compute_key(cell_hashes)) {
+                    self.ids.push(id);
+                } else {
+                    self.excluded_count += 1;
+                }
+            }
+        }
+    }
 }
 
 /// Describes the file.
@@ -110,56 +128,39 @@ async fn scan_ring(
     Ok(candidates)
 }
 
-/// Judges exactly the records that the peer lists, and first reads those that `cache` lacks.
+/// Judges exactly the peer's own records in `partition`, whatever `cache` contains.
 async fn scan_partition(
     client: Client,
     cache: OutlineCache,
     filter: Arc<RowFilter>,
     partition: u64,
 ) -> anyhow::Result<Candidates> {
-    let mut scan = PartitionScan {
-        filter: &filter,
-        remaining_ids: list_partition_ids(&client, partition).await?,
-        unused_entry_count: 0,
-        candidates: Candidates::default(),
-    };
-    let record_count = scan.remaining_ids.len();
-    let mut result =
-        block_in_place(|| cache.read_blocks(partition, |block| scan.add_block(&block)));
-    if scan.unused_entry_count > record_count {
-        result = cache.remove_partition(partition);
-    }
-    if let Err(error) = result {
-        tracing::debug!(%error, "cannot repair the import cache");
-    }
-
-    let mut uncached_ids = Vec::from_iter(scan.remaining_ids.iter().copied());
-    uncached_ids.sort_unstable();
-    let mut walk = RingWalk::new(
-        &client,
-        Listing::Writes {
-            ids: Some(uncached_ids.into()),
-            pending: false,
-        },
-    );
-    while let Some(page) = walk.read_page().await? {
-        for block in block_in_place(|| cache.add_records(page.records.par_iter())) {
-            scan.add_block(&block);
-        }
-    }
-    scan.candidates.ids.sort_unstable();
-    Ok(scan.candidates)
-}
-
-async fn list_partition_ids(
-    client: &Client,
-    partition: u64,
-) -> anyhow::Result<foldhash::HashSet<IdPrefix>> {
-    let mut parameters = WriteListParameters {
+    let parameters = WriteListParameters {
         cursor: Some(get_first_id((partition * PARTITION_LENGTH) as Address)),
         last_address: Some(((partition + 1) * PARTITION_LENGTH - 1) as Address),
         pending: false,
     };
+    let expected_sum = retry_while_overloaded(|| client.sum_write_ids(&parameters)).await?;
+    let (mut candidates, mut cached_sum) = (Candidates::default(), IdSum::default());
+    block_in_place(|| {
+        cache.read_blocks(partition, |block| {
+            cached_sum.extend(block.iter_ids());
+            candidates.add_block(block, &filter);
+            true
+        })
+    });
+    if cached_sum != expected_sum {
+        let ids = list_ids(&client, parameters).await?;
+        candidates = repair_and_scan_partition(&client, &cache, &filter, partition, ids).await?;
+    }
+    candidates.ids.sort_unstable();
+    Ok(candidates)
+}
+
+async fn list_ids(
+    client: &Client,
+    mut parameters: WriteListParameters,
+) -> anyhow::Result<foldhash::HashSet<IdPrefix>> {
     let mut ids = foldhash::HashSet::default();
     while parameters.cursor.is_some() {
         let page = retry_while_overloaded(|| client.list_write_ids(&parameters)).await?;
@@ -169,42 +170,39 @@ async fn list_partition_ids(
     Ok(ids)
 }
 
-struct PartitionScan<'a> {
-    filter: &'a RowFilter,
-    /// The own records that are not judged yet.
-    remaining_ids: foldhash::HashSet<IdPrefix>,
-    /// Repeated entries, and those of records that an interrupted import signed but never stored.
-    unused_entry_count: usize,
-    candidates: Candidates,
-}
-
-impl PartitionScan<'_> {
-    fn add_block(&mut self, block: &Block) {
-        let filter = self.filter;
-        for (group, columns) in block.iter_groups() {
-            let entries = group.iter_entries().filter(|(id, _)| {
-                let is_used = self.remaining_ids.remove(id);
-                self.unused_entry_count += usize::from(!is_used);
-                is_used
-            });
-            let Some(columns) = columns else {
-                entries.for_each(drop);
-                continue;
-            };
-            let function = KeyFunction::new(&columns, &filter.columns, &filter.mixed_columns);
-            let mut entries = entries.peekable();
-            if function.is_comparable && entries.peek().is_some() {
-                let is_shared = |(column, _): &(u64, Notation)| filter.columns.contains(column);
-                let notations = columns.into_iter().filter(is_shared);
-                self.candidates.notations.extend(notations);
-            }
-            for (id, cell_hashes) in entries {
-                if filter.keys.contains(&function.compute_key(cell_hashes)) {
-                    self.candidates.ids.push(id);
-                } else {
-                    self.candidates.excluded_count += 1;
+/// Judges the records with `remaining_ids`, and leaves exactly their entries in `cache`.
+async fn repair_and_scan_partition(
+    client: &Client,
+    cache: &OutlineCache,
+    filter: &RowFilter,
+    partition: u64,
+    mut remaining_ids: foldhash::HashSet<IdPrefix>,
+) -> anyhow::Result<Candidates> {
+    let mut candidates = Candidates::default();
+    block_in_place(|| {
+        cache.read_blocks(partition, |block| {
+            // An interrupted import leaves entries of records that it signed but never stored.
+            let is_accepted = block.iter_ids().all(|id| remaining_ids.contains(&id));
+            if is_accepted {
+                for id in block.iter_ids() {
+                    remaining_ids.remove(&id);
                 }
+                candidates.add_block(block, filter);
             }
+            is_accepted
+        })
+    });
+    let mut uncached_ids = Vec::from_iter(remaining_ids);
+    uncached_ids.sort_unstable();
+    let listing = Listing::Writes {
+        ids: Some(uncached_ids.into()),
+        pending: false,
+    };
+    let mut walk = RingWalk::new(client, listing);
+    while let Some(page) = walk.read_page().await? {
+        for block in block_in_place(|| cache.add_records(page.records.par_iter())) {
+            candidates.add_block(&block, filter);
         }
     }
+    Ok(candidates)
 }

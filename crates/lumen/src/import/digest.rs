@@ -1,7 +1,7 @@
 //! The identity of a row, by which an import recognizes it among published records.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use super::columns::is_private_column;
 use super::rounding::{Precision, count_decimals, round_number};
@@ -22,7 +22,7 @@ pub(super) struct Interpretation {
 }
 
 /// Results of [`hash_column_name`].
-pub(super) type ColumnSet = HashSet<u64>;
+pub(super) type ColumnSet = foldhash::HashSet<u64>;
 
 /// Identifies a row within one process. All parts ignore the column order, the case and punctuation
 /// of column names, blank cells, and whitespace around values.

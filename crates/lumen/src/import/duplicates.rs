@@ -42,7 +42,7 @@ impl<'a> RowDigester<'a> {
             file_columns,
             interpretation,
             // Unlike another added column, this one declares the rows distinct.
-            shared_columns: [hash_column_name(SOURCE_COLUMN)].into(),
+            shared_columns: ColumnSet::from_iter([hash_column_name(SOURCE_COLUMN)]),
             notations: HashSet::new(),
         }
     }

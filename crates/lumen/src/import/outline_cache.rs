@@ -7,7 +7,7 @@
 //! length as a big-endian u32 and its keyed BLAKE3 hash.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, BufReader, Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -27,7 +27,7 @@ pub(super) const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 /// Raise the number after any change to the format or to the hash of a name or cell. Another value
 /// invalidates all blocks.
 const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 1");
-const HEADER_BYTES: usize = size_of::<u32>() + blake3::OUT_LEN;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// The entries of one append.
 #[derive(Serialize, Deserialize)]
@@ -73,13 +73,17 @@ impl Block {
         }
     }
 
-    /// Each group with the [`RowOutline::columns`] of its entries.
-    pub fn iter_groups(&self) -> impl Iterator<Item = (&Group, Option<Vec<(u64, Notation)>>)> {
-        let get_columns =
-            |indexes: &[usize]| indexes.iter().map(|&index| self.columns[index]).collect();
-        self.groups
-            .iter()
-            .map(move |group| (group, group.column_indexes.as_deref().map(get_columns)))
+    pub fn iter_ids(&self) -> impl Iterator<Item = IdPrefix> {
+        let entries = self.groups.iter().flat_map(Group::iter_entries);
+        entries.map(|(id, _)| id)
+    }
+
+    /// Each group of the author's rows, with the [`RowOutline::columns`] of its entries.
+    pub fn iter_row_groups(&self) -> impl Iterator<Item = (&Group, Vec<(u64, Notation)>)> {
+        self.groups.iter().filter_map(|group| {
+            let indexes = group.column_indexes.as_ref()?.iter();
+            Some((group, indexes.map(|&index| self.columns[index]).collect()))
+        })
     }
 }
 
@@ -142,32 +146,27 @@ impl OutlineCache {
         blocks
     }
 
-    /// Passes each block of `partition` to `visit_block`. Truncates the file at an invalid block, so
-    /// that later appends can be read.
-    pub fn read_blocks(
-        &self,
-        partition: u64,
-        mut visit_block: impl FnMut(Block),
-    ) -> io::Result<()> {
-        let content = match std::fs::read(self.get_path(partition)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            Err(_) => return self.remove_partition(partition),
-            Ok(content) => content,
-        };
-        let mut remainder = &content[..];
-        while let Some((block, next_remainder)) = self.decode_block(remainder) {
-            visit_block(block);
-            remainder = next_remainder;
+    /// Passes the blocks of `partition` to `accept_block`. Truncates the file at the first one that is
+    /// invalid or not accepted, so that later appends can be read.
+    pub fn read_blocks(&self, partition: u64, mut accept_block: impl FnMut(&Block) -> bool) {
+        let result = self.open_file(partition).and_then(|file| {
+            let file_bytes = file.metadata()?.len();
+            let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, &file);
+            let mut accepted_bytes = 0;
+            while self
+                .read_block(&mut reader)
+                .is_some_and(|block| accept_block(&block))
+            {
+                accepted_bytes = reader.stream_position()?;
+            }
+            if accepted_bytes < file_bytes {
+                file.set_len(accepted_bytes)?;
+            }
+            Ok(())
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot read or truncate the import cache");
         }
-        if !remainder.is_empty() {
-            self.open_file(partition)?
-                .set_len((content.len() - remainder.len()) as u64)?;
-        }
-        Ok(())
-    }
-
-    pub fn remove_partition(&self, partition: u64) -> io::Result<()> {
-        std::fs::remove_file(self.get_path(partition))
     }
 
     fn append_block(&self, partition: u64, block: &Block) -> anyhow::Result<()> {
@@ -180,20 +179,23 @@ impl OutlineCache {
         Ok(self.open_file(partition)?.write_all(&content)?)
     }
 
-    /// Returns the first block of `content` and the bytes after it.
-    fn decode_block<'a>(&self, content: &'a [u8]) -> Option<(Block, &'a [u8])> {
-        let (header, content) = content.split_at_checked(HEADER_BYTES)?;
-        let (length, hash) = header.split_first_chunk()?;
-        let (body, remainder) = content.split_at_checked(u32::from_be_bytes(*length) as usize)?;
-        if blake3::keyed_hash(&self.hash_key, body) != *hash {
+    /// `None` at the end of the file, and for a block that is incomplete, damaged or unreadable.
+    fn read_block(&self, reader: &mut impl Read) -> Option<Block> {
+        let (mut length, mut hash, mut body) = ([0; 4], [0; blake3::OUT_LEN], Vec::new());
+        reader.read_exact(&mut length).ok()?;
+        reader.read_exact(&mut hash).ok()?;
+        let length = u32::from_be_bytes(length).into();
+        reader.take(length).read_to_end(&mut body).ok()?;
+        if blake3::keyed_hash(&self.hash_key, &body) != hash {
             return None;
         }
-        Some((postcard::from_bytes(body).ok()?, remainder))
+        postcard::from_bytes(&body).ok()
     }
 
     fn open_file(&self, partition: u64) -> io::Result<File> {
         File::options()
             .create(true)
+            .read(true)
             .append(true)
             .mode(0o600)
             .open(self.get_path(partition))

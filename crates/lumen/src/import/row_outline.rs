@@ -111,7 +111,7 @@ mod tests {
         for _ in 0..20_000 {
             let payload = encode_object(NAMES.map(|name| (name, TEXTS.choose(&mut rng))));
             let mut choose_column = || hash_column_name(NAMES.choose(&mut rng).unwrap());
-            let other_columns = ColumnSet::from([(); 5].map(|()| choose_column()));
+            let other_columns = ColumnSet::from_iter([(); 5].map(|()| choose_column()));
             let interpretation = Interpretation {
                 mixed_columns: [Notation::Date, Notation::AmbiguousNumber]
                     .map(|notation| (choose_column(), notation))

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use hyper::Method;
 use lumen::api::{
-    DecodedRecord, ListParameters, MAX_PAGE_RECORDS, RecordPage, WriteListParameters,
+    DecodedRecord, IdSum, ListParameters, MAX_PAGE_RECORDS, RecordPage, WriteListParameters,
 };
 use lumen::client::Client;
 use lumen_core::{IdPrefix, Record, RecordId, append_to_record_stream};
@@ -225,6 +225,10 @@ async fn write_listing_includes_the_cursor_and_the_last_address() -> Result<()> 
         assert_eq!(Vec::from_iter(listed_ids), expected_ids);
         assert_eq!(page.next_cursor, None);
         let prefixes = client.list_write_ids(&parameters).await?.records;
+        let IdSum { count, sum } = client.sum_write_ids(&parameters).await?;
+        let numbers = prefixes.iter().map(|id| id.to_u128());
+        assert_eq!(count, expected_ids.len() as u64);
+        assert_eq!(sum.to_u128(), numbers.fold(0, u128::wrapping_add));
         assert_eq!(
             prefixes,
             Vec::from_iter(expected_ids.iter().map(RecordId::prefix))
