@@ -1,6 +1,7 @@
 """A synchronous client of the HTTP API."""
 
 import fcntl
+import functools
 import itertools
 import json
 import re
@@ -208,10 +209,16 @@ def _parse_error(fields: Mapping[str, str]) -> LumenError:
     return LumenError(fields["code"], fields["message"])
 
 
+# Results share their replicas, which would otherwise take most of their memory.
+_get_replica = functools.lru_cache(maxsize=4096)(Replica)
+
+
 def _parse_write_result(fields: Mapping[str, Any]) -> WriteResult:
     return WriteResult(
         id=fields["id"],
         status=fields["status"],
-        replicas=tuple(Replica(peer["peer_id"], peer["machine_id"]) for peer in fields["replicas"]),
+        replicas=tuple(
+            _get_replica(peer["peer_id"], peer["machine_id"]) for peer in fields["replicas"]
+        ),
         error=_parse_error(fields["error"]) if "error" in fields else None,
     )

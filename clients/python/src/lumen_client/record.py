@@ -31,11 +31,7 @@ class Record:
         payload_bytes = len(self.encoded) - HEADER.size - SIGNATURE_BYTES
         if payload_bytes < 0:
             raise LumenError("malformed_record", f"the record has only {len(self.encoded)} bytes")
-        if payload_bytes > MAX_PAYLOAD_BYTES:
-            raise LumenError(
-                "record_too_large",
-                f"the payload has {payload_bytes} bytes, but the maximum is {MAX_PAYLOAD_BYTES}",
-            )
+        _check_payload_size(payload_bytes)
         if self.encoded[0] != RECORD_VERSION:
             raise LumenError("malformed_record", f"record version {self.encoded[0]} is unknown")
         message = SIGNATURE_CONTEXT + self.encoded[:-SIGNATURE_BYTES]
@@ -92,12 +88,25 @@ class AuthorKey:
 
     def sign_record(self, payload: bytes, timestamp_us: int | None = None) -> Record:
         """Signs `payload`. `timestamp_us` defaults to the local clock."""
+        _check_payload_size(len(payload))
         if timestamp_us is None:
             timestamp_us = time.time_ns() // 1000
         if not -(2**63) <= timestamp_us < 2**63:
             raise LumenError("malformed_record", f"timestamp_us {timestamp_us} exceeds 64 bits")
         content = HEADER.pack(RECORD_VERSION, bytes(self._key.verify_key), timestamp_us) + payload
-        return Record(content + self._key.sign(SIGNATURE_CONTEXT + content).signature)
+        signature = self._key.sign(SIGNATURE_CONTEXT + content).signature
+        # Bypasses the constructor, whose verification takes longer than the signing.
+        record = object.__new__(Record)
+        object.__setattr__(record, "encoded", content + signature)
+        return record
+
+
+def _check_payload_size(payload_bytes: int) -> None:
+    if payload_bytes > MAX_PAYLOAD_BYTES:
+        raise LumenError(
+            "record_too_large",
+            f"the payload has {payload_bytes} bytes, but the maximum is {MAX_PAYLOAD_BYTES}",
+        )
 
 
 def encode_record_stream(records: Iterable[Record]) -> bytes:
