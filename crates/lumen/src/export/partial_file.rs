@@ -41,11 +41,7 @@ impl PartialFile {
         query: ExportQuery,
     ) -> anyhow::Result<(Self, Option<IdPrefix>, ExportReport)> {
         let output_path = std::path::absolute(output_path)?;
-        ensure!(
-            !output_path.try_exists()?,
-            "{} exists: delete it, or choose another --output",
-            output_path.display()
-        );
+        check_output_is_absent(&output_path)?;
         let partial_path = output_path.with_added_extension("partial");
         let checkpoint_path = output_path.with_added_extension("checkpoint");
         let file = File::options()
@@ -125,11 +121,13 @@ impl PartialFile {
     pub fn finish_output(self, columns: Option<CsvColumns>) -> anyhow::Result<()> {
         if let Some(columns) = columns {
             write_atomically(&self.output_path, |output| {
-                columns.write_table(&self.file, output)
+                columns.write_table(&self.file, output)?;
+                check_output_is_absent(&self.output_path)
             })?;
             std::fs::remove_file(&self.partial_path)?;
         } else {
             self.file.sync_all()?;
+            check_output_is_absent(&self.output_path)?;
             std::fs::rename(&self.partial_path, &self.output_path)?;
         }
         if self.checkpoint_path.try_exists()? {
@@ -137,6 +135,16 @@ impl PartialFile {
         }
         Ok(File::open(self.output_path.with_file_name(""))?.sync_all()?)
     }
+}
+
+/// Also runs before the final rename, because another program can create the file during the export.
+fn check_output_is_absent(output_path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !output_path.try_exists()?,
+        "{} exists: delete it, or choose another --output",
+        output_path.display()
+    );
+    Ok(())
 }
 
 fn read_checkpoint(
@@ -174,4 +182,30 @@ fn write_atomically(
     write_content(&mut file)?;
     file.sync_all()?;
     Ok(std::fs::rename(temporary_path, path)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::export::ExportFormat;
+
+    #[test]
+    fn file_that_appears_during_the_export_is_not_replaced() -> anyhow::Result<()> {
+        for format in [ExportFormat::Jsonl, ExportFormat::Csv] {
+            let directory = tempfile::tempdir()?;
+            let path = directory.path().join("output");
+            let query = ExportQuery {
+                since_us: None,
+                until_us: None,
+                author: None,
+                format,
+            };
+            let (file, ..) = PartialFile::open(&path, query)?;
+            std::fs::write(&path, "notes")?;
+            let columns = (format == ExportFormat::Csv).then(CsvColumns::default);
+            assert!(file.finish_output(columns).is_err());
+            assert_eq!(std::fs::read_to_string(&path)?, "notes");
+        }
+        Ok(())
+    }
 }
