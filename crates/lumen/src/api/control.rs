@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
-use lumen_peer::replication::SyncReport;
+use lumen_peer::replication::{SyncError, SyncReport};
 use lumen_store::ScrubReport;
 
 use super::error::ApiError;
@@ -84,7 +84,12 @@ pub(super) async fn sync_with_peer(
         serde_json::from_slice(&body)
             .map_err(|error| ApiError::InvalidRequest(format!("invalid request body: {error}")))?
     };
-    Ok(Json(state.peer.sync_with_peer(request.peer_id).await?))
+    match state.peer.sync_with_peer(request.peer_id).await {
+        Err(SyncError::UnknownPeer) if request.peer_id.is_none() => Err(ApiError::Unavailable(
+            "no online neighbor overlaps this peer's slice; the status shows the cause".into(),
+        )),
+        result => Ok(Json(result?)),
+    }
 }
 
 /// Verify every stored record. Damaged records are fetched again in the background.
