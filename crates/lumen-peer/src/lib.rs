@@ -24,4 +24,4 @@ pub use config::{NetworkChoice, PeerConfig};
 pub use environment::{Clock, Environment};
 pub use identity::Identity;
 pub use peer::{Peer, PeerError};
-pub use status::{PeerStatus, Problem};
+pub use status::{PeerStatus, Problem, REQUIRED_MACHINE_COUNT};

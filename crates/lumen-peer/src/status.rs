@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
 use crate::replication::ReplicationStatus;
+use crate::writes::QUORUM_MACHINE_COUNT;
 
 /// The machines that a saved write needs: the author's and 3 replicas.
-const REQUIRED_MACHINE_COUNT: usize = 4;
+pub const REQUIRED_MACHINE_COUNT: usize = QUORUM_MACHINE_COUNT + 1;
 /// A clock offset beyond this is reported as a problem.
 const MAX_UNREPORTED_CLOCK_OFFSET_SECONDS: i64 = 60;
 

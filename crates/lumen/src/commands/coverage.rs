@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 
 use lumen_core::RING_LENGTH;
+use lumen_peer::REQUIRED_MACHINE_COUNT;
 use lumen_peer::reads::CoverageRange;
 
 use super::format::{format_range, format_ring_share, format_table};
 use super::{Context, Outcome};
 use crate::api::Coverage;
-
-/// A saved record is on this many machines, so fewer complete ones are reported as a shortfall.
-const MIN_COMPLETE_MACHINES: usize = 4;
 
 pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
     let coverage = context.create_client()?.measure_coverage().await?;
@@ -23,7 +21,7 @@ pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
 }
 
 fn is_under_replicated(range: &CoverageRange) -> bool {
-    range.complete_machine_count < MIN_COMPLETE_MACHINES
+    range.complete_machine_count < REQUIRED_MACHINE_COUNT
 }
 
 fn format_coverage(coverage: &Coverage) -> String {
@@ -52,7 +50,7 @@ fn format_coverage(coverage: &Coverage) -> String {
         .filter(|range| is_under_replicated(range))
     {
         text += &format!(
-            "\nUnder-replicated: {} is complete on {} of the required {MIN_COMPLETE_MACHINES} machines",
+            "\nUnder-replicated: {} is complete on {} of the required {REQUIRED_MACHINE_COUNT} machines",
             format_range(range.range),
             range.complete_machine_count
         );

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use lumen_core::MIN_RECORD_BYTES;
+use lumen_peer::REQUIRED_MACHINE_COUNT;
 use tokio::sync::mpsc;
 
 use crate::api::{WriteSession, WriteStatus};
@@ -25,7 +26,6 @@ const STARTUP_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the time that a peer takes to shrink its slice, hand the rest off and compact its files.
 const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-const REQUIRED_MACHINE_COUNT: usize = 4;
 
 /// Appends the entries for one request to `batch`, which stays empty at the end of the file.
 pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> io::Result<()> {

@@ -1,29 +1,32 @@
 //! A typed client of the HTTP API. It connects directly, never through a proxy.
 
-use std::io;
+mod response;
+
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{Method, Request, Response, StatusCode, header};
+use hyper::{Method, Request, Response, header};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use lumen_core::{
-    AddressRange, IdPrefix, PeerId, Record, RecordId, Timestamp, VerifiedRecord,
-    append_to_record_stream, split_record_stream,
+    IdPrefix, PeerId, Record, RecordId, Timestamp, VerifiedRecord, append_to_record_stream,
 };
 use lumen_peer::PeerStatus;
 use lumen_peer::replication::SyncReport;
 use lumen_store::ScrubReport;
 use serde::de::DeserializeOwned;
 
+pub use self::response::ClientError;
+use self::response::{
+    allow_not_found, parse_error, parse_page_headers, parse_record_page, require_success,
+};
 use crate::api::{
-    Coverage, ErrorDetail, ErrorResponse, IdSum, Invite, LeaveResult, ListParameters,
-    MAX_PAGE_RECORDS, NEXT_CURSOR_HEADER, PageCode, PeerList, RECORD_STREAM_MEDIA_TYPE, RecordPage,
-    SyncRequest, UNCOVERED_RANGES_HEADER, WriteListParameters, WriteResult, WriteSession,
-    decode_id_prefixes,
+    Coverage, IdSum, Invite, LeaveResult, ListParameters, MAX_PAGE_RECORDS, PageCode, PeerList,
+    RECORD_STREAM_MEDIA_TYPE, RecordPage, SyncRequest, WriteListParameters, WriteResult,
+    WriteSession, decode_id_prefixes,
 };
 use crate::data_directory;
 
@@ -31,49 +34,6 @@ use crate::data_directory;
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_RETRY_COUNT: usize = 3600;
-
-/// Why a request failed.
-#[derive(Debug, thiserror::Error)]
-pub enum ClientError {
-    /// No peer serves the API in this data directory.
-    #[error("no peer is running in {}: start one with `lumen run`, or pass --data-dir", .0.display())]
-    NotRunning(PathBuf),
-    /// The API address or token cannot be read.
-    #[error("cannot read the API address and token in the data directory")]
-    DataDirectory(#[from] io::Error),
-    /// No complete response arrived. A write may or may not have been taken.
-    #[error("the connection to the peer failed")]
-    Connection(#[source] Box<dyn std::error::Error + Send + Sync>),
-    /// The peer answered with an error.
-    #[error("{}", error.message)]
-    Api {
-        /// The HTTP status.
-        status: StatusCode,
-        /// The code and message.
-        error: ErrorDetail,
-    },
-    /// A listing that must be complete is not.
-    #[error("too few holders of address {:08x} answered, or they suspect a partition", .0.start())]
-    Uncovered(AddressRange),
-    /// The response violates the API.
-    #[error("the peer's response is invalid: {0}")]
-    InvalidResponse(String),
-}
-
-impl ClientError {
-    /// The API's error code, such as `not_found`, `unavailable` or `overloaded`.
-    pub fn code(&self) -> Option<&str> {
-        match self {
-            Self::Api { error, .. } => Some(&error.code),
-            Self::Uncovered(_) => Some("unavailable"),
-            _ => None,
-        }
-    }
-
-    fn from_invalid_response(cause: impl ToString) -> Self {
-        Self::InvalidResponse(cause.to_string())
-    }
-}
 
 /// A client of one peer. Clones share a connection pool. Requests have no client-side timeout.
 #[derive(Clone)]
@@ -414,62 +374,4 @@ pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>
 fn append_query(path: &str, parameters: &impl serde::Serialize) -> String {
     let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
     format!("{path}?{query}")
-}
-
-/// Returns the error in `response`, or else `cause` as an invalid response.
-fn parse_error(response: &Response<Bytes>, cause: impl ToString) -> ClientError {
-    match serde_json::from_slice(response.body()) {
-        Ok(ErrorResponse { error }) => ClientError::Api {
-            status: response.status(),
-            error,
-        },
-        Err(_) => ClientError::from_invalid_response(cause),
-    }
-}
-
-fn require_success(response: Response<Bytes>) -> Result<Response<Bytes>, ClientError> {
-    if response.status().is_success() {
-        Ok(response)
-    } else {
-        Err(parse_error(&response, response.status()))
-    }
-}
-
-fn allow_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
-    match result {
-        Err(error) if error.code() == Some("not_found") => Ok(None),
-        result => result.map(Some),
-    }
-}
-
-fn parse_record_page(response: &Response<Bytes>) -> Result<RecordPage<Record>, ClientError> {
-    let parse_page = || {
-        let records = split_record_stream(response.body().clone())?
-            .into_iter()
-            .map(Record::decode);
-        parse_page_headers(response, records.collect::<Result<_, _>>()?)
-    };
-    parse_page().map_err(ClientError::from_invalid_response)
-}
-
-fn parse_page_headers<R>(
-    response: &Response<Bytes>,
-    records: Vec<R>,
-) -> anyhow::Result<RecordPage<R>> {
-    let get_header = |name| {
-        response
-            .headers()
-            .get(name)
-            .map(|value| value.to_str())
-            .transpose()
-    };
-    Ok(RecordPage {
-        records,
-        uncovered_ranges: serde_json::from_str(
-            get_header(UNCOVERED_RANGES_HEADER)?.unwrap_or_default(),
-        )?,
-        next_cursor: get_header(NEXT_CURSOR_HEADER)?
-            .map(str::parse)
-            .transpose()?,
-    })
 }
