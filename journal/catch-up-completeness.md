@@ -15,7 +15,7 @@ were known and online, but were not asked, or their refusal counted as an answer
 |---|---|---|
 | A holder below `complete` was left out, or refused the round and was skipped. After a merge or a power loss, that can be all 3 replicas. | Seed 300055, which skipped 11 of 22 checks | Every holder answers, in any state. The round only pulls, so it does not repeat that holder's catch-up. |
 | The peer's network time was slow, so rounds left out records dated ahead | Seeds with skewed clocks: the only misses outside partitions | [One median for the whole view](network-time.md) |
-| Holders entered the view during the cross-check | Seed 301058 | The holders are listed again, up to 3 times. |
+| Holders entered the view during the cross-check | Seed 301058 | The holders are listed again, at first [up to 3 times](#a-limit-that-counted-as-success). |
 | Any full round with one complete holder, such as `lumen sync`, completed a range | Reading | Only catch-up and recovery do. |
 | Slow dials were abandoned once a third of the holders had answered | Reading | Not if the cross-check has found a record, which shows that pushes are being lost. |
 | Holders with a round trip of 2 s ran into the 5 s limit on rounds without a record | The test for the previous row | The limit grows by 8 round trips. |
@@ -33,6 +33,27 @@ others agree and this peer is not saturated. Gossip then fetches it.
 The first predicate took all peers on one side of a partition for reachable. Two seeds refuted that before it was committed. In
 823569, new peers with tickets for the other side formed a third ring. In 301042, a peer restarted at the heal and joined the
 other side's ring first. Around a partition, a replica therefore counts only if the peer lists it as a neighbor.
+
+## A limit that counted as success
+
+At 658a032, seed 5000163 was the only failure in 20,000. A peer restarted at a heal with a stale slice of three quarters of the ring.
+Its view grew from 66 to 107 neighbors in 0.7 s, so each of the 4 listings had new holders. All 4 peers with the record entered the
+view during the last one. The loop then ended as if it had found nothing left to check.
+
+The seed's other suspect turned out not to be its cause, but was a fault too: a holder counted as checked by its ID, although only
+the slice that it advertised at that time had been compared. One rule covers both. The ranges complete only directly after a
+listing in which no neighbor advertises an unchecked address. Each case has a test in `late_holders.rs` that failed before.
+
+| Option | Decision |
+|---|---|
+| Only raise the limit | Not built: the same fault, less often |
+| No limit | Not built: the pass would keep its initial ranges while the slice shrinks |
+| Repeat the pass after 8 listings | Chosen. In seeds 5100000 to 5100059, 4 of 4,946 cross-checks reached the limit. |
+| Check each extension of a slice by itself | Not built: one holder that keeps extending its slice could prevent `complete` |
+| A holder's second check covers all remaining ranges | Chosen. A cross-check is served outside the slice too. |
+
+With the command of the next section, seeds 1 and 2 had median returns of 0.91 and 0.81 s before and 0.81 s after, and maximums of
+7.4 and 6.1 s before and 7.5 and 6.1 s after. A ring of 2,000 peers that join within 20 s formed in 21 s before and 22 s after.
 
 ## Returns while machines die
 

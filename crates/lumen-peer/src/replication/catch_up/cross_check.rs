@@ -5,13 +5,13 @@
 //! otherwise IDs are offered first, so that each record is fetched from only one holder. Holders
 //! below `Complete` count too: they may have acknowledged the write as `Partial`, or before a restart.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryFutureExt, stream};
-use lumen_core::{AddressRange, ChunkState};
+use lumen_core::{AddressRange, ChunkState, PeerId};
 use lumen_net::NetError;
 use lumen_store::StoreError;
 use tokio::sync::{Notify, watch};
@@ -23,7 +23,7 @@ use super::transfer::FinishedUnit;
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
 use crate::node::Node;
-use crate::ranges::{clip_chunks, merge_ranges};
+use crate::ranges::{merge_ranges, subtract_ranges};
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
@@ -51,17 +51,19 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_MARGIN: Duration = Duration::from_millis(50);
 const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_POLLED_ID_COUNT: usize = 128;
-const MAX_LISTING_COUNT: usize = 4;
+/// After this many listings with new holders, the pass is repeated for the current slice.
+const MAX_LISTING_COUNT: usize = 8;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Fetches the records in `units` that any reachable holder stored before `started_at`.
+/// Fetches the records in `units` that any reachable holder stored before `started_at`. Returns
+/// whether the last listing of the neighborhood had no unchecked holder.
 pub(super) async fn cross_check_ranges(
     node: &Arc<Node>,
     sources: &mut Sources,
     units: &[FinishedUnit],
     started_at: Instant,
-) -> Result<(), StoreError> {
+) -> Result<bool, StoreError> {
     let ranges = &merge_ranges(units.iter().map(|unit| unit.range));
     // Records beyond the own admission limit are left out of every round.
     node.membership.wait_for_network_time().await;
@@ -73,23 +75,41 @@ pub(super) async fn cross_check_ranges(
         round_trip_time: get_median_round_trip_time(&known_sources),
         counts: watch::Sender::default(),
     };
-    let mut checked_ids = BTreeSet::new();
+    let mut checked_ranges = BTreeMap::new();
     // Holders can appear meanwhile, as in a ring merge.
     for _ in 0..MAX_LISTING_COUNT {
-        let mut holders = node.membership.get_neighborhood().neighbors.clone();
-        holders.retain(|holder| {
-            ranges
-                .iter()
-                .any(|range| range.overlaps(holder.slice.range()))
-                && checked_ids.insert(holder.peer_id())
-        });
-        if holders.is_empty() {
-            break;
+        let checks = list_new_checks(node, ranges, &mut checked_ranges);
+        if checks.is_empty() {
+            tracing::debug!(counts = ?*cross_check.counts.borrow(), "cross-check finished");
+            return Ok(true);
         }
-        cross_check.check_holders(&holders, ranges, sources).await?;
+        cross_check.check_holders(&checks, sources).await?;
     }
-    tracing::debug!(counts = ?*cross_check.counts.borrow(), "cross-check finished");
-    Ok(())
+    tracing::debug!("every listing of the cross-check had new holders");
+    Ok(false)
+}
+
+/// Lists the neighbors that advertise a part of `ranges` outside their entry in `checked_ranges`,
+/// once per range to check, and updates those entries.
+fn list_new_checks(
+    node: &Node,
+    ranges: &[AddressRange],
+    checked_ranges: &mut BTreeMap<PeerId, AddressRange>,
+) -> Vec<(Arc<PeerRecord>, AddressRange)> {
+    let mut checks = Vec::new();
+    for holder in &node.membership.get_neighborhood().neighbors {
+        let slice_range = holder.slice.range();
+        let checked_range = checked_ranges.get(&holder.peer_id()).copied();
+        let unchecked = subtract_ranges(ranges.to_vec(), checked_range);
+        if unchecked.iter().any(|range| range.overlaps(slice_range)) {
+            // The second check covers all the rest, so that no holder can cause further listings.
+            let scope = checked_range.map_or(slice_range, |_| AddressRange::FULL);
+            checked_ranges.insert(holder.peer_id(), scope);
+            let parts = merge_ranges(unchecked.iter().flat_map(|range| range.intersect(scope)));
+            checks.extend(parts.into_iter().map(|range| (holder.clone(), range)));
+        }
+    }
+    checks
 }
 
 /// How a round ended without an error.
@@ -110,20 +130,16 @@ struct CrossCheck<'a> {
 impl CrossCheck<'_> {
     async fn check_holders(
         &self,
-        holders: &[Arc<PeerRecord>],
-        ranges: &[AddressRange],
+        holders: &[(Arc<PeerRecord>, AddressRange)],
         sources: &Sources,
     ) -> Result<(), StoreError> {
         let (mut checks, mut scopes) = (Vec::new(), Vec::new());
-        for holder in holders {
-            let chunks = clip_chunks(holder.slice.chunks(), ranges);
+        for (holder, range) in holders {
             let dial_started_at = sources.get_dial_start(&holder.peer_id());
-            for range in merge_ranges(chunks.iter().map(|chunk| chunk.range)) {
-                let scope = (holder.machine_id.clone(), range);
-                scopes.push(scope.clone());
-                let check = self.check_holder(holder, range, dial_started_at);
-                checks.push(check.map_ok(move |verdict| (scope, verdict)));
-            }
+            let scope = (holder.machine_id.clone(), *range);
+            scopes.push(scope.clone());
+            let check = self.check_holder(holder, *range, dial_started_at);
+            checks.push(check.map_ok(move |verdict| (scope, verdict)));
         }
         (self.counts).send_modify(|counts| counts.start_checks(scopes));
         let mut verdicts = stream::iter(checks).buffer_unordered(MAX_SOURCE_COUNT);

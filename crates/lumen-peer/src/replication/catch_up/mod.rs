@@ -65,7 +65,10 @@ async fn run_pass(node: &Arc<Node>, sources: &mut Sources) -> Result<bool, Store
     } else {
         started_at
     };
-    cross_check::cross_check_ranges(node, sources, &units, arrival_cutoff).await?;
+    if !cross_check::cross_check_ranges(node, sources, &units, arrival_cutoff).await? {
+        // The ranges stay incomplete, so the next pass starts at once.
+        return Ok(true);
+    }
     // After a shutdown every dial fails locally, so the cross-check has counted online holders as offline.
     if !node.network.is_running() {
         return Ok(false);

@@ -1,0 +1,150 @@
+//! Holders that enter the view of a peer, or advertise a longer slice, during its cross-check.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
+use lumen_net::{Service, Stream};
+use lumen_peer::Peer;
+use lumen_peer::membership::Membership;
+use lumen_sim::{MockPeer, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A member that never answers the rounds of one peer, which prolongs that peer's cross-check.
+struct StallingHolder {
+    membership: Arc<Membership>,
+    peer_id: PeerId,
+    request_count: Arc<AtomicUsize>,
+}
+
+impl StallingHolder {
+    /// Starts `holder_count` members with empty slices that stall the rounds of `initiator_id`.
+    async fn start_group(
+        simulation: &Simulation,
+        holder_count: usize,
+        initiator_id: PeerId,
+    ) -> Vec<Self> {
+        let mut holders = Vec::new();
+        for index in 0..holder_count {
+            let mock = MockPeer::start(simulation);
+            let request_count = Arc::new(AtomicUsize::new(0));
+            let counter = request_count.clone();
+            let intercept_stream = move |stream: Stream| {
+                if stream.service != Service::Sync || stream.remote_id != initiator_id {
+                    return Some(stream);
+                }
+                counter.fetch_add(1, Ordering::Relaxed);
+                tokio::spawn(async move {
+                    sleep(TIMEOUT).await;
+                    drop(stream);
+                });
+                None
+            };
+            let machine_id = format!("mock-{index}");
+            let holder = Self {
+                membership: (mock.join_ring(simulation, &machine_id, intercept_stream)).await,
+                peer_id: mock.key.peer_id(),
+                request_count,
+            };
+            holder.advertise_range(AddressRange::EMPTY);
+            holders.push(holder);
+        }
+        holders
+    }
+
+    fn advertise_range(&self, range: AddressRange) {
+        let slice = Slice::with_state(range, ChunkState::Partial);
+        self.membership.advertise_slice(slice, RING_LENGTH);
+    }
+
+    fn get_request_count(&self) -> usize {
+        self.request_count.load(Ordering::Relaxed)
+    }
+
+    /// Waits until `peer` has sent over `previous_count` requests. It must not be complete by then.
+    async fn wait_for_request(&self, simulation: &Simulation, peer: &Peer, previous_count: usize) {
+        let has_request = || self.get_request_count() > previous_count;
+        let has_ended = || has_request() || is_complete(peer);
+        (simulation.wait_until("the holder has a request", TIMEOUT, has_ended)).await;
+        assert!(has_request(), "the peer completed with an unchecked holder");
+    }
+}
+
+fn is_complete(peer: &Peer) -> bool {
+    peer.get_status().state == ChunkState::Complete
+}
+
+#[test]
+fn complete_includes_records_of_holders_that_appear_after_many_listings() {
+    for listing_count in [4, 8, 9] {
+        run_simulation(1, async |simulation| {
+            let peers = simulation.add_peers(8).await;
+            let (returning, replicas) = (&peers[4], &peers[5..]);
+            let holders =
+                StallingHolder::start_group(&simulation, listing_count + 2, returning.peer_id())
+                    .await;
+            let records = simulation.create_records(20, 100);
+            append_records(replicas, &records);
+            peers[4..].iter().for_each(SimulatedPeer::kill);
+            // The cross-check skips 2 stalled holders, and waits for each further one.
+            let (initial_holders, late_holders) = holders.split_at(3);
+            for holder in initial_holders {
+                holder.advertise_range(AddressRange::FULL);
+            }
+            sleep(Duration::from_secs(120)).await;
+
+            let peer = returning.start().await;
+            holders[0].wait_for_request(&simulation, &peer, 0).await;
+            for holder in late_holders {
+                holder.advertise_range(AddressRange::FULL);
+                holder.wait_for_request(&simulation, &peer, 0).await;
+            }
+            for replica in replicas {
+                replica.start().await;
+            }
+            (simulation.wait_until("the peer is complete", TIMEOUT, || is_complete(&peer))).await;
+            assert_eq!(returning.count_missing_records(&records), 0);
+        });
+    }
+}
+
+#[test]
+fn holder_whose_slice_keeps_growing_is_checked_exactly_twice() {
+    run_simulation(2, async |simulation| {
+        let returning = simulation.add_peers(5).await.remove(4);
+        let holders = StallingHolder::start_group(&simulation, 5, returning.peer_id()).await;
+        let growing = &holders[0];
+        let start = growing.peer_id.position() & 0xf000_0000;
+        let advertise_quarters = |quarter_count: u64| {
+            growing.advertise_range(AddressRange::new(start, quarter_count * RING_LENGTH / 4));
+        };
+        returning.kill();
+        advertise_quarters(1);
+        holders[1].advertise_range(AddressRange::FULL);
+        holders[2].advertise_range(AddressRange::FULL);
+        sleep(Duration::from_secs(120)).await;
+
+        let peer = returning.start().await;
+        // The first request to a new holder shows that all earlier checks have ended.
+        let wait_for_next_listing = async |holder: &StallingHolder| {
+            holder.advertise_range(AddressRange::FULL);
+            holder.wait_for_request(&simulation, &peer, 0).await;
+        };
+        growing.wait_for_request(&simulation, &peer, 0).await;
+        wait_for_next_listing(&holders[3]).await;
+        let request_count = growing.get_request_count();
+        advertise_quarters(2);
+        (growing.wait_for_request(&simulation, &peer, request_count)).await;
+
+        wait_for_next_listing(&holders[4]).await;
+        let request_count = growing.get_request_count();
+        advertise_quarters(3);
+        (simulation.wait_until("the peer is complete", TIMEOUT, || is_complete(&peer))).await;
+        assert_eq!(growing.get_request_count(), request_count);
+    });
+}
