@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use postcard::{DeserializerError, SerializerError, UnexpectedEnd};
+use tokio::time::error::Elapsed;
 
 /// Why a network operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +29,12 @@ pub enum NetError {
     /// The local endpoint or relay cannot start.
     #[error("{0}")]
     Setup(String),
+}
+
+impl From<Elapsed> for NetError {
+    fn from(_: Elapsed) -> Self {
+        Self::Timeout
+    }
 }
 
 impl From<DeserializerError<UnexpectedEnd, Infallible>> for NetError {

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::exchange::Exchanges;
+use crate::exchange::{Delivery, Exchanges};
 use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
@@ -94,9 +94,7 @@ impl Network {
             let mut receiver = self.state.send_on_stream(address, service, &frame).await?;
             receiver.receive_message(MAX_FRAME_BYTES).await
         });
-        tokio::time::timeout(timeout, exchange)
-            .await
-            .unwrap_or(Err(NetError::Timeout))
+        tokio::time::timeout(timeout, exchange).await?
     }
 
     /// One message and its response within `timeout`, in datagrams if the path and the sizes allow
@@ -112,17 +110,19 @@ impl Network {
         expected_response_bytes: usize,
         timeout: Duration,
     ) -> Result<Response, NetError> {
-        let frame = postcard::to_vec(request)?;
-        let exchange =
-            (self.state).exchange_frames(address, service, &frame, expected_response_bytes);
-        let response = tokio::time::timeout(timeout, Box::pin(exchange)).await;
-        Ok(postcard::from_bytes_exact(
-            &response.unwrap_or(Err(NetError::Timeout))?,
-        )?)
+        let delivery = Delivery::DatagramsOrStream;
+        self.exchange_messages(
+            address,
+            service,
+            request,
+            expected_response_bytes,
+            timeout,
+            delivery,
+        )
+        .await
     }
 
-    /// Like [`Self::send_short_request`], but it never dials, and also returns its traffic. The
-    /// response is `None` after any failure.
+    /// Like [`Self::send_short_request`], but it never uses a stream, and also returns its traffic.
     pub async fn send_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
         address: &PeerAddress,
@@ -130,20 +130,35 @@ impl Network {
         request: &Request,
         expected_response_bytes: usize,
         timeout: Duration,
-    ) -> (Option<Response>, Traffic) {
-        let Ok(frame) = postcard::to_vec(request) else {
-            return (None, Traffic::default());
-        };
-        let exchange = (self.state).exchange_datagrams(
+    ) -> (Result<Response, NetError>, Traffic) {
+        let traffic = Mutex::default();
+        let delivery = Delivery::DatagramsOnly { traffic: &traffic };
+        let exchange = self.exchange_messages(
             address,
             service,
-            &frame,
+            request,
             expected_response_bytes,
             timeout,
+            delivery,
         );
-        let (response, traffic) = Box::pin(exchange).await;
-        let response = response.and_then(|frame| postcard::from_bytes_exact(&frame).ok());
-        (response, traffic)
+        (exchange.await, traffic.into_inner())
+    }
+
+    async fn exchange_messages<Request: Serialize + Sync, Response: DeserializeOwned>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        request: &Request,
+        expected_response_bytes: usize,
+        timeout: Duration,
+        delivery: Delivery<'_>,
+    ) -> Result<Response, NetError> {
+        let frame = postcard::to_vec(request)?;
+        let exchange =
+            self.state
+                .exchange_frames(address, service, &frame, expected_response_bytes, delivery);
+        let response = tokio::time::timeout(timeout, Box::pin(exchange)).await??;
+        Ok(postcard::from_bytes_exact(&response)?)
     }
 
     /// Sends a message that has no response and may be lost. Without a datagram path, or beyond
@@ -156,9 +171,7 @@ impl Network {
     ) -> Result<(), NetError> {
         let frame = postcard::to_vec(message)?;
         let sending = self.state.send_one_way_frame(address, service, &frame);
-        timeout(NOTIFICATION_TIMEOUT, sending)
-            .await
-            .unwrap_or(Err(NetError::Timeout))
+        timeout(NOTIFICATION_TIMEOUT, sending).await?
     }
 
     /// Whether short requests and notifications to `address` need no connection.

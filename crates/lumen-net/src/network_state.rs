@@ -72,9 +72,7 @@ impl NetworkState {
                 &self.rate_limits,
             ))
         };
-        timeout(DIAL_TIMEOUT, opening)
-            .await
-            .unwrap_or(Err(NetError::Timeout))
+        timeout(DIAL_TIMEOUT, opening).await?
     }
 
     /// Sends `frame` as the only one of a new stream. The end of the stream shares its packet.

@@ -197,7 +197,7 @@ impl Pool {
     /// The connection that must close before `remote_id` can have another.
     fn find_displaced_connection(&self, remote_id: &PeerId) -> Option<Arc<PooledConnection>> {
         let unauthenticated = self
-            .iterate_entries()
+            .iter_entries()
             .filter(|entry| entry.phase == Phase::Unauthenticated);
         let entry = match self.connections.get(remote_id) {
             Some(entries) if entries.len() >= MAX_CONNECTIONS_PER_PEER => entries.first(),
@@ -233,7 +233,7 @@ impl Pool {
 
     /// Refusing new connections instead would let stalled ones lock out every other peer.
     fn close_excess_connection(&mut self) {
-        let authenticated = (self.iterate_entries())
+        let authenticated = (self.iter_entries())
             .filter(|entry| entry.phase != Phase::Unauthenticated)
             .map(|entry| &entry.connection);
         let excess = (authenticated.clone().count() > MAX_CONNECTIONS)
@@ -340,7 +340,7 @@ impl Pool {
         });
     }
 
-    fn iterate_entries(&self) -> impl Iterator<Item = &Entry> + Clone {
+    fn iter_entries(&self) -> impl Iterator<Item = &Entry> + Clone {
         self.connections.values().flatten()
     }
 

@@ -133,9 +133,7 @@ impl PooledConnection {
         self: &Arc<Self>,
         (writer, mut reader): ByteStream,
     ) -> Result<(StreamKind, (FrameSender, FrameReceiver)), NetError> {
-        let header = timeout(STALL_TIMEOUT, StreamHeader::read_from(&mut reader))
-            .await
-            .map_err(|_| NetError::Timeout)??;
+        let header = timeout(STALL_TIMEOUT, StreamHeader::read_from(&mut reader)).await??;
         self.verify_proof(header.proof)?;
         let lease = Arc::new(match header.kind {
             StreamKind::Drain => StreamLease::new(self, StreamRole::Drain),

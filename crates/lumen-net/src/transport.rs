@@ -88,6 +88,16 @@ pub struct Datagram {
     pub payload: Vec<u8>,
 }
 
+impl Datagram {
+    /// The version, sender ID, nonce and authentication tag.
+    const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
+
+    /// The length of the UDP payload after encryption.
+    pub fn compute_wire_bytes(&self) -> u64 {
+        self.payload.len() as u64 + Self::ENCRYPTION_OVERHEAD_BYTES
+    }
+}
+
 /// Sends encrypted datagrams between authenticated peer IDs, without a handshake. They may be lost,
 /// reordered, duplicated or replayed.
 #[async_trait]

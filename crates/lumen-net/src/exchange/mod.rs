@@ -20,15 +20,13 @@ use tokio::sync::mpsc;
 
 use self::packet::{Body, Packet, Reply, RequesterClock, Token};
 use self::paths::PathTable;
+pub(crate) use self::requester::Delivery;
 use self::responder::{IncomingExchanges, Origin};
 use crate::network_state::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
-
-/// What the datagram socket adds to a payload: its header and the authentication tag.
-const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
 
 /// A reply with its source and its UDP payload bytes.
 type ReceivedReply = (SocketAddr, Reply, u64);
@@ -138,7 +136,7 @@ impl Exchanges {
             Body::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
                 if let Some(sender) = self.outgoing.lock().get(&key) {
-                    let byte_count = datagram.payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
+                    let byte_count = datagram.compute_wire_bytes();
                     sender.try_send((source, reply, byte_count)).ok();
                 }
             }
@@ -173,13 +171,13 @@ impl Exchanges {
             body,
             clock_ms: clock.get_time_ms(),
         };
-        let payload = postcard::to_vec(&packet).expect("a packet is serializable");
-        let byte_count = payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
-        self.socket.send_datagram(Datagram {
+        let datagram = Datagram {
             remote_id: key.remote_id,
             remote_address: destination,
-            payload,
-        });
+            payload: postcard::to_vec(&packet).expect("a packet is serializable"),
+        };
+        let byte_count = datagram.compute_wire_bytes();
+        self.socket.send_datagram(datagram);
         byte_count
     }
 

@@ -31,6 +31,27 @@ const EARLY_FALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Beyond this, padding would cost more datagrams than asking for the rest of the response.
 const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 
+/// How a short request may travel.
+#[derive(Clone, Copy)]
+pub(crate) enum Delivery<'a> {
+    /// In datagrams if the path and the sizes allow it, and otherwise on a stream.
+    DatagramsOrStream,
+    /// Never on a stream. The datagrams are added to `traffic`.
+    DatagramsOnly { traffic: &'a Mutex<Traffic> },
+}
+
+impl Delivery<'_> {
+    fn allows_stream(self) -> bool {
+        matches!(self, Self::DatagramsOrStream)
+    }
+
+    fn update_traffic(self, update: impl FnOnce(&mut Traffic)) {
+        if let Self::DatagramsOnly { traffic } = self {
+            update(&mut traffic.lock());
+        }
+    }
+}
+
 /// Receives the replies of one exchange until it is dropped.
 struct Registration<'a> {
     exchanges: &'a Exchanges,
@@ -63,8 +84,7 @@ struct Request<'a> {
     service: Service,
     expects_response: bool,
     message: Bytes,
-    /// The datagrams of this exchange so far.
-    traffic: Mutex<Traffic>,
+    delivery: Delivery<'a>,
 }
 
 impl<'a> Request<'a> {
@@ -75,6 +95,7 @@ impl<'a> Request<'a> {
         service: Service,
         frame: &[u8],
         expected_response_bytes: Option<usize>,
+        delivery: Delivery<'a>,
     ) -> Option<Self> {
         let mut message = postcard::to_vec(&frame.len()).ok()?;
         let length = message.len() + frame.len();
@@ -110,7 +131,7 @@ impl<'a> Request<'a> {
             service,
             expects_response: expected_response_bytes.is_some(),
             message: message.into(),
-            traffic: Mutex::default(),
+            delivery,
         })
     }
 
@@ -141,7 +162,8 @@ impl<'a> Request<'a> {
     fn send_packet(&self, destination: SocketAddr, body: Body) {
         let exchanges = &self.network.exchanges;
         let byte_count = exchanges.send_packet(self.key, destination, exchanges.clock, body);
-        self.traffic.lock().bytes_sent += byte_count;
+        self.delivery
+            .update_traffic(|traffic| traffic.bytes_sent += byte_count);
     }
 
     /// Whether a stream may reach a peer that has not answered. A peer that recently sent a
@@ -192,14 +214,16 @@ impl<'a> Request<'a> {
         let mut stream_request = pin!(stream_request);
         let mut blocked_port = pin!(self.wait_for_blocked_port());
         let mut has_reply = false;
-        let mut uses_stream =
-            !exchanges.is_recent_sender(&peer_id) && exchanges.paths.lock().is_blocking_likely();
+        let mut uses_stream = self.delivery.allows_stream()
+            && !exchanges.is_recent_sender(&peer_id)
+            && exchanges.paths.lock().is_blocking_likely();
         let mut reassembly = Reassembly::default();
         let mut response_origin = None;
         let request_fragments = |(source, token), missing| {
             self.send_packet(source, Body::Resume { token, missing });
         };
         loop {
+            let can_start_stream = self.delivery.allows_stream() && !uses_stream;
             let (source, reply, byte_count) = tokio::select! {
                 biased;
                 reply = registration.replies.recv() => match reply {
@@ -212,7 +236,7 @@ impl<'a> Request<'a> {
                     }
                     return result;
                 }
-                () = &mut blocked_port, if !uses_stream => {
+                () = &mut blocked_port, if can_start_stream => {
                     uses_stream = true;
                     continue;
                 }
@@ -223,7 +247,7 @@ impl<'a> Request<'a> {
                     }
                     retransmission_count += 1;
                     // A response that stays incomplete may exceed the path's MTU.
-                    uses_stream |= !uses_stream && retransmission_count >= FALLBACK_RETRANSMISSION_COUNT
+                    uses_stream |= can_start_stream && retransmission_count >= FALLBACK_RETRANSMISSION_COUNT
                         && self.network.get_queuing_delay().is_zero()
                         && (response_origin.is_some() || (!has_reply && self.should_try_stream()));
                     timer.as_mut().reset(Instant::now() + compute_delay(retransmission_count));
@@ -231,7 +255,8 @@ impl<'a> Request<'a> {
                 }
             };
             has_reply = true;
-            self.traffic.lock().bytes_received += byte_count;
+            self.delivery
+                .update_traffic(|traffic| traffic.bytes_received += byte_count);
             let (token, initial_count, fragment) = match reply {
                 Reply::Response {
                     token,
@@ -275,37 +300,21 @@ impl NetworkState {
         service: Service,
         frame: &[u8],
         expected_response_bytes: usize,
+        delivery: Delivery<'_>,
     ) -> Result<Bytes, NetError> {
-        // Most requests never need the large future of a stream, so it is allocated on first use.
         let stream_request = async {
+            if !delivery.allows_stream() {
+                return Err(NetError::Unreachable("the request needs a stream".into()));
+            }
+            // Most requests never need the large future of a stream, so it is allocated on first use.
             let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;
             Box::pin(receiver.receive_frame(MAX_FRAME_BYTES)).await
         };
-        match Request::new(self, address, service, frame, Some(expected_response_bytes)) {
+        let expected_bytes = Some(expected_response_bytes);
+        match Request::new(self, address, service, frame, expected_bytes, delivery) {
             Some(request) => request.fetch_response(stream_request).await,
             None => stream_request.await,
         }
-    }
-
-    /// Like `exchange_frames`, but never on a stream. Also returns the traffic until the response
-    /// or `timeout`.
-    pub async fn exchange_datagrams(
-        &self,
-        address: &PeerAddress,
-        service: Service,
-        frame: &[u8],
-        expected_response_bytes: usize,
-        timeout: Duration,
-    ) -> (Option<Bytes>, Traffic) {
-        let Some(request) =
-            Request::new(self, address, service, frame, Some(expected_response_bytes))
-        else {
-            return (None, Traffic::default());
-        };
-        let response =
-            tokio::time::timeout(timeout, request.fetch_response(std::future::pending())).await;
-        let traffic = *request.traffic.lock();
-        (response.ok().and_then(Result::ok), traffic)
     }
 
     /// Sends `frame` once. On a stream, it waits until the handler has ended.
@@ -315,7 +324,8 @@ impl NetworkState {
         service: Service,
         frame: &[u8],
     ) -> Result<(), NetError> {
-        if let Some(request) = Request::new(self, address, service, frame, None) {
+        let delivery = Delivery::DatagramsOrStream;
+        if let Some(request) = Request::new(self, address, service, frame, None, delivery) {
             return request.send_under_limit().await;
         }
         let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;

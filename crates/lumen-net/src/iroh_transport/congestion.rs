@@ -17,14 +17,15 @@ use noq_proto::congestion::{
 };
 
 use super::delay_limit::DelayLimit;
+use super::endpoint::PACKET_BYTES;
 
 /// 64 packets save 2.5 round trips of slow start against the usual 10.
-const INITIAL_WINDOW_BYTES: u64 = 64 * 1200;
+const INITIAL_WINDOW_BYTES: u64 = 64 * PACKET_BYTES;
 /// A path whose minimum round-trip time is below this switches to CUBIC.
 const LOCAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(2);
 /// A path counts as saturated for this long after it last delayed the sender or lost a burst.
 const SATURATION_PERIOD: Duration = Duration::from_secs(2);
-const MIN_LOST_BURST_BYTES: u64 = 3 * 1200;
+const MIN_LOST_BURST_BYTES: u64 = 3 * PACKET_BYTES;
 /// BBR probes for more bandwidth only every 2 to 3 s. Pacing this much faster lets the window
 /// govern instead, so that a connection takes over the share of one that has finished.
 const PACING_HEADROOM_FACTOR: f64 = 1.5;

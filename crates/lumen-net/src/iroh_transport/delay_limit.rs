@@ -5,13 +5,15 @@
 
 use std::time::{Duration, Instant};
 
+use super::endpoint::PACKET_BYTES;
+
 /// The queuing delay at which the window neither grows nor shrinks.
 const TARGET_DELAY: Duration = Duration::from_millis(20);
 /// The growth per round trip while the delay is below a quarter of the target.
 const EMPTY_QUEUE_GAIN: f64 = 0.5;
 /// Added once per round trip, so that the connections of one link converge to equal shares.
-const ADDITIVE_INCREASE_BYTES: f64 = 1200.0;
-const MIN_WINDOW_BYTES: f64 = 16.0 * 1200.0;
+const ADDITIVE_INCREASE_BYTES: f64 = PACKET_BYTES as f64;
+const MIN_WINDOW_BYTES: f64 = 16.0 * PACKET_BYTES as f64;
 /// A delay that outlasts this much time at the minimum window comes from other traffic or from a
 /// longer route, and becomes part of the base round-trip time.
 const MIN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);

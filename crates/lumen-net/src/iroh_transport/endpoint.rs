@@ -20,6 +20,8 @@ use super::tls::{create_crypto_provider, create_relay_trust};
 use super::version::ALPN;
 use crate::{NetError, Traffic};
 
+/// The largest UDP payload of QUIC without MTU discovery.
+pub(super) const PACKET_BYTES: u64 = 1200;
 /// A lost handshake packet is sent again after three times this.
 pub(super) const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(150);
 /// Many stream windows, so that blocked bulk streams do not block the connection's other streams.

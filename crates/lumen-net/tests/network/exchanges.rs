@@ -295,3 +295,23 @@ async fn replayed_replies_neither_answer_a_request_nor_indicate_saturation() {
         assert!(result.is_err());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn datagram_request_fails_instead_of_dialing() {
+    for (response_bytes, lost_indices, expected_duration) in [
+        (10_usize, 0..usize::MAX, TIMEOUT),
+        (50_000, 0..0, 2 * LATENCY),
+    ] {
+        let switch = Switch::new();
+        switch.drop_datagrams(lost_indices);
+        let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
+        let (client, start) = (switch.start_peer(2), Instant::now());
+        let request = (response_bytes, create_bytes(10));
+        let (response, _): (Result<Vec<u8>, _>, _) = client
+            .send_datagram_request(&address, Service::Read, &request, 0, TIMEOUT)
+            .await;
+        assert!(response.is_err());
+        assert_eq!(start.elapsed(), expected_duration);
+        assert_eq!(switch.count_handshakes(), 0);
+    }
+}

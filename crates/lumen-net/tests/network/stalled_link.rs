@@ -53,7 +53,7 @@ fn list_stalls(seconds: u64) -> impl Iterator<Item = Stall> {
 
 /// Returns whether the request succeeded.
 async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
-    let (response, traffic): (Option<Vec<u8>>, _) = client
+    let (response, traffic): (Result<Vec<u8>, _>, _) = client
         .send_datagram_request(
             address,
             Service::Sync,
@@ -66,7 +66,7 @@ async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
     assert_eq!(traffic.bytes_sent, total.bytes_sent);
     // Duplicate responses can follow the first.
     assert!((REQUEST.0 as u64..=total.bytes_received).contains(&traffic.bytes_received));
-    response.is_some()
+    response.is_ok()
 }
 
 /// Returns the duration of the request, or `None` if it failed.

@@ -59,7 +59,7 @@ impl Initiator<'_> {
     /// arrives. On a stalled link, the retransmissions of a handshake alone can exceed 16 kB.
     pub async fn probe_before_dialing(&self) -> Result<RoundOutcome, SyncError> {
         let (round, request) = self.create_probe(Vec::new()).await;
-        let (response, traffic): (Option<Response>, _) = (self.node.network)
+        let (response, traffic): (Result<Response, _>, _) = (self.node.network)
             .send_datagram_request(
                 &self.peer.address,
                 Service::Sync,
@@ -68,10 +68,10 @@ impl Initiator<'_> {
                 PROBE_TIMEOUT,
             )
             .await;
-        let has_response = response.is_some();
+        let has_response = response.is_ok();
         let result = match response {
-            Some(response) => self.evaluate_probe(round, &request, response).await,
-            None => Ok(None),
+            Ok(response) => self.evaluate_probe(round, &request, response).await,
+            Err(_) => Ok(None),
         };
         let mut outcome = match result.transpose() {
             Some(result) => self.record_result(result)?,

@@ -14,8 +14,6 @@ use super::processor::TRANSPORT_CLASS;
 use super::{MachineIndex, SimulatedNetwork};
 use crate::executor::RunState;
 
-/// The version, sender ID, nonce and authentication tag.
-const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
 /// A machine with a longer queuing delay drops datagrams, like a full socket buffer.
 const MAX_DATAGRAM_BACKLOG: Duration = Duration::from_secs(2);
 const MAX_RECENT_EXCHANGE_COUNT: usize = 64;
@@ -28,7 +26,7 @@ impl DatagramSocket for SimulatedTransport {
 
     fn send_datagram(&self, datagram: Datagram) {
         let (sender, network, now) = (&self.0, &self.0.network, Instant::now());
-        let wire_bytes = datagram.payload.len() as u64 + ENCRYPTION_OVERHEAD_BYTES;
+        let wire_bytes = datagram.compute_wire_bytes();
         let mut departed_at = now;
         let (source, class) = {
             let mut state = sender.state.lock();
