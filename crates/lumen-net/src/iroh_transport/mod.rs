@@ -44,8 +44,6 @@ const MAX_SOCKET_ADDRESSES: usize = 8;
 /// A dial starts with the peer's home relay, and adds others after [`RELAY_FALLBACK_DELAY`].
 const MAX_RELAYS_PER_DIAL: usize = 8;
 const RELAY_FALLBACK_DELAY: Duration = Duration::from_millis(1500);
-/// How long a closing endpoint keeps notifying remote peers.
-const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The configuration of an iroh transport.
 #[derive(Clone, Debug)]

@@ -2,6 +2,7 @@
 //! an endpoint that has lost its socket or its relay connection.
 
 use std::collections::VecDeque;
+use std::mem::ManuallyDrop;
 use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::endpoint::bind_endpoint;
 use super::relay_table::RelayTable;
 use super::version::VersionChecker;
-use super::{Binding, CLOSE_TIMEOUT, IrohOptions, Mode};
+use super::{Binding, IrohOptions, Mode};
 
 /// At this count a new handshake replaces the oldest.
 const MAX_HANDSHAKES: usize = 256;
@@ -23,6 +24,8 @@ const MAX_HANDSHAKES: usize = 256;
 /// Validation is stateless, so a saturated peer then spends no handshake on an abandoned dial.
 const MAX_UNVALIDATED_HANDSHAKES: usize = 16;
 const RELAY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a close waits for remote peers to confirm it.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(300);
 const REBIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Supervisor {
@@ -128,7 +131,14 @@ impl Supervisor {
         let Some(endpoint) = self.binding.borrow().endpoint.clone() else {
             return;
         };
-        timeout(CLOSE_TIMEOUT, endpoint.close()).await.ok();
+        // iroh logs an error if an endpoint is dropped before its close has ended, which takes over a
+        // second after an unanswered dial. So a task finishes it, and leaks it if the runtime stops.
+        let endpoint = ManuallyDrop::new(endpoint);
+        let closing = tokio::spawn(async move {
+            endpoint.close().await;
+            drop(ManuallyDrop::into_inner(endpoint));
+        });
+        timeout(CLOSE_TIMEOUT, closing).await.ok();
         self.binding.send_modify(|binding| {
             *binding = Binding {
                 endpoint: None,

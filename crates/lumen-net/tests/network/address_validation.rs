@@ -1,12 +1,9 @@
 //! QUIC's address validation, which a peer with many incomplete handshakes demands.
 
-use std::net::Ipv4Addr;
-
 use futures::future::join_all;
 use lumen_net::{PeerAddress, bind_iroh_transport};
-use tokio::net::UdpSocket;
 
-use crate::iroh_transport::{create_options, start_peer};
+use crate::iroh_transport::{capture_abandoned_dial, create_options, start_peer};
 use crate::support::{get_address, request_echo};
 
 /// The header form bit and the long packet type of a packet's first byte: RFC 9000, section 17.2.
@@ -14,25 +11,12 @@ const PACKET_TYPE_MASK: u8 = 0b1011_0000;
 const INITIAL_PACKET: u8 = 0b1000_0000;
 const RETRY_PACKET: u8 = 0b1011_0000;
 
-/// Returns the first packet of a dial to `address`, and the socket that received it instead.
-async fn capture_abandoned_dial(address: &PeerAddress, key_byte: u8) -> (Vec<u8>, UdpSocket) {
-    let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
-    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-    let address = PeerAddress {
-        socket_addresses: vec![socket.local_addr().unwrap()],
-        ..address.clone()
-    };
-    let mut packet = Vec::with_capacity(1500);
-    tokio::select! {
-        result = client.connect(&address) => panic!("the dial ended: {:?}", result.err()),
-        result = socket.recv_buf(&mut packet) => result.unwrap(),
-    };
-    (packet, socket)
-}
-
 /// Sends only the first packet of `dial_count` dials. Returns the type of each response.
 async fn send_abandoned_dials(address: &PeerAddress, dial_count: u8) -> Vec<u8> {
-    let dials = (1..=dial_count).map(|key_byte| capture_abandoned_dial(address, key_byte));
+    let dials = (1..=dial_count).map(async |key_byte| {
+        let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        capture_abandoned_dial(&*client, address).await
+    });
     let mut response_types = Vec::new();
     for (packet, socket) in &join_all(dials).await {
         let (server_address, mut response) = (address.socket_addresses[0], [0; 1500]);

@@ -182,6 +182,65 @@ async fn killed_peer_is_reachable_over_its_new_connection() {
     request_echo(&survivor, &stale_address).await.unwrap();
 }
 
+/// Forwards one client's packets from a new source port, like a NAT router with a new mapping.
+async fn translate_packets(inner_socket: &tokio::net::UdpSocket, server_address: SocketAddr) {
+    let outer_socket = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+        .await
+        .unwrap();
+    outer_socket.connect(server_address).await.unwrap();
+    let copy_packets = async |source: &tokio::net::UdpSocket,
+                              destination: &tokio::net::UdpSocket| {
+        let mut packet = [0; 1500];
+        loop {
+            let length = source.recv(&mut packet).await.unwrap();
+            destination.send(&packet[..length]).await.unwrap();
+        }
+    };
+    tokio::join!(
+        copy_packets(inner_socket, &outer_socket),
+        copy_packets(&outer_socket, inner_socket)
+    );
+}
+
+#[tokio::test]
+async fn direct_stream_survives_more_address_changes_than_it_has_paths() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let socket = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+        .await
+        .unwrap();
+    socket
+        .connect(get_address(&client).socket_addresses[0])
+        .await
+        .unwrap();
+    let mut address = get_address(&server);
+    let server_address = std::mem::replace(
+        &mut address.socket_addresses[0],
+        socket.local_addr().unwrap(),
+    );
+    let (change_sender, mut changes) = tokio::sync::mpsc::channel(1);
+    let translating = async {
+        loop {
+            tokio::select! {
+                biased;
+                _ = changes.recv() => {}
+                () = translate_packets(&socket, server_address) => {}
+            }
+        }
+    };
+    let echoing = async {
+        let mut stream = client.open_stream(&address, Service::Sync).await.unwrap();
+        for index in 0..8 {
+            stream.sender.send_message(&index).await.unwrap();
+            assert_eq!(stream.receiver.receive_message(1).await, Ok(index));
+            change_sender.send(()).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = translating => unreachable!(),
+        () = echoing => {}
+    }
+}
+
 #[tokio::test]
 async fn bind_waits_for_a_port_that_is_being_released() {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
@@ -216,6 +275,42 @@ async fn paused_peer_refuses_handshakes_until_resumed() {
     wait_until(async || client.get_connected_peers().is_empty()).await;
 }
 
+async fn lose_home_relay(server: &Network) {
+    let relay = start_relay(1).await;
+    server
+        .transport()
+        .add_relays(&[replace_key_character(relay.url(), 10)])
+        .await;
+    wait_until(async || !get_address(server).relay_urls.is_empty()).await;
+    drop(relay);
+}
+
+async fn replace_endpoint(server: &Network) {
+    server.transport().rebind().await;
+    // Only a new endpoint forgets its home relay.
+    wait_until(async || get_address(server).relay_urls.is_empty()).await;
+}
+
+/// Starts a dial to the key of `address` at a silent socket. Returns its first packet and that socket.
+pub async fn capture_abandoned_dial(
+    client: &dyn Transport,
+    address: &PeerAddress,
+) -> (Vec<u8>, tokio::net::UdpSocket) {
+    let socket = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
+        .await
+        .unwrap();
+    let address = PeerAddress {
+        socket_addresses: vec![socket.local_addr().unwrap()],
+        ..address.clone()
+    };
+    let mut packet = Vec::with_capacity(1500);
+    tokio::select! {
+        result = client.connect(&address) => panic!("the dial ended: {:?}", result.err()),
+        result = socket.recv_buf(&mut packet) => result.unwrap(),
+    };
+    (packet, socket)
+}
+
 #[tokio::test]
 async fn rebind_of_an_isolated_peer_keeps_its_port_and_counters() {
     let (client, server) = (start_peer(1).await, start_peer(2).await);
@@ -223,19 +318,23 @@ async fn rebind_of_an_isolated_peer_keeps_its_port_and_counters() {
     request_echo(&client, &address).await.unwrap();
     client.disconnect_peer(&address.peer_id);
     wait_until(async || server.get_connected_peers().is_empty()).await;
-    let relay = start_relay(1).await;
-    server
-        .transport()
-        .add_relays(&[replace_key_character(relay.url(), 10)])
-        .await;
-    wait_until(async || !get_address(&server).relay_urls.is_empty()).await;
-    drop(relay);
+    lose_home_relay(&server).await;
     let bytes_sent = server.transport().get_traffic().bytes_sent;
 
-    server.transport().rebind().await;
-    // Only a new endpoint forgets its home relay.
-    wait_until(async || get_address(&server).relay_urls.is_empty()).await;
+    replace_endpoint(&server).await;
     assert!(bytes_sent > 0 && server.transport().get_traffic().bytes_sent >= bytes_sent);
+    request_echo(&client, &address).await.unwrap();
+}
+
+/// An isolated peer usually has unanswered dials, which make its endpoint slow to close.
+#[tokio::test]
+async fn rebind_during_an_unanswered_dial_reopens_the_port() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let address = get_address(&server);
+    lose_home_relay(&server).await;
+    let _dial = capture_abandoned_dial(&**server.transport(), &get_address(&client)).await;
+
+    replace_endpoint(&server).await;
     request_echo(&client, &address).await.unwrap();
 }
 
