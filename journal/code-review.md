@@ -72,6 +72,9 @@ These were judged by reading only.
 
 - ed25519-zebra multiplies by the cofactor in both batch and single verification.
 - zstd's bulk decompression refuses frames that declare more than the given capacity.
+- noq keeps a reference to a write above 1,452 B and copies a shorter one, and `finish` succeeds repeatedly on a stopped stream. The send budget relies on both.
+- iroh's close must not be canceled: dropping the endpoint then logs an error and skips its clean-up. A task now finishes the close. After an
+  unanswered dial, the port is free after 1.36 s either way (real sockets).
 
 ## Caveats that hid a fault
 

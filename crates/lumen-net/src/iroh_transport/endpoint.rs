@@ -37,6 +37,9 @@ const STREAM_WINDOWS_PER_SECOND: u64 = 8;
 const BURST_WINDOW_BYTES: u64 = 50_000;
 const BURST_WINDOWS_PER_SECOND: u64 = 64;
 const MAX_STREAMS_PER_CONNECTION: u32 = 128;
+/// The path in use, its replacement after an address change, and one that is still closing. A
+/// handshake exchanges about 300 B of connection IDs for each, and iroh's default is 8.
+const MAX_DIRECT_PATHS: u32 = 3;
 const IDLE_TIMEOUT_MS: u32 = 15_000;
 /// A killed process holds its port until the kernel has released its memory.
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -88,10 +91,11 @@ pub(super) async fn bind_endpoint(
 /// `journal/datagram-budget.md`.
 pub(super) fn create_direct_dial_config(options: &IrohOptions) -> QuicTransportConfig {
     // SAFETY: in iroh 1.7.0, the builder's only field is a `TransportConfig`, and `transmute` checks
-    // that the sizes are equal. The builder's own setter ignores the value 0.
+    // that the sizes are equal. The builder's own setters ignore values this low.
     unsafe {
         let mut config: TransportConfig = std::mem::transmute(configure_transport(options));
         config.max_remote_nat_traversal_addresses(0);
+        config.max_concurrent_multipath_paths(MAX_DIRECT_PATHS);
         std::mem::transmute::<TransportConfig, QuicTransportConfigBuilder>(config).build()
     }
 }

@@ -91,6 +91,22 @@ async fn datagram_request_costs_under_8_kilobytes_in_a_stall_of_7_seconds() {
     .await;
 }
 
+#[tokio::test]
+async fn handshake_and_request_cost_under_6500_bytes_without_retransmissions() {
+    // A busy machine can delay packets, so the cheapest of several requests counts.
+    let mut byte_counts = Vec::new();
+    for _ in 0..8 {
+        let link = |_| Some(INTERNET_ONE_WAY_DELAY);
+        let (duration, byte_count) = run_through_proxy(Port::Quic, link, request_on_stream).await;
+        assert!(duration.is_some());
+        byte_counts.push(byte_count);
+    }
+    assert!(
+        byte_counts.iter().any(|count| *count < 6500),
+        "{byte_counts:?}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement"]
 async fn measure_handshake_in_a_stall() {
