@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::TARGET_MACHINE_COUNT;
-use super::forwarding::select_covered_indices;
+use super::coverage::select_covered_indices;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
 use crate::holder_selection::rank_holders;

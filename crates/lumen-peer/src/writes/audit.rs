@@ -15,11 +15,10 @@ use tokio::time::sleep;
 
 use super::QUORUM_MACHINE_COUNT;
 use super::attempt::{ATTEMPT_TIMEOUT, Attempt};
+use super::checkpoint::NETWORK_TIME_MARGIN;
 use super::client::list_absent_records;
 use super::message::Batch;
-use super::recheck::{
-    INITIAL_DELAY, MAX_RENEWAL_AGE, NETWORK_TIME_MARGIN, get_connectivity, wait_for_saturation_end,
-};
+use super::recheck::{INITIAL_DELAY, MAX_RENEWAL_AGE, get_connectivity, wait_for_saturation_end};
 use crate::holder_selection::{rank_holders, report_failure};
 use crate::membership::{Freshness, Holders};
 use crate::node::Node;

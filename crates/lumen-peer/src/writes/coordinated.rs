@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
 use super::client::{request_all_acknowledgements, send_request};
-use super::forwarding::can_acknowledge;
+use super::coverage::can_acknowledge;
 use super::late_coordinators::Timeliness;
 use super::message::{Response, Targets};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::attempt::BatchSender;
 use super::client::{push_body, request_acknowledgement};
-use super::forwarding::{can_acknowledge, select_covered_indices};
+use super::coverage::{can_acknowledge, select_covered_indices};
 use super::message::Body;
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::holder_selection::{get_saturation_margin, report_failure};

@@ -11,8 +11,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::attempt::Attempt;
-use super::forwarding::can_acknowledge;
-use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
+use super::coverage::{can_acknowledge, count_holder_machines};
+use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::queue::TARGET_SAVE_LATENCY;
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};

@@ -1,284 +1,213 @@
-//! Plans how a request reaches the other holders with few new connections.
-//!
-//! A peer sends to the holders to which it is connected, and delegates each other holder to the
-//! one of those that is nearest to it on the ring. Each holder receives the request once.
+//! Forwards a request to other holders, and relays their acknowledgements.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::time::Duration;
 
-use lumen_core::{Address, ChunkState, IdPrefix, PeerId};
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use lumen_core::PeerId;
+use lumen_net::NetError;
+use rand::seq::SliceRandom;
+use tokio::sync::watch;
+use tokio::time::timeout;
 
-use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
-use crate::membership::PeerRecord;
-use crate::membership::routing::get_ring_distance;
+use super::client::{push_body, request_acknowledgement, send_request};
+use super::forwarding_plan::{Forward, ForwardingInput, Substitutes, plan_forwards};
+use super::message::{
+    Acknowledgement, Batch, Body, MAX_TARGET_COUNT, Nonce, RequestKind, Response, Targets,
+};
+use crate::holder_selection::report_failure;
+use crate::node::Node;
 
-/// With push enabled, the coordinator reaches this many machines beyond the quorum directly, so
-/// that one slow or offline holder does not delay the save.
-const SPARE_MACHINE_COUNT: usize = 1;
-/// The machines whose acknowledgements a coordinator needs. Two are spares.
-const ACKNOWLEDGING_MACHINE_COUNT: usize = TARGET_MACHINE_COUNT + 2;
+/// A delegate that has sent no acknowledgement by then is bypassed. This exceeds the latency at which
+/// the send window shrinks, and precedes the author's hedge of a large body.
+const DELEGATE_HEDGE_DELAY: Duration = Duration::from_secs(4);
 
-/// One outgoing request.
-#[derive(Clone)]
-pub(super) struct Forward {
-    pub peer: Arc<PeerRecord>,
-    /// The records in the peer's slice, ascending.
-    pub indices: Vec<usize>,
-    /// The holders to which the peer forwards in turn.
-    pub delegated: Vec<Arc<PeerRecord>>,
-    /// False if the coordinator asks enough other machines to acknowledge.
-    pub needs_acknowledgement: bool,
-}
+/// The channel is bounded by its senders: each request has a limit on its responses.
+type AcknowledgementSender = mpsc::UnboundedSender<Acknowledgement>;
 
-/// The holders that only get a push, and can acknowledge instead of one that fails.
-pub(super) struct Substitutes<'a> {
-    candidates: Vec<&'a Forward>,
-    asked_machine_ids: BTreeSet<&'a str>,
-}
-
-impl<'a> Substitutes<'a> {
-    pub fn new(forwards: &'a [Forward]) -> Self {
-        let (asked, candidates): (Vec<_>, _) = (forwards.iter())
-            .partition(|forward| forward.needs_acknowledgement || !forward.delegated.is_empty());
-        Self {
-            candidates,
-            asked_machine_ids: asked
-                .iter()
-                .map(|forward| &*forward.peer.machine_id)
-                .collect(),
-        }
+pub(super) fn select_forwards(
+    node: &Node,
+    sender_id: PeerId,
+    targets: &Targets,
+    batch: &Batch,
+) -> Vec<Forward> {
+    let (author_machine_id, delegated) = match targets {
+        Targets::All { author_machine_id }
+        | Targets::AllCollected {
+            author_machine_id, ..
+        } => (Some(&**author_machine_id), None),
+        Targets::ReceiverOnly { .. } => return Vec::new(),
+        Targets::Delegated(peer_ids) if peer_ids.is_empty() => return Vec::new(),
+        Targets::Delegated(peer_ids) => (None, Some(BTreeSet::from_iter(peer_ids))),
+    };
+    let is_target = |peer_id: PeerId| {
+        peer_id != sender_id
+            && delegated
+                .as_ref()
+                .is_none_or(|peer_ids| peer_ids.contains(&peer_id))
+    };
+    let neighborhood = node.membership.get_neighborhood();
+    let targets = neighborhood
+        .neighbors
+        .iter()
+        .filter(|peer| is_target(peer.peer_id()));
+    let mut targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
+    node.environment.with_rng(|rng| targets.shuffle(rng));
+    let mut connected = BTreeSet::from_iter(node.network.get_connected_peers());
+    if batch.is_short() {
+        let reachable =
+            (targets.iter()).filter(|peer| node.network.has_datagram_path(&peer.address));
+        connected.extend(reachable.map(|peer| peer.peer_id()));
     }
-
-    /// A request to another holder on the machine of `failed_peer`, or else on an unasked machine.
-    pub fn take_substitute(&mut self, failed_peer: &PeerRecord) -> Option<Forward> {
-        let mut machine_ids = self
-            .candidates
-            .iter()
-            .map(|forward| &*forward.peer.machine_id);
-        let index = (machine_ids
-            .clone()
-            .position(|id| id == &*failed_peer.machine_id))
-        .or_else(|| machine_ids.position(|id| !self.asked_machine_ids.contains(id)))?;
-        let forward = self.candidates.remove(index);
-        self.asked_machine_ids.insert(&forward.peer.machine_id);
-        Some(Forward {
-            needs_acknowledgement: true,
-            ..forward.clone()
-        })
-    }
-}
-
-/// What the forwarding peer knows.
-pub(super) struct ForwardingInput<'a> {
-    pub own_record: &'a PeerRecord,
-    pub ids: &'a [IdPrefix],
-    /// In random order.
-    pub targets: Vec<Arc<PeerRecord>>,
-    /// The peers that the request reaches without a dial.
-    pub connected: BTreeSet<PeerId>,
-    /// `Some` at the coordinator, which must reach a quorum without delegation.
-    pub author_machine_id: Option<&'a str>,
-    pub is_push_enabled: bool,
-}
-
-/// Whether `peer` advertises a state in which it acknowledges the record `id`.
-pub(super) fn can_acknowledge(peer: &PeerRecord, id: &IdPrefix) -> bool {
-    peer.slice.get_state_at(id.address()) >= Some(ChunkState::Partial)
-}
-
-/// The indices of the `ids` in the slice of `peer`.
-pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec<usize> {
-    let range = peer.slice.range();
-    (0..ids.len())
-        .filter(|&index| range.contains(ids[index].address()))
-        .collect()
-}
-
-pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
-    let ForwardingInput {
-        own_record,
-        ids,
-        mut targets,
+    plan_forwards(ForwardingInput {
+        own_record: &node.membership.get_own_record(),
+        ids: &batch.ids,
+        targets,
         connected,
         author_machine_id,
-        is_push_enabled,
-    } = input;
-    let own_position = own_record.position();
-    targets.sort_by_cached_key(|peer| {
-        (
-            !connected.contains(&peer.peer_id()),
-            // Without push, a fixed order would repeat a choice of holders that refuse.
-            is_push_enabled.then(|| get_ring_distance(own_position, peer.position())),
-        )
-    });
-    let mut quorum = DirectQuorum {
-        ids,
-        author_machine_id,
-        machine_count: QUORUM_MACHINE_COUNT
-            + if is_push_enabled {
-                SPARE_MACHINE_COUNT
-            } else {
-                0
-            },
-        machines_by_record: vec![Vec::new(); ids.len()],
+        // Gossip delivers the omitted copies later. For a short batch it would cost more.
+        is_push_enabled: node.config.is_push_enabled
+            && (batch.is_short() || !node.network.is_saturated()),
+    })
+}
+
+pub(super) async fn forward_batch(
+    node: &Node,
+    nonce: Nonce,
+    batch: Batch,
+    forwards: Vec<Forward>,
+    acknowledgements: AcknowledgementSender,
+) {
+    let selections = forwards.iter().map(|forward| &*forward.indices).collect();
+    let (mut bodies, is_short) = (
+        batch.encode_bodies(node, selections).await,
+        batch.is_short(),
+    );
+    let send_forward = async |forward: Forward, body| {
+        let result =
+            forward_with_hedge(node, nonce, &forward, body, is_short, &acknowledgements).await;
+        (forward, result)
     };
-    quorum.add_peer(own_record);
-    let mut acknowledging = DirectQuorum {
-        machine_count: ACKNOWLEDGING_MACHINE_COUNT,
-        ..quorum.clone()
-    };
-    let mut forwards: Vec<(Address, Forward)> = Vec::new();
-    for peer in &targets {
-        let indices = select_covered_indices(peer, ids);
-        if indices.is_empty() {
-            continue;
-        }
-        let is_required = quorum.add_peer(peer);
-        if !is_required && !is_push_enabled {
-            continue;
-        }
-        let position = peer.position();
-        if !is_required && !connected.contains(&peer.peer_id()) {
-            let own_distance = get_ring_distance(own_position, position);
-            let nearest = forwards
-                .iter_mut()
-                .map(|(other_position, forward)| {
-                    (get_ring_distance(*other_position, position), forward)
-                })
-                .filter(|(distance, forward)| {
-                    let range = forward.peer.slice.range();
-                    *distance < own_distance
-                        && indices
-                            .iter()
-                            .all(|&index| range.contains(ids[index].address()))
-                })
-                .min_by_key(|(distance, _)| *distance);
-            if let Some((_, forward)) = nearest {
-                forward.delegated.push(peer.clone());
-                continue;
-            }
-        }
-        forwards.push((
-            position,
-            Forward {
-                peer: peer.clone(),
-                indices,
-                delegated: Vec::new(),
-                needs_acknowledgement: acknowledging.add_peer(peer) || author_machine_id.is_none(),
-            },
+    let mut substitutes = Substitutes::new(if is_short { &forwards } else { &[] });
+    let mut requests = FuturesUnordered::new();
+    for forward in forwards.iter() {
+        requests.push(send_forward(
+            forward.clone(),
+            bodies[&*forward.indices].clone(),
         ));
     }
-    forwards.into_iter().map(|(_, forward)| forward).collect()
-}
-
-/// The machines that the coordinator reaches directly and that can acknowledge each record.
-#[derive(Clone)]
-struct DirectQuorum<'a> {
-    ids: &'a [IdPrefix],
-    author_machine_id: Option<&'a str>,
-    machine_count: usize,
-    machines_by_record: Vec<Vec<&'a str>>,
-}
-
-impl<'a> DirectQuorum<'a> {
-    /// Returns whether some record needs `peer` to reach `machine_count` machines.
-    fn add_peer(&mut self, peer: &'a PeerRecord) -> bool {
-        let machine_id = &*peer.machine_id;
-        if self
-            .author_machine_id
-            .is_none_or(|author| author == machine_id)
+    drop(batch);
+    // A large body must be freed with its reservation in `forwarding_budget`.
+    bodies.retain(|_, _| is_short);
+    while let Some((forward, result)) = requests.next().await {
+        let Err(error) = result else { continue };
+        report_failure(node, forward.peer.peer_id(), &error);
+        if forward.needs_acknowledgement
+            && !acknowledgements.is_closed()
+            && !node.network.is_saturated()
+            && let Some(substitute) = substitutes.take_substitute(&forward.peer)
         {
-            return false;
+            let body = bodies[&*substitute.indices].clone();
+            requests.push(send_forward(substitute, body));
         }
-        let mut is_required = false;
-        for (id, machines) in self.ids.iter().zip(&mut self.machines_by_record) {
-            if machines.len() < self.machine_count
-                && can_acknowledge(peer, id)
-                && !machines.contains(&machine_id)
-            {
-                machines.push(machine_id);
-                is_required = true;
-            }
-        }
-        is_required
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use lumen_core::{AddressRange, Slice};
-    use lumen_net::PeerAddress;
-
-    use super::*;
-
-    /// 20 peers that cover the whole ring, 2 per machine. Peer 0 forwards for machine "1".
-    fn plan_for_connections(connected_numbers: &[u8], is_push_enabled: bool) -> Vec<Forward> {
-        let create_peer = |number: u8| {
-            Arc::new(PeerRecord {
-                address: PeerAddress {
-                    peer_id: PeerId([number; 32]),
-                    socket_addresses: Vec::new(),
-                    relay_urls: Vec::new(),
-                },
-                machine_id: (number / 2).to_string().into(),
-                version: 1,
-                reach: 1 << 32,
-                slice: Slice::with_state(AddressRange::FULL, ChunkState::Complete),
-            })
-        };
-        plan_forwards(ForwardingInput {
-            own_record: &create_peer(0),
-            ids: &[IdPrefix([0; 16])],
-            targets: (1..20).map(create_peer).collect(),
-            connected: connected_numbers
-                .iter()
-                .map(|&number| PeerId([number; 32]))
-                .collect(),
-            author_machine_id: Some("1"),
-            is_push_enabled,
-        })
+/// Sends `body` to `forward.peer`. If no acknowledgement returns from it, also sends `body` to each
+/// of `forward.delegated`, which the quorum may need.
+async fn forward_with_hedge(
+    node: &Node,
+    nonce: Nonce,
+    forward: &Forward,
+    body: Body,
+    is_short: bool,
+    acknowledgements: &AcknowledgementSender,
+) -> Result<(), NetError> {
+    let relay_response = |response| {
+        if let Response::Acknowledged(acknowledgement) = response {
+            let _ =
+                acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
+        }
+    };
+    if forward.delegated.is_empty() || body.kind == RequestKind::Check {
+        return forward_body(node, nonce, forward, body, is_short, relay_response).await;
     }
+    // The channel closes when the request ends, which ends the wait of the hedge.
+    let (response_sender, mut responses) = watch::channel(());
+    let handle_response = move |response| {
+        response_sender.send_replace(());
+        relay_response(response);
+    };
+    let request = forward_body(
+        node,
+        nonce,
+        forward,
+        body.clone(),
+        is_short,
+        handle_response,
+    );
+    let hedge = async move {
+        let response = timeout(DELEGATE_HEDGE_DELAY, responses.changed()).await;
+        if matches!(response, Ok(Ok(())))
+            || acknowledgements.is_closed()
+            || node.network.is_saturated()
+        {
+            return;
+        }
+        let requests = forward.delegated.iter().map(|peer| {
+            let direct = Forward {
+                peer: peer.clone(),
+                indices: forward.indices.clone(),
+                delegated: Vec::new(),
+                needs_acknowledgement: true,
+            };
+            let body = body.clone();
+            async move {
+                if let Err(error) =
+                    forward_body(node, nonce, &direct, body, is_short, relay_response).await
+                {
+                    report_failure(node, direct.peer.peer_id(), &error);
+                }
+            }
+        });
+        join_all(requests).await;
+    };
+    join(request, hedge).await.0
+}
 
-    #[test]
-    fn every_holder_is_reached_once_and_most_without_a_dial() {
-        let forwards = plan_for_connections(&[4, 8, 12, 16], true);
-        let direct = forwards.iter().map(|forward| forward.peer.peer_id());
-        let delegated = forwards
+async fn forward_body(
+    node: &Node,
+    nonce: Nonce,
+    forward: &Forward,
+    body: Body,
+    is_short: bool,
+    relay_response: impl FnMut(Response),
+) -> Result<(), NetError> {
+    let peer_id = forward.peer.peer_id();
+    let Some(_reservation) = node
+        .writes
+        .forwarding_budget
+        .try_reserve(peer_id, body.frame.len())
+    else {
+        tracing::debug!(?peer_id, "push skipped: the forwarding budget is exhausted");
+        return Ok(());
+    };
+    let targets = Targets::Delegated(
+        forward
+            .delegated
             .iter()
-            .flat_map(|forward| &forward.delegated)
-            .map(|peer| peer.peer_id());
-        let mut numbers: Vec<u8> = direct
-            .chain(delegated)
-            .map(|peer_id| peer_id.0[0])
-            .collect();
-        numbers.sort();
-        assert_eq!(numbers, Vec::from_iter(1..20));
-        assert!(
-            forwards.len() <= 6,
-            "only the 2 adjacent peers may be dialed"
-        );
-    }
-
-    #[test]
-    fn only_distinct_machines_other_than_the_authors_acknowledge() {
-        let mut forwards = plan_for_connections(&Vec::from_iter(1..20), true);
-        assert_eq!(forwards.len(), 19);
-        forwards.retain(|forward| forward.needs_acknowledgement);
-        let mut machine_ids =
-            Vec::from_iter(forwards.iter().map(|forward| &*forward.peer.machine_id));
-        machine_ids.sort();
-        assert_eq!(machine_ids, ["2", "3", "4", "5", "6", "7", "8", "9"]);
-    }
-
-    #[test]
-    fn without_push_only_the_quorum_is_reached() {
-        let forwards = plan_for_connections(&[1, 2, 3, 4, 5, 6], false);
-        let mut machine_ids: Vec<&str> = forwards
-            .iter()
-            .map(|forward| &*forward.peer.machine_id)
-            .collect();
-        machine_ids.sort();
-        assert_eq!(machine_ids, ["2", "3"]);
-        assert!(forwards.iter().all(|forward| forward.delegated.is_empty()));
+            .map(|peer| peer.peer_id())
+            .collect(),
+    );
+    if !is_short || !forward.delegated.is_empty() {
+        send_request(node, &forward.peer, nonce, targets, body, relay_response).await
+    } else if forward.needs_acknowledgement {
+        let result = request_acknowledgement(node, &forward.peer, nonce, body).await;
+        result.map(Response::Acknowledged).map(relay_response)
+    } else {
+        push_body(node, &forward.peer, body).await
     }
 }

@@ -1,14 +1,12 @@
 //! Divides own records into groups that share their holders and fit one request.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
-use lumen_core::{ChunkState, IdPrefix};
+use lumen_core::IdPrefix;
 use lumen_store::StoreError;
 
-use super::TARGET_MACHINE_COUNT;
 use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
 use crate::membership::{Freshness, Holders};
 use crate::node::Node;
@@ -102,27 +100,6 @@ fn split_by_size(holders: Option<Arc<Holders>>, records: Vec<OutgoingRecord>) ->
         }
     }
     groups
-}
-
-/// Counts the other machines that advertise at least `state` for `id`, up to
-/// [`TARGET_MACHINE_COUNT`].
-pub(super) fn count_holder_machines(
-    node: &Node,
-    holders: &Holders,
-    id: &IdPrefix,
-    state: ChunkState,
-) -> usize {
-    let mut machine_ids = BTreeSet::new();
-    let covering = holders
-        .peers
-        .iter()
-        .filter(|peer| peer.slice.get_state_at(id.address()) >= Some(state));
-    covering
-        .filter(|peer| {
-            peer.machine_id != node.config.machine_id && machine_ids.insert(&peer.machine_id)
-        })
-        .take(TARGET_MACHINE_COUNT)
-        .count()
 }
 
 /// Reads records from the store, omitting damaged ones.

@@ -2,18 +2,21 @@
 //!
 //! At the author, a record passes through `submission`, `admission`, `queue`, `dispatch`, `grouping`
 //! and `attempt`, which sends it to all holders (`direct`) or to one (`coordinated`). There `replica`
-//! stores it, forwards it as `forwarding` plans, and returns the signed acknowledgements, which
+//! stores it, passes it to `forwarding`, and returns the signed acknowledgements, which
 //! `tally` counts.
 
 mod admission;
 mod attempt;
 mod audit;
+mod checkpoint;
 mod client;
 mod collection;
 mod coordinated;
+mod coverage;
 mod direct;
 mod dispatch;
 mod forwarding;
+mod forwarding_plan;
 mod grouping;
 mod late_coordinators;
 mod message;

@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lumen_core::{ChunkState, IdPrefix, Timestamp};
-use lumen_store::{StateFiles, Store};
+use lumen_store::Store;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::QUORUM_MACHINE_COUNT;
-use super::TARGET_MACHINE_COUNT;
 use super::attempt::{ATTEMPT_TIMEOUT, Attempt};
-use super::grouping::{Group, OutgoingRecord, count_holder_machines, group_by_holders, read_batch};
+use super::checkpoint::{NETWORK_TIME_MARGIN, read_checkpoint, set_checkpoint};
+use super::coverage::count_holder_machines;
+use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
 use super::slice_copies::SliceCopies;
+use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::membership::{Freshness, Holders, Neighborhood};
 use crate::node::Node;
 
@@ -30,13 +31,6 @@ const MAX_SATURATION_WAIT: Duration = Duration::from_secs(120);
 const SATURATION_POLL_INTERVAL: Duration = Duration::from_secs(15);
 /// Older saves are not read from the store again.
 pub(super) const MAX_RENEWAL_AGE: Duration = Duration::from_hours(24);
-/// Stores the checkpoint: a network time before which no saved record needs a recheck.
-const CHECKPOINT_FILE: &str = "recheck";
-const CHECKPOINT_FORMAT_VERSION: u16 = 1;
-/// Network time can move back by minutes, so a checkpoint lies this far before its pass.
-pub(super) const NETWORK_TIME_MARGIN: Duration = Duration::from_secs(600);
-/// A smaller advance of the checkpoint is not stored.
-const MIN_CHECKPOINT_ADVANCE: Duration = Duration::from_secs(300);
 /// The most IDs kept in memory between passes, and the most that a pass groups at once.
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
 /// From this many records in the own slice, a round per holder costs less than their IDs.
@@ -181,30 +175,6 @@ pub(super) async fn wait_for_saturation_end(node: &Node) {
     let deadline = Instant::now() + MAX_SATURATION_WAIT;
     while node.network.is_saturated() && Instant::now() < deadline {
         sleep(SATURATION_POLL_INTERVAL).await;
-    }
-}
-
-async fn read_checkpoint(node: &Node) -> Timestamp {
-    let files = StateFiles::new(node.environment.file_system.clone());
-    let read_file = move || files.read_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION);
-    (node.executor().run_disk_job(read_file).await)
-        .inspect_err(|error| tracing::warn!(%error, "the recheck checkpoint is unreadable"))
-        .unwrap_or_default()
-        .unwrap_or(Timestamp::MIN)
-}
-
-/// `Timestamp::MIN` resets the checkpoint.
-/// Call it when no record that was scheduled before `pass_started_at` needs a recheck.
-async fn set_checkpoint(node: &Node, checkpoint: &mut Timestamp, pass_started_at: Timestamp) {
-    let time = pass_started_at.saturating_sub(NETWORK_TIME_MARGIN);
-    if (*checkpoint..checkpoint.saturating_add(MIN_CHECKPOINT_ADVANCE)).contains(&time) {
-        return;
-    }
-    *checkpoint = time;
-    let files = StateFiles::new(node.environment.file_system.clone());
-    let write_file = move || files.write_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION, &time);
-    if let Err(error) = node.executor().run_disk_job(write_file).await {
-        tracing::warn!(%error, "the recheck checkpoint was not stored");
     }
 }
 

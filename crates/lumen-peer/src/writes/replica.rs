@@ -1,39 +1,24 @@
-//! The holder's side of a write: store, acknowledge, forward, and relay acknowledgements.
+//! The holder's side of a write: verify, store and acknowledge.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::future::{join, join_all, join3};
-use futures::stream::FuturesUnordered;
-use lumen_core::{ChunkState, IdPrefix, PeerId, Record, VerifiedRecord};
+use futures::future::join3;
+use lumen_core::{ChunkState, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
-use rand::seq::SliceRandom;
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::attempt::ATTEMPT_TIMEOUT;
-use super::client::{push_body, request_acknowledgement, send_request};
 use super::collection::collect_acknowledgements;
-use super::forwarding::{Forward, ForwardingInput, Substitutes, plan_forwards};
+use super::forwarding::{forward_batch, select_forwards};
 use super::message::{
-    Acknowledgement, Batch, Body, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES,
-    MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce, RequestHeader, RequestKind, Response,
-    Targets,
+    Acknowledgement, Batch, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES, MAX_REQUEST_RECORD_COUNT,
+    Nonce, RequestHeader, RequestKind, Response, Targets,
 };
-use crate::holder_selection::report_failure;
 use crate::ingest::{IngestSource, admit_records, verify_records};
 use crate::node::Node;
-
-/// A delegate that has sent no acknowledgement by then is bypassed. This exceeds the latency at which
-/// the send window shrinks, and precedes the author's hedge of a large body.
-const DELEGATE_HEDGE_DELAY: Duration = Duration::from_secs(4);
-
-/// The channel is bounded by its senders: each request has a limit on its responses.
-type AcknowledgementSender = mpsc::UnboundedSender<Acknowledgement>;
 
 /// Serves one request of the write service.
 pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
@@ -214,188 +199,4 @@ fn acknowledge_records(
     indices.retain(|&index| slice.get_state_at(ids[index].address()) >= Some(ChunkState::Partial));
     let (key, machine_id) = (&node.identity.peer_key, node.config.machine_id.clone());
     (!indices.is_empty()).then(|| Acknowledgement::sign(key, machine_id, nonce, ids, &indices))
-}
-
-fn select_forwards(
-    node: &Node,
-    sender_id: PeerId,
-    targets: &Targets,
-    batch: &Batch,
-) -> Vec<Forward> {
-    let (author_machine_id, delegated) = match targets {
-        Targets::All { author_machine_id }
-        | Targets::AllCollected {
-            author_machine_id, ..
-        } => (Some(&**author_machine_id), None),
-        Targets::ReceiverOnly { .. } => return Vec::new(),
-        Targets::Delegated(peer_ids) if peer_ids.is_empty() => return Vec::new(),
-        Targets::Delegated(peer_ids) => (None, Some(BTreeSet::from_iter(peer_ids))),
-    };
-    let is_target = |peer_id: PeerId| {
-        peer_id != sender_id
-            && delegated
-                .as_ref()
-                .is_none_or(|peer_ids| peer_ids.contains(&peer_id))
-    };
-    let neighborhood = node.membership.get_neighborhood();
-    let targets = neighborhood
-        .neighbors
-        .iter()
-        .filter(|peer| is_target(peer.peer_id()));
-    let mut targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
-    node.environment.with_rng(|rng| targets.shuffle(rng));
-    let mut connected = BTreeSet::from_iter(node.network.get_connected_peers());
-    if batch.is_short() {
-        let reachable =
-            (targets.iter()).filter(|peer| node.network.has_datagram_path(&peer.address));
-        connected.extend(reachable.map(|peer| peer.peer_id()));
-    }
-    plan_forwards(ForwardingInput {
-        own_record: &node.membership.get_own_record(),
-        ids: &batch.ids,
-        targets,
-        connected,
-        author_machine_id,
-        // Gossip delivers the omitted copies later. For a short batch it would cost more.
-        is_push_enabled: node.config.is_push_enabled
-            && (batch.is_short() || !node.network.is_saturated()),
-    })
-}
-
-async fn forward_batch(
-    node: &Node,
-    nonce: Nonce,
-    batch: Batch,
-    forwards: Vec<Forward>,
-    acknowledgements: AcknowledgementSender,
-) {
-    let selections = forwards.iter().map(|forward| &*forward.indices).collect();
-    let (mut bodies, is_short) = (
-        batch.encode_bodies(node, selections).await,
-        batch.is_short(),
-    );
-    let send_forward = async |forward: Forward, body| {
-        let result =
-            forward_with_hedge(node, nonce, &forward, body, is_short, &acknowledgements).await;
-        (forward, result)
-    };
-    let mut substitutes = Substitutes::new(if is_short { &forwards } else { &[] });
-    let mut requests = FuturesUnordered::new();
-    for forward in forwards.iter() {
-        requests.push(send_forward(
-            forward.clone(),
-            bodies[&*forward.indices].clone(),
-        ));
-    }
-    drop(batch);
-    // A large body must be freed with its reservation in `forwarding_budget`.
-    bodies.retain(|_, _| is_short);
-    while let Some((forward, result)) = requests.next().await {
-        let Err(error) = result else { continue };
-        report_failure(node, forward.peer.peer_id(), &error);
-        if forward.needs_acknowledgement
-            && !acknowledgements.is_closed()
-            && !node.network.is_saturated()
-            && let Some(substitute) = substitutes.take_substitute(&forward.peer)
-        {
-            let body = bodies[&*substitute.indices].clone();
-            requests.push(send_forward(substitute, body));
-        }
-    }
-}
-
-/// Sends `body` to `forward.peer`. If no acknowledgement returns from it, also sends `body` to each
-/// of `forward.delegated`, which the quorum may need.
-async fn forward_with_hedge(
-    node: &Node,
-    nonce: Nonce,
-    forward: &Forward,
-    body: Body,
-    is_short: bool,
-    acknowledgements: &AcknowledgementSender,
-) -> Result<(), NetError> {
-    let relay_response = |response| {
-        if let Response::Acknowledged(acknowledgement) = response {
-            let _ =
-                acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
-        }
-    };
-    if forward.delegated.is_empty() || body.kind == RequestKind::Check {
-        return forward_body(node, nonce, forward, body, is_short, relay_response).await;
-    }
-    // The channel closes when the request ends, which ends the wait of the hedge.
-    let (response_sender, mut responses) = watch::channel(());
-    let handle_response = move |response| {
-        response_sender.send_replace(());
-        relay_response(response);
-    };
-    let request = forward_body(
-        node,
-        nonce,
-        forward,
-        body.clone(),
-        is_short,
-        handle_response,
-    );
-    let hedge = async move {
-        let response = timeout(DELEGATE_HEDGE_DELAY, responses.changed()).await;
-        if matches!(response, Ok(Ok(())))
-            || acknowledgements.is_closed()
-            || node.network.is_saturated()
-        {
-            return;
-        }
-        let requests = forward.delegated.iter().map(|peer| {
-            let direct = Forward {
-                peer: peer.clone(),
-                indices: forward.indices.clone(),
-                delegated: Vec::new(),
-                needs_acknowledgement: true,
-            };
-            let body = body.clone();
-            async move {
-                if let Err(error) =
-                    forward_body(node, nonce, &direct, body, is_short, relay_response).await
-                {
-                    report_failure(node, direct.peer.peer_id(), &error);
-                }
-            }
-        });
-        join_all(requests).await;
-    };
-    join(request, hedge).await.0
-}
-
-async fn forward_body(
-    node: &Node,
-    nonce: Nonce,
-    forward: &Forward,
-    body: Body,
-    is_short: bool,
-    relay_response: impl FnMut(Response),
-) -> Result<(), NetError> {
-    let peer_id = forward.peer.peer_id();
-    let Some(_reservation) = node
-        .writes
-        .forwarding_budget
-        .try_reserve(peer_id, body.frame.len())
-    else {
-        tracing::debug!(?peer_id, "push skipped: the forwarding budget is exhausted");
-        return Ok(());
-    };
-    let targets = Targets::Delegated(
-        forward
-            .delegated
-            .iter()
-            .map(|peer| peer.peer_id())
-            .collect(),
-    );
-    if !is_short || !forward.delegated.is_empty() {
-        send_request(node, &forward.peer, nonce, targets, body, relay_response).await
-    } else if forward.needs_acknowledgement {
-        let result = request_acknowledgement(node, &forward.peer, nonce, body).await;
-        result.map(Response::Acknowledged).map(relay_response)
-    } else {
-        push_body(node, &forward.peer, body).await
-    }
 }
