@@ -19,4 +19,5 @@ mod ring_merge;
 mod sync_stream;
 mod transport;
 mod withdrawal;
+mod write_hedging;
 mod writes;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_peer::writes::{WriteError, WriteStatus};
-use lumen_sim::{Direction, LinkProfile, PacketFaults, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{Direction, PacketFaults, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::{Instant, sleep};
 
 use crate::writes::{encode_records, write_records};
@@ -164,31 +164,5 @@ fn busy_author_is_not_refused_in_a_partition() {
         );
         assert_eq!(first.overloaded_count, 0);
         assert_eq!(last.saved_count, 10 * 200);
-    });
-}
-
-#[test]
-fn failed_holder_at_most_doubles_the_p99_of_a_busy_author() {
-    run_simulation(5, async |simulation| {
-        (simulation.network()).set_default_link_profile(LinkProfile::HOME);
-        let peers = simulation.add_peers(8).await;
-        let measure_write = async |index: u64| {
-            sleep(Duration::from_millis(20 * index)).await;
-            let (records, started_at) = (simulation.create_records(1, 300), Instant::now());
-            peers[0].save_records(&records).await;
-            started_at.elapsed()
-        };
-        let measure_p99 = async || {
-            let writes = FuturesUnordered::from_iter((0..500).map(measure_write));
-            let mut latencies: Vec<_> = writes.collect().await;
-            *latencies.select_nth_unstable(494).1
-        };
-        // Admission control delays the first writes of a new load.
-        measure_p99().await;
-        let undisturbed = measure_p99().await;
-        peers[7].kill();
-        let disturbed = measure_p99().await;
-        println!("p99 is {disturbed:?} against {undisturbed:?}");
-        assert!(disturbed <= 2 * undisturbed);
     });
 }

@@ -1,13 +1,48 @@
-//! Which saved records an author rechecks after a restart.
+//! The author's recheck and audit of saved records.
 
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_sim::{Direction, SimulatedPeer, run_simulation};
+use lumen_core::VerifiedRecord;
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
 /// Long enough for the checkpoint to pass a finished save.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1200);
+
+/// Those of `candidate_count` new records that gossip cannot fetch from `author`.
+fn create_records_outside_slice(
+    simulation: &Simulation,
+    author: &SimulatedPeer,
+    candidate_count: usize,
+) -> Vec<VerifiedRecord> {
+    let mut records = simulation.create_records(candidate_count, 100);
+    records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
+    records
+}
+
+/// Replaces any partition by one between `peers` and all others.
+fn partition_peers(simulation: &Simulation, peers: &[SimulatedPeer]) {
+    let network = simulation.network();
+    network.heal_partitions();
+    network.partition_machines(peers.iter().map(SimulatedPeer::machine), Direction::Both);
+}
+
+async fn wait_for_delivery(
+    simulation: &Simulation,
+    peers: &[SimulatedPeer],
+    records: &[VerifiedRecord],
+) {
+    let is_delivered = || (peers.iter()).all(|peer| peer.count_missing_records(records) == 0);
+    let duration = simulation
+        .wait_until(
+            "every holder has every record",
+            Duration::from_secs(600),
+            is_delivered,
+        )
+        .await;
+    println!("delivered after {duration:?}");
+}
 
 #[test]
 fn restart_omits_old_records_that_reached_eight_machines() {
@@ -41,8 +76,7 @@ fn restart_restores_an_old_record_that_never_reached_eight_machines() {
         let (author, others) = peers.split_last().unwrap();
         sleep(Duration::from_secs(60)).await;
         let images = Vec::from_iter(others.iter().map(|peer| peer.disk().clone_image()));
-        let mut records = simulation.create_records(20, 100);
-        records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
+        let records = create_records_outside_slice(&simulation, author, 20);
         let id = author.save_records(&records[..1]).await[0].id;
         sleep(CHECKPOINT_DELAY).await;
 
@@ -64,6 +98,106 @@ fn restart_restores_an_old_record_that_never_reached_eight_machines() {
     });
 }
 
+#[test]
+fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
+    run_simulation(10, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(24).await;
+        sleep(Duration::from_secs(60)).await;
+        let images: Vec<_> = peers.iter().map(|peer| peer.disk().clone_image()).collect();
+        let author = &peers[23];
+        let mut records = create_records_outside_slice(&simulation, author, 20);
+        records.truncate(1);
+        author.save_records(&records).await;
+        sleep(Duration::from_secs(5)).await;
+
+        let holders: Vec<_> = peers[..23]
+            .iter()
+            .filter(|peer| peer.has_record(records[0].id()))
+            .collect();
+        holders
+            .iter()
+            .for_each(|holder| holder.restore_disk(images[holder.index()].clone()));
+        join_all(holders.iter().map(|holder| holder.start())).await;
+        simulation.wait_until_complete().await;
+        let count_copies = || {
+            holders
+                .iter()
+                .filter(|holder| holder.has_record(records[0].id()))
+                .count()
+        };
+        assert_eq!(count_copies(), 0);
+        author.start().await;
+        simulation
+            .wait_until(
+                "the holders have the record again",
+                Duration::from_secs(60),
+                || count_copies() >= 5,
+            )
+            .await;
+        simulation.wait_until_complete().await;
+    });
+}
+
+#[test]
+fn author_restores_a_lost_quorum_with_push_disabled() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation
+            .add_configured_peers(30, |config| config.is_push_enabled = false)
+            .await;
+        let author = &peers[29];
+        let mut records = create_records_outside_slice(&simulation, author, 100);
+        records.truncate(1);
+        for replica in &author.save_records(&records).await[0].replicas {
+            simulation.find_peer(replica.peer_id).unwrap().erase_disk();
+        }
+        let has_converged = || {
+            simulation
+                .get_online_peers()
+                .iter()
+                .all(|peer| peer.count_missing_records(&records) == 0)
+        };
+        simulation
+            .wait_until(
+                "every holder has the record",
+                Duration::from_secs(600),
+                has_converged,
+            )
+            .await;
+    });
+}
+
+/// The author saves records in a group of 18 that stays cut off, and then joins the others alone.
+fn check_author_leaving_a_partition(partition_age_at_save: Duration, restarts: bool) {
+    run_simulation(14, async |simulation| {
+        simulation.set_replication(9);
+        let peers = simulation.add_peers(60).await;
+        let (main_ring, group, author) = (&peers[..42], &peers[42..], &peers[42]);
+        sleep(Duration::from_secs(60)).await;
+        partition_peers(&simulation, group);
+        sleep(partition_age_at_save).await;
+        let records = simulation.create_records(40, 100);
+        author.save_records(&records).await;
+        sleep(Duration::from_secs(1200)).await;
+        partition_peers(&simulation, &group[1..]);
+        if restarts {
+            author.start().await;
+        }
+        wait_for_delivery(&simulation, main_ring, &records).await;
+    });
+}
+
+#[test]
+fn author_delivers_its_saves_after_leaving_a_suspected_partition() {
+    check_author_leaving_a_partition(Duration::from_secs(700), false);
+}
+
+#[test]
+fn author_delivers_its_saves_after_leaving_an_unsuspected_partition() {
+    check_author_leaving_a_partition(Duration::from_secs(3800), true);
+}
+
 /// The author saves 3 records in a group that stays cut off and no longer suspects that. It then
 /// joins the others alone, saves `later_count` records, and restarts before any recheck.
 fn check_saves_behind_later_ones(later_count: usize) {
@@ -71,36 +205,21 @@ fn check_saves_behind_later_ones(later_count: usize) {
         simulation.set_replication(9);
         let peers = simulation.add_peers(44).await;
         let (main_ring, group, author) = (&peers[..24], &peers[24..], &peers[24]);
-        let cut_off = |peers: &[SimulatedPeer]| {
-            simulation.network().heal_partitions();
-            (simulation.network())
-                .partition_machines(peers.iter().map(SimulatedPeer::machine), Direction::Both);
-        };
         sleep(Duration::from_secs(60)).await;
-        cut_off(group);
+        partition_peers(&simulation, group);
         sleep(Duration::from_secs(3800)).await;
-        let mut records = simulation.create_records(100, 100);
-        records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
+        let records = create_records_outside_slice(&simulation, author, 100);
         let records = &records[..3];
         author.save_records(records).await;
         sleep(CHECKPOINT_DELAY).await;
 
-        cut_off(&group[1..]);
+        partition_peers(&simulation, &group[1..]);
         author.start().await;
         author
             .save_records(&simulation.create_records(later_count, 100))
             .await;
         author.start().await;
-        let has_converged =
-            || (main_ring.iter()).all(|peer| peer.count_missing_records(records) == 0);
-        let duration = simulation
-            .wait_until(
-                "the main ring has every record",
-                Duration::from_secs(600),
-                has_converged,
-            )
-            .await;
-        println!("delivered after {duration:?}");
+        wait_for_delivery(&simulation, main_ring, records).await;
     });
 }
 

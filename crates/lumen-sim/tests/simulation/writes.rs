@@ -1,4 +1,4 @@
-//! Writes: the quorum, the outbox, push, the recheck and overload.
+//! Writes: the quorum, the outbox, push and the send window.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -258,95 +258,6 @@ fn replica_with_a_full_disk_does_not_acknowledge() {
 }
 
 #[test]
-fn coordinator_replaces_failing_holders_by_others_on_their_machines() {
-    run_simulation(5, async |simulation| {
-        let author = simulation.add_peer(0).await;
-        for index in 0..30 {
-            simulation.add_peer(1 + index % 3).await;
-            sleep(Duration::from_millis(200)).await;
-        }
-        sleep(Duration::from_secs(60)).await;
-        simulation.wait_until_complete().await;
-        let peers = simulation.get_peers();
-        for peer in &peers[4..] {
-            peer.disk().fail_syncs(0, u64::MAX);
-        }
-        let records = simulation.create_records(40, 10);
-        // An author sends up to 3 records without a coordinator.
-        for batch in records.chunks(4) {
-            author.save_records(batch).await;
-        }
-    });
-}
-
-#[test]
-fn killed_coordinators_do_not_exhaust_an_attempt() {
-    for seed in 0..8 {
-        run_simulation(seed, async |simulation| {
-            let peers = simulation
-                .add_configured_peers(12, |config| config.is_push_enabled = false)
-                .await;
-            sleep(Duration::from_secs(20)).await;
-            peers[4..].iter().for_each(SimulatedPeer::kill);
-            let records = simulation.create_records(1, 4000);
-            let started_at = Instant::now();
-            peers[0].save_records(&records).await;
-            let latency = started_at.elapsed();
-            assert!(
-                latency < Duration::from_secs(10),
-                "seed {seed}: latency is {latency:?}"
-            );
-        });
-    }
-}
-
-#[test]
-fn large_write_reaches_the_holders_behind_killed_delegates() {
-    for seed in 0..24 {
-        run_simulation(seed, async |simulation| {
-            let peers = simulation.add_peers(12).await;
-            sleep(Duration::from_secs(200)).await;
-            peers[4..].iter().for_each(SimulatedPeer::kill);
-            let started_at = Instant::now();
-            peers[0]
-                .save_records(&simulation.create_records(8, 4000))
-                .await;
-            let latency = started_at.elapsed();
-            assert!(
-                latency < Duration::from_secs(20),
-                "seed {seed}: latency is {latency:?}"
-            );
-        });
-    }
-}
-
-#[test]
-fn writes_are_hedged_around_killed_holders() {
-    check_hedging_around_killed_holders(100);
-}
-
-#[test]
-fn coordinated_writes_are_hedged_around_killed_holders() {
-    check_hedging_around_killed_holders(4000);
-}
-
-fn check_hedging_around_killed_holders(payload_bytes: usize) {
-    run_simulation(6, async |simulation| {
-        let peers = simulation.add_peers(8).await;
-        peers[5..].iter().for_each(SimulatedPeer::kill);
-        for record in simulation.create_records(10, payload_bytes) {
-            let started_at = Instant::now();
-            peers[0].save_records(&[record]).await;
-            assert!(
-                started_at.elapsed() < Duration::from_secs(3),
-                "{:?}",
-                started_at.elapsed()
-            );
-        }
-    });
-}
-
-#[test]
 fn acknowledgements_of_earlier_attempts_do_not_count() {
     run_simulation(7, async |simulation| {
         let peers = simulation.add_peers(4).await;
@@ -396,48 +307,6 @@ fn without_push_only_three_holders_receive_a_write() {
             .await[0]
             .id;
         assert_eq!(peers.iter().filter(|peer| peer.has_record(id)).count(), 4);
-    });
-}
-
-#[test]
-fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
-    run_simulation(10, async |simulation| {
-        simulation.set_replication(5);
-        let peers = simulation.add_peers(24).await;
-        sleep(Duration::from_secs(60)).await;
-        let images: Vec<_> = peers.iter().map(|peer| peer.disk().clone_image()).collect();
-        let author = &peers[23];
-        let mut records = simulation.create_records(20, 100);
-        records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
-        records.truncate(1);
-        author.save_records(&records).await;
-        sleep(Duration::from_secs(5)).await;
-
-        let holders: Vec<_> = peers[..23]
-            .iter()
-            .filter(|peer| peer.has_record(records[0].id()))
-            .collect();
-        holders
-            .iter()
-            .for_each(|holder| holder.restore_disk(images[holder.index()].clone()));
-        join_all(holders.iter().map(|holder| holder.start())).await;
-        simulation.wait_until_complete().await;
-        let count_copies = || {
-            holders
-                .iter()
-                .filter(|holder| holder.has_record(records[0].id()))
-                .count()
-        };
-        assert_eq!(count_copies(), 0);
-        author.start().await;
-        simulation
-            .wait_until(
-                "the holders have the record again",
-                Duration::from_secs(60),
-                || count_copies() >= 5,
-            )
-            .await;
-        simulation.wait_until_complete().await;
     });
 }
 
@@ -520,80 +389,4 @@ fn large_outbox_is_saved_over_a_slow_uplink() {
         let peers = simulation.add_peers(5).await;
         save_large_outbox(&simulation, &peers[4]).await;
     });
-}
-
-#[test]
-fn author_restores_a_lost_quorum_with_push_disabled() {
-    run_simulation(1, async |simulation| {
-        simulation.set_replication(5);
-        let peers = simulation
-            .add_configured_peers(30, |config| config.is_push_enabled = false)
-            .await;
-        let author = &peers[29];
-        let mut records = simulation.create_records(100, 100);
-        records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
-        records.truncate(1);
-        for replica in &author.save_records(&records).await[0].replicas {
-            simulation.find_peer(replica.peer_id).unwrap().erase_disk();
-        }
-        let has_converged = || {
-            simulation
-                .get_online_peers()
-                .iter()
-                .all(|peer| peer.count_missing_records(&records) == 0)
-        };
-        simulation
-            .wait_until(
-                "every holder has the record",
-                Duration::from_secs(600),
-                has_converged,
-            )
-            .await;
-    });
-}
-
-/// The author saves records in a group of 18 that stays cut off, and then joins the others alone.
-fn check_author_leaving_a_partition(partition_age_at_save: Duration, restarts: bool) {
-    run_simulation(14, async |simulation| {
-        simulation.set_replication(9);
-        let peers = simulation.add_peers(60).await;
-        let (main_ring, group, author) = (&peers[..42], &peers[42..], &peers[42]);
-        let cut_off = |peers: &[SimulatedPeer]| {
-            simulation.network().heal_partitions();
-            (simulation.network())
-                .partition_machines(peers.iter().map(SimulatedPeer::machine), Direction::Both);
-        };
-        sleep(Duration::from_secs(60)).await;
-        cut_off(group);
-        sleep(partition_age_at_save).await;
-        let records = simulation.create_records(40, 100);
-        author.save_records(&records).await;
-        sleep(Duration::from_secs(1200)).await;
-        cut_off(&group[1..]);
-        if restarts {
-            author.start().await;
-        }
-        let has_converged = || {
-            main_ring
-                .iter()
-                .all(|peer| peer.count_missing_records(&records) == 0)
-        };
-        simulation
-            .wait_until(
-                "the main ring has every record",
-                Duration::from_secs(600),
-                has_converged,
-            )
-            .await;
-    });
-}
-
-#[test]
-fn author_delivers_its_saves_after_leaving_a_suspected_partition() {
-    check_author_leaving_a_partition(Duration::from_secs(700), false);
-}
-
-#[test]
-fn author_delivers_its_saves_after_leaving_an_unsuspected_partition() {
-    check_author_leaving_a_partition(Duration::from_secs(3800), true);
 }
