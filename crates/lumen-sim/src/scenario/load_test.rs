@@ -58,6 +58,9 @@ pub struct LoadTest {
     /// Further phases before the partition, as SECONDSxFACTOR of the write rate: `20x4,10x40,90x1`.
     #[arg(long, value_delimiter = ',', value_parser = parse_step)]
     pub steps: Vec<(u64, f64)>,
+    /// The records per request of the load that a step adds to the normal one.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    pub batch_records: u16,
     /// The time under load after 5% of the machines die at once, before the partition.
     #[arg(long, default_value_t = 0)]
     pub failure_seconds: u64,
@@ -293,14 +296,14 @@ impl LoadRun<'_> {
         } = self;
         let extra_rate = f64::from(self.options.busy_author_rate) / f64::from(self.options.peers);
         let write_rate = WRITES_PER_PEER_SECOND + extra_rate;
-        let write_record = async || {
+        let write_records = async |record_count| {
             let peer = if extra_rate > 0.0 && cluster.draw_bool(extra_rate / write_rate) {
                 &peers[0]
             } else {
                 &peers[workload::draw_zipf_index(cluster, peers.len())]
             };
             if peer.is_online() {
-                metrics.add_write(workload::measure_write(cluster, peer).await);
+                metrics.add_write(workload::measure_write(cluster, peer, record_count).await);
             }
         };
         let read_record = async || {
@@ -309,8 +312,13 @@ impl LoadRun<'_> {
                 metrics.add_read(workload::read_record(cluster, peer, self.draw_record_id()).await);
             }
         };
+        let batch_record_count = self.options.batch_records;
+        let batch_rate = write_rate * (write_factor - 1.0) / f64::from(batch_record_count);
         tokio::join!(
-            self.run_poisson_process(write_rate * write_factor, duration, write_record),
+            self.run_poisson_process(write_rate * write_factor.min(1.0), duration, || {
+                write_records(1)
+            }),
+            self.run_poisson_process(batch_rate, duration, || write_records(batch_record_count)),
             self.run_poisson_process(READS_PER_PEER_SECOND, duration, read_record)
         );
     }
@@ -322,6 +330,9 @@ impl LoadRun<'_> {
         duration: Duration,
         request: impl AsyncFn(),
     ) {
+        if rate_per_peer <= 0.0 {
+            return;
+        }
         let rate = rate_per_peer * f64::from(self.options.peers);
         let (mut due_at, end) = (Instant::now(), Instant::now() + duration);
         let draw_time = |()| {

@@ -105,10 +105,14 @@ pub(super) async fn write_ordinary_records(
     write_records(cluster, peer, records.collect()).await.0
 }
 
-/// Writes one valid record. Returns the latency if it is saved.
-pub(super) async fn measure_write(cluster: &Cluster<'_>, peer: &SimulatedPeer) -> Option<Duration> {
-    let record = sign_record(cluster, draw_past_offset_us(cluster));
-    let (machines, latency) = write_records(cluster, peer, vec![record]).await;
+/// Writes valid records in one request. Returns its latency if any of them is saved.
+pub(super) async fn measure_write(
+    cluster: &Cluster<'_>,
+    peer: &SimulatedPeer,
+    record_count: u16,
+) -> Option<Duration> {
+    let records = (0..record_count).map(|_| sign_record(cluster, draw_past_offset_us(cluster)));
+    let (machines, latency) = write_records(cluster, peer, records.collect()).await;
     latency.filter(|_| !machines.is_empty())
 }
 
