@@ -8,6 +8,7 @@ use futures::future::join_all;
 use lumen_core::{IdPrefix, RecordError, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, StoreError};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::node::Node;
@@ -48,6 +49,8 @@ pub(crate) struct Ingest {
     started_at: Instant,
     /// New records from clients and pushes, oldest first.
     arrivals: Mutex<VecDeque<(Instant, IdPrefix)>>,
+    /// Signals a new replica that was signed with this peer's author key.
+    pub author_replica_signal: Notify,
 }
 
 impl Default for Ingest {
@@ -55,6 +58,7 @@ impl Default for Ingest {
         Self {
             started_at: Instant::now(),
             arrivals: Mutex::default(),
+            author_replica_signal: Notify::new(),
         }
     }
 }
@@ -144,10 +148,14 @@ pub(crate) async fn admit_records(
         record,
         is_new: new_flags.next() == Some(true),
     };
-    Ok(results
-        .into_iter()
-        .map(|result| result.map(&mut add_flag))
-        .collect())
+    let results = Vec::from_iter(results.into_iter().map(|result| result.map(&mut add_flag)));
+    let author = node.identity.author_key.public_key();
+    let is_new_author_record =
+        |ingested: &IngestedRecord| ingested.is_new && ingested.record.author() == author;
+    if source != IngestSource::Client && results.iter().flatten().any(is_new_author_record) {
+        node.ingest.author_replica_signal.notify_one();
+    }
+    Ok(results)
 }
 
 async fn append_records(

@@ -192,6 +192,12 @@ impl Peer {
         store_maintenance::scrub_store(&self.node).await
     }
 
+    /// Waits until another peer has delivered a new record with this peer's author key, since the
+    /// start or the previous call. The key is then used elsewhere, or the store had lost the record.
+    pub async fn wait_for_author_replica(&self) {
+        self.node.ingest.author_replica_signal.notified().await
+    }
+
     /// Describes the peer without waiting for I/O.
     pub fn get_status(&self) -> PeerStatus {
         status::get_status(&self.node)

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
 use lumen_core::{PublicKey, RING_LENGTH};
+use rayon::slice::ParallelSliceMut;
 use tokio::task::block_in_place;
 
 use super::candidates::select_candidates;
@@ -13,6 +14,7 @@ use super::digest::{Interpretation, RowDigest, hash_column_name};
 use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
 use super::history::{EarlierVersion, ImportHistory};
 use super::outline_cache::OutlineCache;
+use super::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
 use super::{
     DuplicateCheck, ImportOptions, SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
 };
@@ -45,18 +47,7 @@ pub(super) async fn create_plan(
     options: &ImportOptions,
     progress: &ProgressBar,
 ) -> anyhow::Result<ImportPlan> {
-    let checks_network = match options.duplicate_check {
-        Some(scope) => scope == DuplicateCheck::Network,
-        None => is_author_key_imported(data_directory)?,
-    };
-    let own_record_count = client.get_status().await?.store.own_record_count;
-    let source = if checks_network {
-        RowSource::OwnRecordsAndNetwork
-    } else if own_record_count < MIN_RECORDS_PER_ROW_FOR_SELECTION * file.summary.row_count as u64 {
-        RowSource::AllOwnRecords
-    } else {
-        RowSource::SelectedOwnRecords(OutlineCache::new(data_directory, author))
-    };
+    let source = choose_row_source(client, data_directory, author, file, options).await?;
     let mut digester = RowDigester::new(author, &file.columns, Interpretation::default());
     let mut comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
     // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
@@ -88,6 +79,13 @@ pub(super) async fn create_plan(
         comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
     }
     let (mut plan, digests) = comparison;
+    match source {
+        RowSource::OwnRecordsAndNetwork if plan.has_remote_rows => invalidate_stamp(data_directory),
+        RowSource::OwnRecordsAndNetwork => renew_stamp(data_directory),
+        _ if !options.dry_run && is_stamp_valid(data_directory)? => renew_stamp(data_directory),
+        _ => Ok(()),
+    }
+    .context("nothing was published: cannot write the import stamp")?;
     resolve_similar_rows(&mut plan, file, options.similar_rows)?;
     let history = ImportHistory::from_data_directory(data_directory)?;
     if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
@@ -99,6 +97,28 @@ pub(super) async fn create_plan(
             .context("nothing was published: cannot write the import history")?;
     }
     Ok(plan)
+}
+
+async fn choose_row_source(
+    client: &Client,
+    data_directory: &Path,
+    author: PublicKey,
+    file: &ValidatedFile,
+    options: &ImportOptions,
+) -> anyhow::Result<RowSource> {
+    let checks_network = match options.duplicate_check {
+        Some(scope) => scope == DuplicateCheck::Network,
+        None => is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory)?,
+    };
+    if checks_network {
+        return Ok(RowSource::OwnRecordsAndNetwork);
+    }
+    let own_record_count = client.get_status().await?.store.own_record_count;
+    if own_record_count < MIN_RECORDS_PER_ROW_FOR_SELECTION * file.summary.row_count as u64 {
+        return Ok(RowSource::AllOwnRecords);
+    }
+    let cache = OutlineCache::new(data_directory, author);
+    Ok(RowSource::SelectedOwnRecords(cache))
 }
 
 async fn compare_rows(
@@ -120,18 +140,26 @@ async fn compare_rows(
     });
     let mut published_rows = list_rows(client, writes, digester, progress).await?;
     let pending_rows = list_rows(client, pending_writes, digester, progress).await?;
+    let own_row_count = published_rows.len();
     if let RowSource::OwnRecordsAndNetwork = source {
         start_phase(progress, "Searching the network", RING_LENGTH);
         let listing = Listing::Network(ListParameters {
             author: Some(digester.author),
             ..ListParameters::default()
         });
-        published_rows.extend(list_rows(client, listing, digester, progress).await?);
+        let mut remote_rows = list_rows(client, listing, digester, progress).await?;
+        block_in_place(|| {
+            published_rows.par_sort_unstable();
+            remote_rows.retain(|row| published_rows.binary_search(row).is_err());
+        });
+        published_rows.extend(remote_rows);
     }
+    let has_remote_rows = published_rows.len() > own_row_count;
     block_in_place(|| {
         let digests = digester.digest_file(file)?;
         let mut plan = plan_import(&digests, &file.timestamps, published_rows, pending_rows);
         plan.has_all_published_rows &= excluded_count == 0;
+        plan.has_remote_rows = has_remote_rows;
         Ok((plan, digests))
     })
 }

@@ -132,6 +132,8 @@ pub(super) struct ImportPlan {
     pub pending_count: usize,
     /// Whether the file contains every row that the author has published.
     pub has_all_published_rows: bool,
+    /// Whether the network has rows of the author that are not among the peer's own records.
+    pub has_remote_rows: bool,
     /// The value of [`Interpretation::precisions`] with which another pass would find rounded rows.
     pub common_precisions: Vec<(u64, Precision)>,
 }
@@ -159,6 +161,7 @@ pub(super) fn plan_import(
         similar_row_indexes: Vec::new(),
         pending_count: 0,
         has_all_published_rows: false,
+        has_remote_rows: false,
         common_precisions: find_common_precisions(digests, &row_indexes, &published_rows),
     };
     let get_key = |digest: RowDigest| (digest.without_numbers, digest.approximate);

@@ -24,6 +24,7 @@ mod rounding;
 mod row_outline;
 mod rows;
 mod spelling;
+mod stamp;
 mod submission;
 mod table;
 #[cfg(test)]
@@ -32,6 +33,7 @@ mod validation;
 
 pub use options::*;
 pub use publication::{ImportReport, import_rows};
+pub(crate) use stamp::{initialize_stamp, invalidate_stamp};
 pub use validation::{FileSummary, ValidatedFile, validate_file};
 
 /// The column that `--source` adds to every row.

@@ -39,7 +39,7 @@ fn export_lines(cluster: &TestCluster, index: usize, arguments: &[&str]) -> Vec<
         .collect()
 }
 
-fn export_backup(cluster: &TestCluster, index: usize) -> Vec<u8> {
+pub fn export_backup(cluster: &TestCluster, index: usize) -> Vec<u8> {
     let mut command = cluster.build_command(index, &["export", "--format", "records"]);
     command.assert().success().get_output().stdout.clone()
 }

@@ -1,5 +1,6 @@
 //! `lumen run`: one peer and its HTTP API, in the foreground.
 
+mod monitoring;
 mod options;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Context, Outcome};
+use crate::import::initialize_stamp;
 use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
 use crate::{api, data_directory};
 
@@ -23,8 +25,6 @@ const LISTEN_ADDRESS_FILE: &str = "listen-address";
 const LISTEN_ADDRESS_FORMAT_VERSION: u16 = 1;
 /// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
-/// Exceeds the time that a join usually takes, so that an ordinary start logs no problem.
-const PROBLEM_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) async fn run_command(
     context: &Context,
@@ -42,6 +42,9 @@ pub(super) async fn run_command(
     // The directory stays locked until the process ends, and so must the PID file.
     std::mem::forget(pid_publication);
     let token = data_directory::load_or_create_api_token(&directory)?;
+    if let Err(error) = initialize_stamp(&directory) {
+        tracing::warn!(%error, "cannot create the import stamp");
+    }
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
     let listener = TcpListener::bind(api_address)
         .await
@@ -83,9 +86,15 @@ pub(super) async fn run_command(
         data_directory = %directory.display(),
         "the peer is running"
     );
-    let problem_logger = AbortOnDropHandle::new(tokio::spawn(log_new_problems(peer.clone())));
+    let monitored_peer = peer.clone();
+    let monitor = AbortOnDropHandle::new(tokio::spawn(async move {
+        tokio::join!(
+            monitoring::log_new_problems(&monitored_peer),
+            monitoring::watch_for_author_replicas(&monitored_peer, &directory),
+        )
+    }));
     api::serve_connections(listener, router, shutdown).await;
-    drop((api_publication, problem_logger));
+    drop((api_publication, monitor));
 
     tracing::info!("shutting down");
     if tokio::time::timeout(SHUTDOWN_TIMEOUT, peer.shut_down())
@@ -95,21 +104,6 @@ pub(super) async fn run_command(
         tracing::warn!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}");
     }
     Ok(Outcome::Success)
-}
-
-/// Logs each problem of the status once when it appears, for users who only watch the log.
-async fn log_new_problems(peer: Peer) {
-    let mut previous_codes = Vec::new();
-    loop {
-        tokio::time::sleep(PROBLEM_CHECK_INTERVAL).await;
-        let problems = peer.get_status().problems;
-        for problem in &problems {
-            if !previous_codes.contains(&problem.code) {
-                tracing::warn!(code = %problem.code, "{}", problem.message);
-            }
-        }
-        previous_codes = problems.into_iter().map(|problem| problem.code).collect();
-    }
 }
 
 /// Returns a token that SIGINT and SIGTERM cancel, and optionally the end of stdin.

@@ -1,0 +1,90 @@
+//! Imports on a peer whose own records are not all records of its author.
+
+use std::path::Path;
+
+use anyhow::Result;
+use lumen::cluster::poll_until;
+
+use crate::import_export::{build_import, export_backup, import_content};
+use crate::support::*;
+
+const TABLE: &str = "species,date\nHeron,2024-01-31\nStork,2024-02-13\nCrane,2024-03-01\n";
+
+/// Overwrites existing files in place, so that they keep their inodes.
+fn copy_directory(source: &Path, target: &Path) -> Result<()> {
+    for entry in std::fs::read_dir(target)? {
+        let entry = entry?;
+        if !source.join(entry.file_name()).exists() {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    for entry in std::fs::read_dir(source)? {
+        let entry = entry?;
+        std::fs::copy(entry.path(), target.join(entry.file_name()))?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn restored_directory_searches_the_network_until_it_has_every_row() -> Result<()> {
+    let mut cluster = TestCluster::start(5).await?;
+    let backup = tempfile::tempdir()?;
+    cluster.peers[0].terminate().await?;
+    copy_directory(cluster.get_data_directory(0), backup.path())?;
+    cluster.peers[0].restart().await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 3);
+
+    // Without a catch-up, only the directory itself can show that it is a copy.
+    cluster.peers[0].terminate().await?;
+    copy_directory(backup.path(), cluster.get_data_directory(0))?;
+    for peer in &mut cluster.peers[1..] {
+        peer.kill();
+    }
+    cluster.peers[0].restart().await?;
+    assert_failure(
+        &mut build_import(&cluster, 0, TABLE, &[]),
+        4,
+        "nothing was published",
+    );
+
+    for peer in &mut cluster.peers[1..] {
+        peer.restart().await?;
+    }
+    cluster.wait_until_complete(TIMEOUT).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
+
+    get_stdout(&mut build_import(
+        &cluster,
+        0,
+        export_backup(&cluster, 0),
+        &[],
+    ));
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
+    cluster.get_client(0).set_paused(true).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn original_peer_searches_the_network_once_its_key_is_used_elsewhere() -> Result<()> {
+    let mut cluster = TestCluster::start(5).await?;
+    let key = get_stdout(&mut cluster.build_command(0, &["key", "export"]));
+    cluster.peers[4].terminate().await?;
+    get_stdout(
+        cluster
+            .build_command(4, &["key", "import"])
+            .write_stdin(key),
+    );
+    cluster.peers[4].restart().await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    assert_eq!(import_content(&cluster, 4, TABLE, &[]), 3);
+    poll_until("peer 0 to find the rows", TIMEOUT, || async {
+        Ok((import_content(&cluster, 0, TABLE, &["--dry-run"]) == 0).then_some(()))
+    })
+    .await?;
+    cluster.peers[0].restart().await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
+    Ok(())
+}
