@@ -8,24 +8,17 @@ use tokio::time::Instant;
 
 /// An announcement expires unless it is renewed within this time.
 pub(super) const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(180);
-/// The total time for which one sender's announcements apply in each `BUDGET_PERIOD`.
-const SENDER_BUDGET: Duration = Duration::from_secs(3600);
-const BUDGET_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// A further sender replaces the one that has been silent longest.
 const MAX_SENDER_COUNT: usize = 256;
 
 struct Announcement {
     range: AddressRange,
     received_at: Instant,
-    period_started_at: Instant,
-    /// The part of `SENDER_BUDGET` that was left at `received_at`.
-    remaining_budget: Duration,
 }
 
 impl Announcement {
     fn applies_at(&self, now: Instant) -> bool {
-        !self.range.is_empty()
-            && now - self.received_at < ANNOUNCEMENT_LIFETIME.min(self.remaining_budget)
+        !self.range.is_empty() && now - self.received_at < ANNOUNCEMENT_LIFETIME
     }
 }
 
@@ -36,30 +29,19 @@ pub(super) struct Announcements(BTreeMap<PeerId, Announcement>);
 impl Announcements {
     /// Replaces the range of `sender_id`. An empty `range` cancels its announcement.
     pub fn set_range(&mut self, sender_id: PeerId, range: AddressRange, now: Instant) {
-        let mut announcement = Announcement {
-            range,
-            received_at: now,
-            period_started_at: now,
-            remaining_budget: SENDER_BUDGET,
-        };
-        if let Some(previous) = self.0.remove(&sender_id)
-            && now - previous.period_started_at < BUDGET_PERIOD
-        {
-            let applied_duration = if previous.range.is_empty() {
-                Duration::ZERO
-            } else {
-                ANNOUNCEMENT_LIFETIME.min(now - previous.received_at)
-            };
-            announcement.period_started_at = previous.period_started_at;
-            announcement.remaining_budget =
-                previous.remaining_budget.saturating_sub(applied_duration);
-        }
+        self.0.remove(&sender_id);
         if self.0.len() == MAX_SENDER_COUNT
             && let Some((&oldest_id, _)) = self.0.iter().min_by_key(|(_, other)| other.received_at)
         {
             self.0.remove(&oldest_id);
         }
-        self.0.insert(sender_id, announcement);
+        self.0.insert(
+            sender_id,
+            Announcement {
+                range,
+                received_at: now,
+            },
+        );
     }
 
     /// Whether an announcement that applies at `now` overlaps `range`.
@@ -107,13 +89,13 @@ mod tests {
     }
 
     #[test]
-    fn sender_that_renews_forever_applies_for_one_hour_a_day() {
+    fn announcement_applies_for_as_long_as_it_is_renewed() {
         let (mut announcements, start) = (Announcements::default(), Instant::now());
         let applied_minutes = (0..2 * 24 * 60).filter(|minute| {
             let now = start + Duration::from_secs(60 * minute);
             announcements.set_range(SENDER_ID, AddressRange::FULL, now);
             announcements.overlaps_range(AddressRange::FULL, now)
         });
-        assert_eq!(applied_minutes.count(), 2 * 60);
+        assert_eq!(applied_minutes.count(), 2 * 24 * 60);
     }
 }

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
-use lumen_core::{Address, AddressRange, PeerId};
-use lumen_store::{Origin, Store};
+use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_sync::RegionIndex;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::announcements::ANNOUNCEMENT_LIFETIME;
+use super::handoff::is_deliverable_replica;
 use super::protocol::{announce_pending_range, request_handoff_state};
 use super::ring_map::RingMap;
 use crate::membership::{Freshness, PeerRecord};
@@ -82,7 +82,7 @@ pub(super) async fn has_undelivered_replicas(node: &Node, range: AddressRange) -
     };
     let index = node.store.get_index();
     let find_replica = move || {
-        iter_replica_addresses(&index, &ranges, range)
+        iter_replica_addresses(&index, &ranges, range, Timestamp::MAX)
             .next()
             .is_some()
     };
@@ -90,7 +90,8 @@ pub(super) async fn has_undelivered_replicas(node: &Node, range: AddressRange) -
 }
 
 async fn announce_until_delivered(node: &Node, recipients: &Recipients) {
-    let mut addresses = list_undelivered_addresses(node).await;
+    // Network time can be wrong directly after a start, so only renewals apply the admission limit.
+    let mut addresses = list_undelivered_addresses(node, Timestamp::MAX).await;
     loop {
         let renewal_time = Instant::now() + RENEWAL_INTERVAL;
         let group_length = addresses.len().div_ceil(CONCURRENT_LOOKUP_COUNT).max(1);
@@ -121,27 +122,30 @@ async fn announce_until_delivered(node: &Node, recipients: &Recipients) {
         for (_, acknowledged_range) in recipients.lock().values_mut() {
             *acknowledged_range = None;
         }
+        addresses = list_undelivered_addresses(node, node.membership.get_admission_limit()).await;
     }
 }
 
 /// The addresses of the replicas to announce, in ascending order.
-async fn list_undelivered_addresses(node: &Node) -> Vec<Address> {
+async fn list_undelivered_addresses(node: &Node, admission_limit: Timestamp) -> Vec<Address> {
     let ranges = node.slice.lock_state().undelivered_ranges.clone();
     let index = node.store.get_index();
-    let list_addresses =
-        move || iter_replica_addresses(&index, &ranges, AddressRange::FULL).collect();
+    let list_addresses = move || {
+        iter_replica_addresses(&index, &ranges, AddressRange::FULL, admission_limit).collect()
+    };
     node.executor().run_compute_job(list_addresses).await
 }
 
-/// The addresses of the replicas that lie in both `ranges` and `bounds`.
+/// The addresses of the deliverable replicas that lie in both `ranges` and `bounds`.
 fn iter_replica_addresses(
     index: &RegionIndex,
     ranges: &RingMap<()>,
     bounds: AddressRange,
+    admission_limit: Timestamp,
 ) -> impl Iterator<Item = Address> {
     (ranges.iter_range(bounds))
         .flat_map(|(range, ())| index.iter_range(range))
-        .filter(|entry| Store::get_origin(entry) == Origin::Replica)
+        .filter(move |entry| is_deliverable_replica(entry, admission_limit))
         .map(|entry| entry.id.address())
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{AddressRange, ChunkState, IdPrefix, RING_LENGTH};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, RING_LENGTH, Timestamp};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
 use rand::seq::SliceRandom;
@@ -67,14 +67,20 @@ pub(super) async fn run_handoff_loop(node: Arc<Node>) {
     }
 }
 
+/// A replica beyond `admission_limit` would fail the round of its whole batch.
+pub(super) fn is_deliverable_replica(entry: &IndexEntry, admission_limit: Timestamp) -> bool {
+    Store::get_origin(entry) == Origin::Replica && entry.timestamp <= admission_limit
+}
+
 /// Makes one pass over `remaining`, which does not wrap and was outside the slice at `version`.
 async fn hand_off_range(node: &Arc<Node>, mut remaining: AddressRange, version: SliceVersion) {
     while !node.slice.lock_state().chunks.has_grown_since(version) {
         let index = node.store.get_index();
+        let admission_limit = node.membership.get_admission_limit();
         let list_replicas = move || {
             let replicas = index
                 .iter_range(remaining)
-                .filter(|entry| Store::get_origin(entry) == Origin::Replica);
+                .filter(|entry| is_deliverable_replica(entry, admission_limit));
             replicas.take(MAX_BATCH_RECORD_COUNT).collect()
         };
         let mut entries: Vec<IndexEntry> = node.executor().run_compute_job(list_replicas).await;

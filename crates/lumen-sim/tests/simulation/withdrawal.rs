@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{RING_LENGTH, VerifiedRecord};
+use lumen_core::{RING_LENGTH, RecordId, Timestamp, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::slice::LeaveProgress;
 use lumen_sim::{Direction, SimulatedPeer, run_simulation};
@@ -258,5 +258,67 @@ fn peers_that_suspect_a_partition_keep_their_slices_until_it_heals() {
         let has_shrunk =
             |peer: &SimulatedPeer| peer.peer().get_status().slice.length() < RING_LENGTH;
         assert!(near_peers.iter().any(has_shrunk));
+    });
+}
+
+#[test]
+fn miss_stays_unavailable_during_a_handoff_of_over_an_hour() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let mut peers = simulation.add_peers(16).await;
+        let source = peers.pop().unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let slice = source.peer().get_status().slice;
+        let records = std::iter::repeat_with(|| simulation.create_records(1, 30_000).remove(0));
+        let is_pending = |record: &VerifiedRecord| !slice.contains(record.address());
+        // These 45 MB take 75 minutes at the upload limit.
+        let records = Vec::from_iter(records.filter(is_pending).take(1500));
+        append_records(std::slice::from_ref(&source), &records);
+        source.configure(|config| config.limits.upload_bytes_per_second = Some(10_000));
+        source.start().await;
+
+        sleep(Duration::from_mins(65)).await;
+        let is_undelivered = |id: &RecordId| !peers.iter().any(|peer| peer.has_record(*id));
+        let undelivered_ids = records
+            .iter()
+            .map(|record| record.id())
+            .filter(is_undelivered);
+        let ids = Vec::from_iter(undelivered_ids.take(20));
+        assert_eq!(ids.len(), 20);
+        for id in &ids {
+            let result = peers[0].peer().read_record(*id).await;
+            assert_ne!(result, Err(ReadError::NotFound));
+        }
+    });
+}
+
+/// A replica with a future timestamp can stem from a time when the peer's network time was wrong.
+#[test]
+fn replica_that_no_holder_admits_blocks_no_handoff_and_no_absence() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let mut peers = simulation.add_peers(16).await;
+        let source = peers.pop().unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(200, 100);
+        let key = simulation.create_key();
+        let future_records = Vec::from_iter(
+            (0..50).map(|byte| VerifiedRecord::sign(&key, Timestamp::MAX, &[byte]).unwrap()),
+        );
+        append_records(std::slice::from_ref(&source), &records);
+        append_records(std::slice::from_ref(&source), &future_records);
+        source.start().await;
+
+        sleep(Duration::from_mins(10)).await;
+        for peer in &peers {
+            assert_eq!(peer.count_missing_records(&records), 0);
+        }
+        for record in &future_records {
+            assert!(source.has_record(record.id()));
+            let mut absent_id = record.id();
+            absent_id.0[8] ^= 1;
+            let result = peers[0].peer().read_record(absent_id).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
     });
 }
