@@ -63,7 +63,7 @@ those became `complete`, and 12 s later a read of an old record was `not_found`.
 
 The price: if every store of a range is lost for good, misses there stay `unavailable` and listings name it as uncovered. Both are true.
 
-One store with the history still suffices after 24 hours. Requiring a majority forever was not built: a network of two peers that loses
+One store with the history still suffices after 24 hours, unless it is [outdated](outdated-stores.md). Requiring a majority forever was not built: a network of two peers that loses
 one during a restart would never confirm an absence again.
 
 ## The last holder that suspects a partition
@@ -90,7 +90,7 @@ has. No seed had failed on them. Each got a directed test, which failed before 8
 Seeds 1245005 and 1555026 later failed at `1f11d07` for lack of the second condition. A peer with a full disk had the whole quorum, but no
 successful round with 7 and 10 of the holders. With only that condition added to `1f11d07`, both pass.
 
-One difference remains, by reading: a store restored from an old image still has a holder set, so it counts toward a majority.
+A store restored from an old image also counted toward a majority; see [outdated-stores.md](outdated-stores.md).
 
 ## A range that is added during a pass
 
@@ -99,6 +99,10 @@ was saved at 617.483 s, and its range joined the slice and the running pass at 6
 
 Now a pass that gained a range leaves out only the arrivals after its transfer. With that change on `1f11d07`, the same cross-check finds
 the record and takes 133 ms longer. Passes that gain no range are unchanged.
+
+That fix compared the ranges at the start and the end of the pass, so it missed a range that left and rejoined in between. A directed
+test, in which a departure times out during the first catch-up, ended `complete` without a saved record in 10 of 14 seeds. Since 02ffc18, the pass
+asks the chunk table whether any of its addresses was added or reset, which also covers a resume and disk damage.
 
 ## A restarted peer without a surviving contact
 

@@ -33,8 +33,24 @@ before the change, and in two smaller groups the writes stayed `pending`.
 
 In campaign seeds 910000 to 910099, 9.0% of the reads were `unavailable`, against 8.8% at c6aee06.
 
+## A limit of one hour a day, removed
+
+At first, a holder ignored a sender whose announcements had applied for an hour in a day. That traded a wrong answer for availability.
+In simulation, a peer with 45 MB pending handoff and an upload limit of 10 kB/s was online and uploading after 65 minutes, and
+its undelivered records were `not_found`. The limit also did not bind a malicious sender, which can take a new key every hour.
+
+| Option | Verdict |
+|---|---|
+| Count only the time in which the sender delivers nothing | Not built. A pass goes in address order, so one holder can wait for most of it. |
+| After the hour, ask the sender for each missed record | Not built. It adds a read path and does not help listings. |
+| No limit | Chosen |
+
+The limit had hidden a second fault. A replica with a future timestamp fails the round of its whole batch, so its range was never
+delivered, and without the limit its misses were still `unavailable` after 10 minutes, with nothing to end that. Handoffs and renewals now omit such replicas.
+The first announcement includes them, because network time can be wrong directly after a start.
+
 ## Not solved
 
 - The withdrawal does not wait for the announcement. That is one datagram within the view, but needs a look-up for each part of
   the ring beyond it.
-- Any ticket holder can make misses `unavailable` for an hour a day. A shorter budget would fail slow, honest uploads.
+- Any ticket holder can make misses `unavailable` for as long as it renews a false announcement.
