@@ -13,7 +13,7 @@ Only the last option was built; the others were rejected by reasoning.
 | A timestamp derived from the row | It is no longer the signing time. |
 | A ledger of row hashes | A second log that must agree with the store after every crash, and that a restored key lacks. |
 | A spool of signed batches, resent by the next import | Publishes part of a file whose import was canceled on purpose. |
-| Compare with the author's stored records (chosen) | Reads all own records on each import. |
+| Compare with the author's stored records (chosen) | Must [find the records that can match](import-cache.md). |
 
 The comparison has one race: a killed import's last request can be stored after the next import has listed the
 records. Closing the connection cancels the handler, but not its disk job. Each import therefore starts a write
@@ -22,6 +22,21 @@ session, which waits for the old session's batches and refuses later ones.
 With a timestamp column, identical rows would be identical records, so each repetition gets one more microsecond.
 Counting the published copies is not enough to choose the next offset. Batches are concurrent, so copy 2 can be stored
 without copy 1, and a count would sign copy 2 again and lose a row. The plan fills the unused offsets instead.
+
+## Records that the peer does not have
+
+The comparison was local unless the key had been imported. A peer restored from an older backup therefore published every later
+row again, and so did the original peer of a key that was used elsewhere. The manual only warned of that. The first two options
+were rejected by reasoning.
+
+| Option | Problem |
+|---|---|
+| Always search the ring | Reads the whole archive, and fails offline. |
+| Publish a numbered record per import, and look up the next number | Adds records that no user wrote, and fails offline. |
+| A stamp file that contains its own inode number and creation time (chosen) | Misses a reverted disk image. A moved directory causes one needless search. |
+| Invalidate the stamp when a replica has the own author key (also chosen) | Needs one of the records in the slice: certain in a small network, but 39% for 1,000 rows and 1/2,000 of the ring (arithmetic). |
+
+Each import replaces the stamp. Otherwise a restore that overwrites files in place, or skips unchanged ones, would leave it valid.
 
 ## What counts as the same row
 

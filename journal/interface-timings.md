@@ -1,8 +1,8 @@
 # Time and memory of commands and endpoints
 
-The question was whether anything that a user can call grows faster than its job.
+The question was whether anything that a user can call grows faster than its job. The [second pass](#second-pass-on-a-disk) has the latest figures.
 
-Method: real processes, a release build from shortly before 1e3c929, and a new 5-peer loopback cluster on tmpfs for each
+Method of the first pass: real processes, a release build from shortly before 1e3c929, and a new 5-peer loopback cluster on tmpfs for each
 size. The records are random 10-column rows, all imported through the measured peer. Each cell is one run. The 32 cores
 had a load average of about 60 to 90, so compare CPU times, which add the command and all 5 peers. Wall times are noisy.
 
@@ -114,7 +114,7 @@ stored record, for the command and all peers.
 - Feeding the row digest's SipHash in blocks instead of characters gained nothing measurable, and was reverted.
 - A one-row import still reads every own record. A row's digest depends on the columns and notations of the imported file, so no index of digests
   is valid for all files. A cache for the last set of columns was not built: it needs its own file and two API calls, and a fault in it would publish
-  duplicates that cannot be deleted.
+  duplicates that cannot be deleted. [A cache of another form](import-cache.md) was built later.
 
 ## Input past a limit
 
@@ -150,3 +150,123 @@ A peer with a 20 MB quota and 15.3 MB of replicas imported 20,000 rows, 8.6 MB a
   other peers. With a limit of 100 MB it saved 1,744 kB.
 - Defaults in a network namespace (wildcard bind, OS machine ID, started with loopback only): peers joined once an
   interface appeared. A write was saved 12.9 s after the address changed, and 1.9 s after a 40 s outage ended with a new address.
+
+## Second pass, on a disk
+
+The same method with new random rows, with the crate `lumen` of 2af3a21. The 5 peers have `--cores 4` and store on ext4 with fsync; the input and
+temporary files are on tmpfs, and the command has 4 compute threads. The load average was 15 to 25, and rose to 89 in the largest size. Each cell is one
+run, and every row after the 1,000 new rows sees those too.
+
+Cells are CPU ms / wall ms / peak resident MiB of the command.
+
+| Command | 200 records | 20,000 | 200,000 | 2 million |
+|---|--:|--:|--:|--:|
+| `cluster up` | 244 / 208 / 17 | 254 / 208 / 17 | 267 / 212 / 18 | 237 / 209 / 17 |
+| `cluster status` | 15 / 10 / 15 | 16 / 11 / 15 | 15 / 10 / 16 | 15 / 10 / 15 |
+| `import --dry-run` | 37 / 19 / 18 | 315 / 143 / 20 | 2,250 / 1,043 / 29 | 26,470 / 11,628 / 139 |
+| `import` | 95 / 51 / 19 | 2,860 / 507 / 39 | 28,143 / 3,945 / 61 | 322,478 / 47,015 / 140 |
+| `import` (1 new row) | 35 / 21 / 19 | 39 / 22 / 17 | 58 / 29 / 20 | 196 / 71 / 21 |
+| `import` (1,000 new rows) | 226 / 105 / 20 | 199 / 117 / 19 | 220 / 127 / 21 | 391 / 192 / 22 |
+| `import` (repeated) | 61 / 30 / 18 | 722 / 234 / 30 | 6,746 / 2,197 / 54 | 72,190 / 23,139 / 240 |
+| `import` (rounded, skipped) | 87 / 46 / 18 | 1,393 / 399 / 38 | 11,968 / 3,377 / 80 | 134,989 / 41,519 / 400 |
+| `export --format records` | 113 / 25 / 16 | 420 / 74 / 25 | 3,312 / 479 / 41 | 27,530 / 7,955 / 45 |
+| `export --format jsonl` | 123 / 26 / 16 | 459 / 92 / 27 | 3,375 / 440 / 36 | 28,113 / 6,144 / 41 |
+| `export --format csv` | 129 / 29 / 17 | 563 / 121 / 37 | 4,358 / 659 / 47 | 34,090 / 6,333 / 58 |
+| `export --output` | 120 / 24 / 16 | 422 / 77 / 26 | 3,141 / 405 / 38 | 23,881 / 5,279 / 51 |
+| `export` (no match) | 74 / 19 / 15 | 85 / 19 / 15 | 130 / 24 / 15 | 335 / 53 / 15 |
+| `import` (backup) | 59 / 44 / 20 | 980 / 410 / 45 | 11,263 / 4,331 / 59 | 102,584 / 50,787 / 66 |
+| `put` | 17 / 13 / 15 | 17 / 14 / 16 | 19 / 15 / 16 | 15 / 18 / 16 |
+| `put` (64 KiB) | 30 / 20 / 16 | 37 / 21 / 16 | 30 / 20 / 16 | 32 / 30 / 16 |
+| `get` | 11 / 10 / 15 | 10 / 9 / 15 | 11 / 9 / 15 | 11 / 12 / 15 |
+| `get` (64 KiB) | 12 / 10 / 15 | 12 / 10 / 15 | 10 / 10 / 15 | 14 / 21 / 15 |
+| `get` (absent) | 10 / 8 / 14 | 12 / 9 / 15 | 14 / 11 / 15 | 11 / 14 / 15 |
+| `status` | 10 / 9 / 15 | 10 / 9 / 15 | 11 / 10 / 15 | 10 / 10 / 15 |
+| `peers` | 10 / 8 / 15 | 10 / 9 / 15 | 11 / 10 / 15 | 9 / 9 / 15 |
+| `coverage` | 10 / 9 / 15 | 11 / 9 / 15 | 10 / 9 / 14 | 10 / 9 / 15 |
+| `sync` | 13 / 10 / 15 | 13 / 11 / 16 | 12 / 11 / 15 | 11 / 11 / 15 |
+| `scrub` | 12 / 11 / 15 | 41 / 39 / 15 | 327 / 326 / 15 | 3,681 / 3,877 / 14 |
+| `invite` | 9 / 8 / 15 | 10 / 9 / 15 | 8 / 7 / 15 | 11 / 16 / 15 |
+| `open --print` | 10 / 8 / 15 | 10 / 8 / 15 | 10 / 9 / 15 | 11 / 23 / 15 |
+| `completions bash` | 10 / 9 / 10 | 9 / 9 / 10 | 9 / 9 / 11 | 9 / 9 / 10 |
+| `key export` | 9 / 8 / 12 | 7 / 7 / 12 | 8 / 8 / 12 | 7 / 10 / 12 |
+| `key import` | 10 / 11 / 11 | 10 / 10 / 12 | 9 / 10 / 12 | 11 / 15 / 12 |
+| `pause` | 14 / 9 / 15 | 14 / 9 / 15 | 17 / 12 / 15 | 10 / 7 / 15 |
+| `resume` | 18 / 9 / 15 | 19 / 9 / 15 | 22 / 9 / 15 | 14 / 9 / 15 |
+| `cluster stop` | 62 / 20 / 15 | 81 / 23 / 15 | 110 / 40 / 15 | 207 / 161 / 15 |
+| `cluster start` | 86 / 28 / 17 | 98 / 33 / 17 | 124 / 48 / 17 | 164 / 116 / 17 |
+| `leave` | 157 / 4,249 / 14 | 284 / 4,249 / 15 | 1,342 / 4,659 / 14 | 8,618 / 8,541 / 15 |
+| `cluster down` | 16 / 32 / 11 | 26 / 56 / 11 | 88 / 225 / 11 | 485 / 1,066 / 11 |
+
+Here the memory is the serving peer's peak during the request. The batch resubmits a tenth of the records, and at most 30,000. The
+look-up has 1,000 IDs, and the uploaded file is already published.
+
+| Request | 200 records | 20,000 | 200,000 | 2 million |
+|---|--:|--:|--:|--:|
+| `GET /v1/status` | 0.6 / 3 / 42 | 0.6 / 3 / 57 | 0.7 / 4 / 84 | 0.4 / 4 / 279 |
+| `GET /v1/peers` | 0.5 / 1 / 42 | 0.4 / 1 / 57 | 0.4 / 1 / 84 | 0.2 / 1 / 279 |
+| `GET /v1/coverage` | 0.3 / 1 / 42 | 0.4 / 1 / 57 | 0.4 / 1 / 84 | 0.3 / 1 / 279 |
+| `GET /v1/regions` | 0.5 / 1 / 42 | 1.2 / 2 / 57 | 5.9 / 7 / 84 | 48.5 / 53 / 279 |
+| `GET /v1/invite` | 0.3 / 1 / 42 | 0.3 / 1 / 57 | 0.4 / 1 / 84 | 0.4 / 1 / 279 |
+| `GET /v1/local/ids` | 2.4 / 3 / 42 | 46.5 / 27 / 57 | 666 / 352 / 84 | 7,106 / 5,813 / 279 |
+| `GET /v1/records` | 16.3 / 13 / 42 | 18.7 / 17 / 57 | 21.7 / 19 / 84 | 21.0 / 21 / 279 |
+| `GET /v1/records?limit=10000` | 22.9 / 14 / 42 | 90.7 / 58 / 60 | 87.5 / 57 / 84 | 103 / 87 / 279 |
+| `GET /v1/writes` | 2.7 / 3 / 42 | 23.2 / 25 / 59 | 27.5 / 27 / 84 | 39.7 / 44 / 279 |
+| `GET /v1/writes?pending=true` | 0.8 / 1 / 42 | 1.4 / 2 / 59 | 6.9 / 7 / 84 | 54.6 / 56 / 279 |
+| `GET /v1/records?until_us=0` | 5.4 / 2 / 42 | 8.7 / 3 / 59 | 40.6 / 15 / 84 | 398 / 196 / 279 |
+| `GET /health` | 0.2 / 1 / 42 | 0.6 / 1 / 59 | 0.3 / 1 / 84 | 0.6 / 1 / 279 |
+| `GET /metrics` | 0.3 / 1 / 42 | 0.4 / 1 / 59 | 0.3 / 1 / 84 | 0.7 / 1 / 279 |
+| `GET /openapi.json` | 1.9 / 2 / 42 | 2.7 / 3 / 59 | 2.7 / 3 / 84 | 4.2 / 5 / 279 |
+| `GET /` | 0.2 / 1 / 42 | 0.7 / 1 / 59 | 0.2 / 1 / 84 | 1.0 / 2 / 279 |
+| `GET /v1/write-ids/sum` | 0.3 / 1 / 42 | 0.8 / 1 / 59 | 4.2 / 5 / 84 | 41.0 / 40 / 279 |
+| `GET /v1/write-ids` | 0.4 / 1 / 42 | 1.2 / 1 / 59 | 10.3 / 9 / 84 | 11.2 / 12 / 279 |
+| `POST /v1/write-lookup` | 2.0 / 3 / 42 | 3.6 / 4 / 59 | 4.2 / 5 / 84 | 5.4 / 10 / 279 |
+| `GET /v1/records?author=` | 18.7 / 15 / 42 | 40.6 / 33 / 59 | 49.5 / 46 / 84 | 53.2 / 55 / 279 |
+| `GET /v1/records?author=` (no match) | 16.6 / 6 / 42 | 224 / 77 / 59 | 3,419 / 1,135 / 84 | 5,189 / 2,056 / 279 |
+| `POST /v1/records` | 6.6 / 5 / 42 | 6.3 / 5 / 59 | 6.4 / 5 / 84 | 7.3 / 6 / 279 |
+| `GET /v1/records/{id}` | 0.4 / 1 / 42 | 0.8 / 1 / 59 | 0.6 / 1 / 84 | 0.5 / 1 / 279 |
+| `GET /v1/writes/{id}` | 0.5 / 1 / 42 | 0.7 / 1 / 59 | 0.9 / 1 / 84 | 0.6 / 1 / 279 |
+| `POST /v1/records/batch` | 1.8 / 2 / 42 | 43.3 / 36 / 59 | 402 / 345 / 90 | 555 / 511 / 296 |
+| `POST /v1/sync` | 2.3 / 2 / 42 | 2.7 / 3 / 59 | 4.5 / 4 / 86 | 3.7 / 4 / 268 |
+| `POST /v1/scrub` | 1.8 / 2 / 42 | 29.7 / 30 / 59 | 317 / 315 / 86 | 3,054 / 3,102 / 268 |
+| `POST /v1/write-session` | 0.2 / 1 / 42 | 0.6 / 1 / 59 | 0.8 / 1 / 86 | 0.7 / 6 / 268 |
+| `POST /v1/page-codes` | 0.2 / 1 / 42 | 0.6 / 1 / 59 | 0.7 / 1 / 86 | 0.5 / 3 / 268 |
+| `POST /v1/page-sessions` | 0.2 / 1 / 42 | 0.2 / 1 / 59 | 0.3 / 1 / 86 | 0.3 / 1 / 268 |
+| `POST /v1/uploads` | 2.7 / 2 / 42 | 14.7 / 13 / 59 | 182 / 143 / 86 | 889 / 978 / 268 |
+| `POST /v1/uploads/{id}/import` | 52 / 46 / 42 | 897 / 352 / 60 | 10,165 / 4,226 / 96 | 100,991 / 52,168 / 468 |
+| `GET /v1/uploads/{id}` | 0.3 / 1 / 42 | 0.4 / 1 / 60 | 0.3 / 1 / 90 | 0.3 / 1 / 283 |
+
+The Python client handled a tenth as many records of 405 B. Cells are its own CPU ms / wall ms.
+
+| Call | 200 records | 20,000 | 200,000 | 2 million |
+|---|--:|--:|--:|--:|
+| `sign_record`, all | 0.9 / 0.9 | 82 / 82 | 816 / 816 | 4,611 / 4,619 |
+| `write_records` | 2 / 10 | 28 / 81 | 266 / 701 | 1,937 / 8,370 |
+| `list_records(author=)` | 4 / 10 | 180 / 312 | 1,770 / 3,864 | 11,990 / 36,894 |
+
+`get_status`, `write_record`, `read_record` and `get_write_result` took at most 7 ms at every size. `demo` took 3.5 CPU-s and 0.8 s for 2,000
+records, and 75 CPU-s and 15 s for 200,000. `relay` was not timed again.
+
+### Findings
+
+- From 200,000 to 2 million records, no CPU time grew more than 11.8-fold.
+- A small import read every own record; see [import-cache.md](import-cache.md).
+- Python's `sign_record` verified its own signature. Without that, 20,000 records took 0.44 to 0.66 CPU-s instead of 1.5 to 2.1, in 3
+  alternating runs. Sharing the replicas between write results lowered the peak for 200,000 records from 421 to 263 MiB.
+- Not fixed: a listing by author reads every record at every holder, at 3.4 µs each. An author in the index would enlarge
+  every peer's memory and change its snapshot format.
+
+### Input past a limit
+
+Both the command and the peer ran under `prlimit --data=400000000`.
+
+| Input | Result |
+|---|---|
+| The oversized files, rows, columns, names, nesting, payloads, ZIP lines and backup records of the first pass, and a `meta.xml` of 200 MB | Each refused within 120 CPU-ms and 40 MiB |
+| 5 million blank lines | Refused after 400 CPU-ms, 13 MiB |
+| `import /dev/zero` | Refused after copying 4 GiB to `TMPDIR`, in 4.6 s and 12 MiB |
+| An oversized payload, key, ticket, machine ID or peer count | Each refused within 12 CPU-ms |
+| A declared body of 5 GiB, at each of the 6 endpoints that read one | 413 within 1 ms |
+| An endless body | 413 within 5 MiB past the limit |
+| A batch of 4 million empty entries; a header of 10 MB | 400 in 85 ms; 431 in 14 ms |
+
+The peer peaked at 60 MiB.
