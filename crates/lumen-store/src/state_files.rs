@@ -16,6 +16,10 @@ use crate::log_files::PAGE_BYTES;
 use crate::reserve::retry_with_reserve;
 use crate::{File, FileSystem, StoreError};
 
+/// Two damaged copies are combined if they differ in at most this many bytes. The chance that one of
+/// the 256 combinations is wrong but has a valid checksum is 2^-24.
+const MAX_DIFFERING_BYTES: usize = 8;
+
 /// Small named values (identity, contacts, slice), each replaced atomically, versioned,
 /// checksummed and stored twice so that a flipped byte or a bad sector loses nothing.
 ///
@@ -35,8 +39,8 @@ impl StateFiles {
         }
     }
 
-    /// Blocks. `None` if never written; an error if every copy is damaged or `version` differs.
-    /// Repairs a damaged copy.
+    /// Blocks. `None` if never written; an error if `version` differs or the damage is beyond repair.
+    /// Repairs one damaged copy, and two that are damaged in a few different bytes.
     pub fn read_value<T: DeserializeOwned>(
         &self,
         name: &str,
@@ -49,8 +53,8 @@ impl StateFiles {
             result => result?,
         };
         let [first_copy, second_copy] = &read_copies(&*file)?;
-        for copy in [first_copy, second_copy] {
-            let Some((stored_version, encoded_value)) = decode_copy(copy) else {
+        for copy in iter_candidate_copies(first_copy, second_copy) {
+            let Some((stored_version, encoded_value)) = decode_copy(&copy) else {
                 continue;
             };
             if stored_version != version {
@@ -64,7 +68,7 @@ impl StateFiles {
                 continue;
             };
             if first_copy != second_copy
-                && let Err(error) = self.write_copies(&file_name, copy)
+                && let Err(error) = self.write_copies(&file_name, &copy)
             {
                 tracing::warn!(%error, file_name, "cannot repair the damaged copy in a state file");
             }
@@ -111,6 +115,29 @@ fn read_copies(file: &dyn File) -> io::Result<[Vec<u8>; 2]> {
         [Err(error), Err(_)] => Err(error),
         results => Ok(results.map(Result::unwrap_or_default)),
     }
+}
+
+/// Yields both copies, then every other way to take each differing byte from one of them.
+fn iter_candidate_copies(first: &[u8], second: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let offsets: Vec<_> = (0..first.len().min(second.len()))
+        .filter(|&offset| first[offset] != second[offset])
+        .collect();
+    let full_mask = match offsets.len() {
+        count @ ..=MAX_DIFFERING_BYTES => (1u32 << count) - 1,
+        _ => 0,
+    };
+    let combinations = (1..full_mask).map(move |mask| {
+        let mut copy = first.to_vec();
+        for (bit_index, &offset) in offsets.iter().enumerate() {
+            if mask & (1 << bit_index) != 0 {
+                copy[offset] = second[offset];
+            }
+        }
+        copy
+    });
+    [first.to_vec(), second.to_vec()]
+        .into_iter()
+        .chain(combinations)
 }
 
 fn format_file_name(name: &str) -> String {

@@ -278,11 +278,31 @@ fn state_file_survives_and_repairs_any_flipped_byte() {
         Err(StoreError::UnsupportedVersion { version: 3, .. })
     ));
     disk.flip_bits("key.state", 0, 1);
-    disk.flip_bits("key.state", length - 1, 1);
+    disk.flip_bits("key.state", 4096, 2);
     assert!(matches!(
         files.read_value::<u8>("key", 3),
         Err(StoreError::DamagedStateFile { .. })
     ));
+}
+
+#[test]
+fn state_file_is_repaired_from_two_copies_with_up_to_eight_damaged_bytes() {
+    for damaged_count in 2..=9 {
+        let disk = SimulatedDisk::new(0);
+        let files = StateFiles::new(disk.mount());
+        files.write_value("key", 3, &[9u8; 32]).unwrap();
+        let original_files = disk.read_files();
+        for index in 0..damaged_count {
+            disk.flip_bits("key.state", index % 2 * 4096 + index * 5 % 38, 0x41);
+        }
+        let result = files.read_value::<[u8; 32]>("key", 3);
+        if damaged_count <= 8 {
+            assert_eq!(result.unwrap(), Some([9; 32]));
+            assert_eq!(disk.read_files(), original_files);
+        } else {
+            assert!(matches!(result, Err(StoreError::DamagedStateFile { .. })));
+        }
+    }
 }
 
 #[test]
