@@ -10,8 +10,8 @@ use lumen_store::StoreOptions;
 pub enum NetworkChoice {
     /// The network recorded in the data directory.
     Stored,
-    /// A new network, unless the data directory already records one. A peer that has never reached a
-    /// member of the recorded network forms a ring with the other such peers.
+    /// A new network, unless the data directory already records one. A peer that reaches no other
+    /// member of the recorded network forms a ring with the peers that have not joined yet.
     New {
         /// The number of machines that cover each address; at least 5.
         replication: u8,

@@ -184,9 +184,14 @@ impl Contacts {
         prepend_addresses(&mut self.distant, distant, MAX_DISTANT_CONTACTS);
     }
 
+    /// Whether this peer remembers a neighbor. False after the loss of the contacts file.
+    pub fn has_joined(&self) -> bool {
+        !self.neighbors.is_empty()
+    }
+
     /// Whether this peer has a ticket and has never had a neighbor.
     pub fn is_first_join_pending(&self) -> bool {
-        self.neighbors.is_empty() && !self.from_tickets.is_empty()
+        !self.has_joined() && !self.from_tickets.is_empty()
     }
 
     /// Whether `peer_id` is one of the nearest remembered neighbors.

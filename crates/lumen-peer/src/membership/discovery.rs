@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
-use super::contacts::SEED_BATCH_SIZE;
+use super::contacts::{Contacts, SEED_BATCH_SIZE};
 use super::extent::find_missing_address;
 use super::message::{Entry, Query, Request, Scope};
 use super::persistence::repair_contacts;
@@ -29,6 +29,11 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const SEARCHES_PER_REBIND: u32 = 3;
 /// If a ring exists, this many searches must fail before a gap in it counts as empty.
 const SEARCHES_BEFORE_CLAIM: u32 = 2;
+/// In a small network, all former neighbors can be offline. If more than this many are unreachable,
+/// the network has probably continued without this peer.
+const MAX_NEIGHBORS_OF_SOLE_SURVIVOR: usize = 7;
+/// After this many failed searches, about a minute, a peer without a ring logs the remedies.
+const SEARCHES_BEFORE_WARNING: u32 = 6;
 /// After this time, a peer that never joined dials every contact. Peers behind one firewall receive
 /// each other's datagrams, so their requests fall back to a dial for only a few silent contacts.
 const FIRST_JOIN_TIMEOUT_SECONDS: i64 = 300;
@@ -95,6 +100,16 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
         let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(failure_count));
         failure_count += 1;
         responder_ids.clear();
+        if failure_count == SEARCHES_BEFORE_WARNING
+            && known_range.is_empty()
+            && !membership.network.is_paused()
+        {
+            tracing::warn!(
+                "no member of the network is reachable; still retrying. If the stored contacts are \
+                 outdated, restart with --join and a new ticket. If every other member is gone for \
+                 good, restart with --new-network"
+            );
+        }
         if failure_count % SEARCHES_PER_REBIND == 0
             && !membership.network.is_paused()
             && membership.network.get_recent_peers().is_empty()
@@ -150,7 +165,7 @@ async fn search_range(
         seeds = membership.update_state(|state| state.contacts.list_seeds());
     }
     if membership
-        .update_state(|state| state.contacts.neighbors.is_empty() && !is_first_join_overdue(state))
+        .update_state(|state| !state.contacts.has_joined() && !is_first_join_overdue(state))
     {
         // All new peers share the contacts of a ticket. Each asks the one nearest to its own
         // position, and others only as hedges.
@@ -167,18 +182,25 @@ async fn search_range(
         return Some((answer.range, answer.entries));
     }
     let gap = find_unclaimed_range(target, known_range, &search.referrers)?;
-    let entries = search.referrers.into_iter().map(|referrer| referrer.entry);
-    let entries: Vec<_> = entries
-        .filter(|entry| entry.signed.verify_record().is_ok())
-        .collect();
+    let mut referrers = search.referrers;
+    referrers.retain(|referrer| referrer.entry.signed.verify_record().is_ok());
     let may_claim = if gap == AddressRange::FULL {
-        // A ring of peers that never joined would save records whose absence the members confirm.
         membership.config.may_form_ring_without_member
-            || !membership.update_state(|state| state.contacts.is_first_join_pending())
+            || membership.update_state(|state| may_form_ring(&state.contacts, &referrers))
     } else {
         failure_count + 1 >= SEARCHES_BEFORE_CLAIM
     };
+    let entries = Vec::from_iter(referrers.into_iter().map(|referrer| referrer.entry));
     (may_claim && !entries.is_empty()).then_some((gap, entries))
+}
+
+/// Whether `referrers`, none of which has a ring, indicate that no ring exists. A second ring would
+/// save records whose absence the first one confirms. A peer that never joined is no evidence: its
+/// ticket may come from this peer, and list the same outdated contacts.
+fn may_form_ring(contacts: &Contacts, referrers: &[Referrer]) -> bool {
+    contacts.has_joined()
+        && (contacts.neighbors.len() <= MAX_NEIGHBORS_OF_SOLE_SURVIVOR
+            || referrers.iter().any(|referrer| referrer.has_joined))
 }
 
 fn is_first_join_overdue(state: &State) -> bool {

@@ -126,6 +126,8 @@ pub(super) enum Reply {
     },
     Referral {
         responder: Entry,
+        /// Whether the responder remembers a neighbor.
+        has_joined: bool,
         contacts: Vec<Contact>,
     },
     Sample(Vec<Contact>),

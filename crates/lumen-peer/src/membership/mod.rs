@@ -103,8 +103,8 @@ pub struct MembershipConfig {
     pub replication: u8,
     /// Whether this process created the network, so that no contacts are stored.
     pub is_founder: bool,
-    /// Whether this peer may claim the whole ring before its first join. Only an operator can know
-    /// that no member is left.
+    /// Whether this peer may claim the whole ring although it reaches no other member. Only an
+    /// operator can know that none is left.
     pub may_form_ring_without_member: bool,
     /// Tickets whose contacts and relays are added to the stored ones.
     pub tickets: Vec<Ticket>,

@@ -41,6 +41,7 @@ pub(super) struct Answer {
 /// A peer that responded without knowing the target. Its record is not verified.
 pub(super) struct Referrer {
     pub entry: Entry,
+    pub has_joined: bool,
     pub known_range: AddressRange,
 }
 
@@ -224,10 +225,12 @@ impl<'a> Search<'a> {
             }
             Reply::Referral {
                 responder,
+                has_joined,
                 contacts,
             } if responder.signed.record.peer_id() == responder_id => {
                 self.referrers.push(Referrer {
                     entry: responder,
+                    has_joined,
                     known_range: response.known_range,
                 });
                 for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {

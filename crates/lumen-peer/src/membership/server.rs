@@ -83,6 +83,7 @@ fn answer_query(state: &State, query: Query) -> Reply {
         let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
         return Reply::Referral {
             responder: state.own.to_entry(state.now),
+            has_joined: state.contacts.has_joined(),
             contacts: convert_routes(state, routes),
         };
     }

@@ -5,6 +5,7 @@ mod catch_up;
 mod checker;
 mod crash_points;
 mod gossip;
+mod isolation;
 mod late_holders;
 mod lifecycle;
 mod load_test;

@@ -22,8 +22,8 @@ const MIN_RATE_LIMIT: ByteSize = ByteSize::kb(10);
 #[derive(Default, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(in crate::commands) struct Arguments {
-    /// Found a new network, unless the data directory already belongs to one. If this peer has never
-    /// reached a member of that one, form a ring with the other new peers
+    /// Found a new network, unless the data directory already belongs to one. If this peer reaches no
+    /// other member of that one, form a ring with the new peers
     #[arg(long, env = "LUMEN_NEW_NETWORK", value_parser = BoolishValueParser::new(), conflicts_with = "join")]
     #[serde(alias = "new-network")]
     new_network: bool,

@@ -1,0 +1,145 @@
+//! Peers that have no valid address of the ring, without a partition.
+
+use std::time::Duration;
+
+use lumen_peer::NetworkChoice;
+use lumen_peer::writes::WriteStatus;
+use lumen_sim::{SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
+use tokio::time::sleep;
+
+use crate::recovery::add_peer_with_ticket;
+
+/// The smallest network whose sole survivor forms no ring by itself.
+const PEER_COUNT: usize = 9;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn has_slice(peer: &SimulatedPeer) -> bool {
+    !peer.peer().get_status().slice.is_empty()
+}
+
+/// Returns one stopped member of a new network, and the running ones.
+async fn create_network(
+    simulation: &Simulation,
+    peer_count: usize,
+) -> (SimulatedPeer, Vec<SimulatedPeer>) {
+    let mut peers = simulation.add_peers(peer_count).await;
+    let stopped_peer = peers.remove(1);
+    stopped_peer.shut_down().await;
+    (stopped_peer, peers)
+}
+
+/// Starts `inviter` and 3 new peers with its ticket, which suffice for a write quorum.
+async fn start_with_invitees(
+    simulation: &Simulation,
+    inviter: SimulatedPeer,
+) -> Vec<SimulatedPeer> {
+    inviter.start().await;
+    let mut group = vec![inviter];
+    for _ in 0..3 {
+        group.push(add_peer_with_ticket(simulation, &group[0]).await);
+    }
+    group
+}
+
+/// Flips one byte in each copy of the contacts file, at `offsets` from the start of that copy.
+fn damage_contacts(peer: &SimulatedPeer, offsets: [u64; 2]) {
+    let file_length = peer.disk().read_files()["contacts.state"].len() as u64;
+    let second_copy_offset = file_length.next_multiple_of(2 * 4096) / 2;
+    for offset in [offsets[0], second_copy_offset + offsets[1]] {
+        peer.disk().flip_bits("contacts.state", offset, 1);
+    }
+}
+
+async fn assert_group_saves_writes(simulation: &Simulation, group: &[SimulatedPeer]) {
+    let has_joined = || group.iter().all(has_slice);
+    (simulation.wait_until("each peer has a slice", JOIN_TIMEOUT, has_joined)).await;
+    group[0]
+        .save_records(&simulation.create_records(8, 100))
+        .await;
+}
+
+/// Asserts that `group` saves nothing by itself, and that one ticket of `members` delivers its write.
+async fn assert_group_waits_for_ticket(
+    simulation: &Simulation,
+    group: &[SimulatedPeer],
+    members: &[SimulatedPeer],
+) {
+    sleep(Duration::from_secs(900)).await;
+    let record = simulation.create_records(1, 100).remove(0);
+    let author = group[1].peer();
+    let results = author.write_records(vec![record.bytes().clone()], WRITE_TIMEOUT);
+    assert_eq!(results.await.unwrap()[0].status, WriteStatus::Pending);
+    assert!(!group.iter().any(has_slice));
+
+    let ticket = members[0].peer().create_ticket();
+    group[0].configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+    group[0].start().await;
+    assert_group_saves_writes(simulation, group).await;
+    let is_delivered = || members.iter().any(|peer| peer.has_record(record.id()));
+    (simulation.wait_until("a member has the record", JOIN_TIMEOUT, is_delivered)).await;
+}
+
+#[test]
+fn peer_at_a_new_address_rejoins_with_both_copies_of_its_contacts_damaged() {
+    run_simulation(1, async |simulation| {
+        let (peer, _) = create_network(&simulation, 5).await;
+        damage_contacts(&peer, [10, 20]);
+        peer.change_address();
+        peer.start().await;
+        assert_group_saves_writes(&simulation, &[peer]).await;
+    });
+}
+
+#[test]
+fn peer_that_lost_its_contacts_forms_no_ring_with_its_invitees() {
+    run_simulation(1, async |simulation| {
+        let (peer, members) = create_network(&simulation, 5).await;
+        damage_contacts(&peer, [10, 10]);
+        peer.change_address();
+        let group = start_with_invitees(&simulation, peer).await;
+        assert_group_waits_for_ticket(&simulation, &group, &members).await;
+    });
+}
+
+#[test]
+fn peer_whose_contacts_were_all_replaced_forms_no_ring_with_its_invitees() {
+    run_simulation(1, async |simulation| {
+        let (peer, former_members) = create_network(&simulation, PEER_COUNT).await;
+        let members = simulation.add_peers(5).await;
+        former_members.iter().for_each(SimulatedPeer::kill);
+        peer.change_address();
+        let group = start_with_invitees(&simulation, peer).await;
+        assert_group_waits_for_ticket(&simulation, &group, &members).await;
+    });
+}
+
+#[test]
+fn sole_survivor_of_a_small_network_forms_a_ring_with_its_invitees() {
+    run_simulation(1, async |simulation| {
+        let (peer, members) = create_network(&simulation, PEER_COUNT - 1).await;
+        members.iter().for_each(SimulatedPeer::kill);
+        let group = start_with_invitees(&simulation, peer).await;
+        assert_group_saves_writes(&simulation, &group).await;
+    });
+}
+
+#[test]
+fn sole_survivor_of_a_large_network_forms_a_ring_with_a_second_member_or_on_request() {
+    for is_requested in [false, true] {
+        run_simulation(1, async |simulation| {
+            let (peer, members) = create_network(&simulation, PEER_COUNT).await;
+            members.iter().for_each(SimulatedPeer::kill);
+            let group = start_with_invitees(&simulation, peer).await;
+            sleep(Duration::from_secs(120)).await;
+            assert!(!group.iter().any(has_slice));
+            if is_requested {
+                let replication = NetworkChoice::DEFAULT_REPLICATION;
+                group[0].configure(|config| config.network = NetworkChoice::New { replication });
+                group[0].start().await;
+            } else {
+                members[0].start().await;
+            }
+            assert_group_saves_writes(&simulation, &group).await;
+        });
+    }
+}
