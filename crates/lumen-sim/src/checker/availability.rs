@@ -101,7 +101,7 @@ fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> b
     false
 }
 
-/// Whether, throughout `interval`, there is no partition, the author can join, and it and
+/// Whether, throughout `interval`, there is no partition, the author can reach a ring, and it and
 /// acknowledging holders on 3 other machines are online with working disks.
 fn is_savable(
     timeline: &Timeline,
@@ -119,6 +119,8 @@ fn is_savable(
     author.is_healthy_throughout(interval)
         && !timeline.is_partitioned_during(interval)
         && can_join(timeline, author, interval)
+        && !(author.isolation_times.iter())
+            .any(|time| interval.overlaps(Interval::from_instant(*time)))
         && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
             >= REQUIRED_MACHINE_COUNT
 }

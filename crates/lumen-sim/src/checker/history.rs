@@ -130,6 +130,9 @@ pub enum Observation {
     /// The run ends at a fixed time instead of waiting for every peer's deadline. A peer then also
     /// fails if it spends the minute before its last inspection `syncing` or without a slice.
     RunTruncated,
+    /// No chain of surviving addresses, in either direction, connects the peer to one that has a
+    /// slice, itself included. Optional.
+    RingUnreachable { peer_id: PeerId },
 }
 
 /// The response to a write.

@@ -78,6 +78,8 @@ pub(super) struct PeerTimeline<'a> {
     pub ticket_contacts: Series<&'a [PeerId]>,
     /// When the disk was lost or damaged.
     data_loss_times: Vec<Timestamp>,
+    /// When no surviving address led to a ring.
+    pub isolation_times: Vec<Timestamp>,
     pub reconnection_times: Vec<Timestamp>,
     pub inventories: Vec<(Timestamp, &'a Inventory)>,
 }
@@ -326,6 +328,9 @@ impl<'a> Timeline<'a> {
                 .get_peer_mut(peer_id)
                 .ticket_contacts
                 .set_value(time, contact_ids),
+            Observation::RingUnreachable { peer_id } => {
+                self.get_peer_mut(peer_id).isolation_times.push(time)
+            }
             Observation::PeerOffline { peer_id } => {
                 self.get_peer_mut(peer_id).online.set_value(time, false)
             }

@@ -147,7 +147,7 @@ fn sample_contacts(cluster: &Cluster<'_>) {
                 .get(contact)
                 .is_some_and(|time| (min_time..=now - SAMPLING_INTERVAL).contains(time))
         });
-        if !contacts.is_empty() && !peer.peer().get_status().slice.is_empty() {
+        if !contacts.is_empty() && has_slice(&peer) {
             let neighbor_count = neighbors.len();
             let neighborhood = StableNeighborhood {
                 contacts,
@@ -179,22 +179,56 @@ pub(super) async fn reconnect_groups_after_departures(cluster: &Cluster<'_>) {
     std::future::pending().await
 }
 
+/// The groups of online peers that surviving addresses connect, largest first.
+fn find_groups(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
+    find_components(cluster.simulation.get_online_peers(), |peer, contact| {
+        cluster.contact_graph.borrow().has_edge(peer, contact)
+    })
+}
+
+/// Whether a peer of `group` with a faultless disk should have stored an address of `others`.
+fn should_have_address(
+    cluster: &Cluster<'_>,
+    group: &[SimulatedPeer],
+    others: &[SimulatedPeer],
+) -> bool {
+    let contacts = Vec::from_iter(others.iter().map(|peer| (peer.address(), peer.peer_id())));
+    group.iter().any(|peer| {
+        (cluster.contact_graph.borrow()).should_have_stored_any(peer, &contacts)
+            && !has_had_disk_fault(cluster, peer.peer_id())
+    })
+}
+
+fn has_slice(peer: &SimulatedPeer) -> bool {
+    !peer.peer().get_status().slice.is_empty()
+}
+
+/// Records [`Observation::RingUnreachable`] if it holds for `author` and its contacts were sampled.
+pub(super) fn record_unreachable_ring(cluster: &Cluster<'_>, author: &SimulatedPeer) {
+    let peer_id = author.peer_id();
+    let is_sampled = cluster
+        .contact_graph
+        .borrow()
+        .seen_at
+        .contains_key(&peer_id);
+    if !is_sampled || !author.is_online() || has_slice(author) {
+        return;
+    }
+    let (own_groups, other_groups): (Vec<_>, Vec<_>) = (find_groups(cluster).into_iter())
+        .partition(|group| group.iter().any(|peer| peer.peer_id() == peer_id));
+    let group = own_groups.concat();
+    if !group.iter().any(has_slice) && !should_have_address(cluster, &group, &other_groups.concat())
+    {
+        (cluster.simulation).record_observation(Observation::RingUnreachable { peer_id });
+    }
+}
+
 /// Restarts one peer of each group without a surviving address, with a ticket of the largest group.
 pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
     sample_contacts(cluster);
-    let components = find_components(cluster.simulation.get_online_peers(), |peer, contact| {
-        cluster.contact_graph.borrow().has_edge(peer, contact)
-    });
+    let components = find_groups(cluster);
     for component in components.iter().skip(1) {
-        let largest_group = Vec::from_iter(
-            components[0]
-                .iter()
-                .map(|peer| (peer.address(), peer.peer_id())),
-        );
-        if component.iter().any(|peer| {
-            (cluster.contact_graph.borrow()).should_have_stored_any(peer, &largest_group)
-                && !has_had_disk_fault(cluster, peer.peer_id())
-        }) {
+        if should_have_address(cluster, component, &components[0]) {
             continue;
         }
         let (peer, ticket) = (&component[0], components[0][0].peer().create_ticket());
@@ -256,8 +290,53 @@ mod tests {
                 () = departure => {}
                 () = reconnect_groups_after_departures(&cluster) => {}
             }
-            !peer.peer().get_status().slice.is_empty()
+            has_slice(&peer)
         })
+    }
+
+    /// Whether a member that restarts without a slice counts as unable to reach the ring.
+    fn is_ring_unreachable(
+        loses_contacts: bool,
+        changes_address: bool,
+        has_disk_fault: bool,
+    ) -> bool {
+        run_simulation(1, async |simulation| {
+            let scenario = Scenario::from_seed(1);
+            let cluster = Cluster::new(&simulation, &scenario);
+            let peer = simulation.add_peers(3).await.remove(0);
+            let peer_id = peer.peer_id();
+            for _ in 0..3 {
+                sample_contacts(&cluster);
+                sleep(SAMPLING_INTERVAL).await;
+            }
+            peer.kill();
+            if loses_contacts {
+                for offset in [10, 4096 + 10] {
+                    peer.disk().flip_bits("contacts.state", offset, 1);
+                }
+            }
+            if has_disk_fault {
+                simulation.record_observation(Observation::DiskDamaged { peer_id });
+            }
+            if changes_address {
+                peer.change_address();
+            }
+            // Stands in for a bug that keeps the peer from using a surviving address.
+            (simulation.network()).partition_machines([peer.machine()], Direction::Both);
+            peer.start().await;
+            record_unreachable_ring(&cluster, &peer);
+            simulation.has_observation(|observation| {
+                matches!(observation, Observation::RingUnreachable { .. })
+            })
+        })
+    }
+
+    #[test]
+    fn ring_is_unreachable_only_if_faults_removed_the_addresses_of_both_directions() {
+        assert!(is_ring_unreachable(true, true, true));
+        assert!(!is_ring_unreachable(false, true, true));
+        assert!(!is_ring_unreachable(true, false, true));
+        assert!(!is_ring_unreachable(true, true, false));
     }
 
     #[test]

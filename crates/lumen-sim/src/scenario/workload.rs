@@ -16,6 +16,7 @@ use rand::{Rng, RngExt};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
+use super::contacts::record_unreachable_ring;
 use super::observer::DurableStores;
 use crate::checker::{Observation, ReadOutcome, WriteOutcome};
 use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
@@ -215,6 +216,9 @@ async fn write_records(
         .await
         .unzip();
     let results = response.and_then(Result::ok).unwrap_or_default();
+    if latency >= Some(WRITE_TIMEOUT) {
+        record_unreachable_ring(cluster, peer);
+    }
     let (mut machines, mut stores) = (BTreeSet::new(), DurableStores::default());
     for (index, record) in records.into_iter().enumerate() {
         let (id, outcome) = (
