@@ -158,6 +158,8 @@ async fn search_range(
         excluded_range: known_range,
     };
     let mut search = Search::new(membership, Query { target, scope }, MAX_QUERY_COUNT);
+    // If no stored contact is valid, a probe of the ring is the only way into it.
+    search.asks_requesters = known_range.is_empty() && failure_count > 0;
     search.exclude_peers(responder_ids);
     search.add_local_candidates();
     let mut seeds = Vec::new();

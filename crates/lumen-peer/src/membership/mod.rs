@@ -125,7 +125,7 @@ pub struct Membership {
     round_trip_time: Mutex<Duration>,
     /// Wakes the maintenance loop.
     maintenance_signal: Notify,
-    /// Signals an incoming request, which ends the retry delay of a failed discovery.
+    /// Signals an incoming request, whose sender a failed discovery asks next.
     request_signal: Notify,
     contacts_file_lock: Arc<tokio::sync::Mutex<()>>,
     /// Locked while clocks are probed.

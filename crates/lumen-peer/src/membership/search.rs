@@ -27,6 +27,8 @@ const HEDGE_ROUND_TRIPS: u32 = 3;
 const HEDGE_QUEUING_DELAYS: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The lowest result of [`rank_candidate`].
+const BEST_RANK: (bool, u32) = (false, 0);
 
 /// The reply of a peer whose known range contains the target.
 pub(super) struct Answer {
@@ -58,6 +60,8 @@ pub(super) struct Search<'a> {
     parallelism: usize,
     /// Ends the search once the best candidate is an online neighbor.
     pub stops_at_neighbor: bool,
+    /// Also asks each peer that sends a request during the search.
+    pub asks_requesters: bool,
     pub referrers: Vec<Referrer>,
 }
 
@@ -85,6 +89,7 @@ impl<'a> Search<'a> {
             remaining_query_count: max_query_count,
             parallelism: 1,
             stops_at_neighbor: false,
+            asks_requesters: false,
             referrers: Vec::new(),
         }
     }
@@ -126,6 +131,17 @@ impl<'a> Search<'a> {
             .chain(recent_ids.into_iter().map(create_connected_address))
         {
             self.add_candidate(address);
+        }
+    }
+
+    /// Makes the unseen recent peers the next candidates, with a parallel query each. A requester
+    /// may be reachable only on its connection, which closes after 3 idle seconds.
+    fn add_requesters(&mut self) {
+        for peer_id in self.membership.network.get_recent_peers() {
+            if self.seen_ids.insert(peer_id) {
+                (self.candidates).insert((BEST_RANK, peer_id), create_connected_address(peer_id));
+                self.parallelism += 1;
+            }
         }
     }
 
@@ -190,6 +206,9 @@ impl<'a> Search<'a> {
                     if let Some(address) = seed {
                         self.add_candidate(address);
                     }
+                }
+                () = membership.request_signal.notified(), if self.asks_requesters => {
+                    self.add_requesters();
                 }
                 () = sleep(hedge_delay), if can_hedge => self.parallelism += 1,
             }

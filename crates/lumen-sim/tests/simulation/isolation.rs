@@ -143,3 +143,34 @@ fn sole_survivor_of_a_large_network_forms_a_ring_with_a_second_member_or_on_requ
         });
     }
 }
+
+/// The probe comes on a connection that closes after 3 s. Over the delays, it arrives both during a
+/// search of the new peer and between two searches.
+#[test]
+fn firewalled_peer_without_a_valid_contact_joins_at_the_first_probe() {
+    for delay_seconds in (60..90).step_by(3) {
+        run_simulation(1, async |simulation| {
+            let (member, others) = create_network(&simulation, 10).await;
+            let mut ticket = others[0].peer().create_ticket();
+            let get_address = |peer: &SimulatedPeer| peer.peer().create_ticket().contacts.remove(0);
+            ticket.contacts = others[1..].iter().map(get_address).collect();
+            others[1..].iter().for_each(SimulatedPeer::kill);
+            member.start().await;
+            let peer = simulation.create_peer(simulation.allocate_machine());
+            simulation.network().block_datagrams(peer.machine());
+            peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+            peer.start().await;
+            sleep(Duration::from_secs(delay_seconds)).await;
+            assert!(!has_slice(&peer));
+
+            // A peer with two tickets joins through one, and probes the contacts of both.
+            let tickets = [&member, &peer].map(|inviter| inviter.peer().create_ticket());
+            let prober = simulation.create_peer(simulation.allocate_machine());
+            prober.configure(|config| config.network = NetworkChoice::Join(tickets.into()));
+            prober.start().await;
+            (simulation.wait_until("the prober joins", JOIN_TIMEOUT, || has_slice(&prober))).await;
+            let timeout = Duration::from_secs(8);
+            (simulation.wait_until("the peer joins", timeout, || has_slice(&peer))).await;
+        });
+    }
+}
