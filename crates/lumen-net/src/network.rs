@@ -179,6 +179,12 @@ impl Network {
         self.state.exchanges.has_path(address)
     }
 
+    /// While `is_limited`, short requests fall back to a dial for only a few silent peers, provided
+    /// that datagrams arrive from others and no port has proved blocked. Initially off.
+    pub fn set_fallback_dials_limited(&self, is_limited: bool) {
+        self.state.exchanges.set_dials_limited(is_limited);
+    }
+
     /// Whether `peer_id` is connected or sent a datagram in the last 30 s. A short request to such
     /// a peer needs only its ID.
     pub fn is_recent_peer(&self, peer_id: &PeerId) -> bool {

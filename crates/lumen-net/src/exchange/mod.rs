@@ -82,6 +82,10 @@ impl Exchanges {
         self.paths.lock().get_source(peer_id).is_some()
     }
 
+    pub fn set_dials_limited(&self, is_limited: bool) {
+        self.paths.lock().are_dials_limited = is_limited;
+    }
+
     pub fn list_recent_senders(&self) -> Vec<PeerId> {
         self.paths.lock().iter_senders().collect()
     }

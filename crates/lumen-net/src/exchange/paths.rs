@@ -44,6 +44,8 @@ pub(super) struct PathTable {
     remaining_confirmation_count: u8,
     /// When each recent dial to a silent peer started.
     dial_times: Vec<Instant>,
+    /// Whether [`MAX_SPECULATIVE_DIALS`] applies.
+    pub are_dials_limited: bool,
 }
 
 impl PathTable {
@@ -128,6 +130,7 @@ impl PathTable {
         let is_within_limit = self.dial_times.len() < MAX_SPECULATIVE_DIALS;
         self.dial_times.extend(is_within_limit.then(Instant::now));
         is_within_limit
+            || !self.are_dials_limited
             || self.iter_senders().next().is_none()
             || self
                 .paths

@@ -34,9 +34,6 @@ const SEARCHES_BEFORE_CLAIM: u32 = 2;
 const MAX_NEIGHBORS_OF_SOLE_SURVIVOR: usize = 7;
 /// After this many failed searches, about a minute, a peer without a ring logs the remedies.
 const SEARCHES_BEFORE_WARNING: u32 = 6;
-/// After this time, a peer that never joined dials every contact. Peers behind one firewall receive
-/// each other's datagrams, so their requests fall back to a dial for only a few silent contacts.
-const FIRST_JOIN_TIMEOUT_SECONDS: i64 = 300;
 
 pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
     let mut changes = membership.watch_neighborhood();
@@ -166,9 +163,7 @@ async fn search_range(
     if known_range.is_empty() || failure_count > 0 {
         seeds = membership.update_state(|state| state.contacts.list_seeds());
     }
-    if membership
-        .update_state(|state| !state.contacts.has_joined() && !is_first_join_overdue(state))
-    {
+    if membership.update_state(|state| !state.contacts.has_joined()) {
         // All new peers share the contacts of a ticket. Each asks the one nearest to its own
         // position, and others only as hedges.
         for address in seeds.drain(..) {
@@ -203,11 +198,6 @@ fn may_form_ring(contacts: &Contacts, referrers: &[Referrer]) -> bool {
     contacts.has_joined()
         && (contacts.neighbors.len() <= MAX_NEIGHBORS_OF_SOLE_SURVIVOR
             || referrers.iter().any(|referrer| referrer.has_joined))
-}
-
-fn is_first_join_overdue(state: &State) -> bool {
-    state.contacts.is_first_join_pending()
-        && state.get_uptime_seconds() >= FIRST_JOIN_TIMEOUT_SECONDS
 }
 
 /// The range around `target` that no reachable peer knows, as after a restart of the whole network
@@ -262,8 +252,7 @@ async fn contact_seed(
     let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
     let mut attempts = vec![ping.map_ok(drop).boxed()];
     if membership.update_state(|state| {
-        !state.is_discovered
-            && (state.contacts.is_likely_source(address.peer_id) || is_first_join_overdue(state))
+        !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
     }) {
         let dial = membership
             .network

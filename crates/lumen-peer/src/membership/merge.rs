@@ -1,15 +1,14 @@
 //! Finds other rings by looking up the own position through peers that are not in the view.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, RING_LENGTH};
-use lumen_net::{PeerAddress, Service};
+use lumen_net::PeerAddress;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::message::{Query, Reply, Request, Scope};
 use super::record::create_connected_address;
@@ -30,9 +29,6 @@ const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
 const ROUNDS_PER_SWEEP: usize = 12;
 const ROUNDS_PER_EVICTED_SWEEP: usize = 48;
 const ROUNDS_PER_SWEEP_IN_SMALL_GROUP: usize = 8;
-/// A ring of this many machines cannot save a write, so it dials every contact that it probes.
-const MAX_DIALING_MACHINE_COUNT: usize = 3;
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;
 
@@ -194,15 +190,6 @@ fn select_in_rotation<'a>(
     Some(absent[turn.checked_rem(absent.len())?].clone())
 }
 
-/// Peers behind one firewall receive each other's datagrams, so their requests fall back to a dial
-/// for only a few silent contacts, which may never include the one that is online.
-fn needs_dial_before_probe(membership: &Membership) -> bool {
-    membership.update_state(|state| {
-        let machines = BTreeSet::from_iter(state.iter_online().map(|member| member.machine));
-        machines.len() <= MAX_DIALING_MACHINE_COUNT
-    })
-}
-
 /// Looks up the own position through `address` alone, and merges the view that this finds.
 async fn probe_contact(membership: &Membership, address: PeerAddress) {
     let query = Query {
@@ -214,13 +201,6 @@ async fn probe_contact(membership: &Membership, address: PeerAddress) {
     let mut search = Search::new(membership, query, MAX_QUERY_COUNT);
     search.stops_at_neighbor = true;
     let peer_id = address.peer_id;
-    if needs_dial_before_probe(membership) {
-        // A failure is no verdict on the contact: the limit on concurrent dials can cause it.
-        let dial = membership
-            .network
-            .open_stream(&address, Service::Membership);
-        let _ = timeout(DIAL_TIMEOUT, Box::pin(dial)).await;
-    }
     search.add_candidate(address);
     let answer = search.find_answer().await;
     membership.update_state(|state| {

@@ -1,5 +1,6 @@
 //! The membership state of one peer and its transitions. No I/O.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
@@ -19,6 +20,8 @@ use super::{Neighborhood, PeerRecord, extent};
 
 /// A peer that did not run or receive for this long may be offline in its neighbors' views.
 const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
+/// A ring of fewer machines cannot save a write.
+const MIN_VIABLE_MACHINES: usize = 4;
 
 /// Where entries come from.
 #[derive(Clone, Copy)]
@@ -249,6 +252,15 @@ impl State {
     /// The own peer and the online members.
     pub fn iter_online(&self) -> impl Iterator<Item = &Member> {
         std::iter::once(&self.own).chain(self.view.iter_online())
+    }
+
+    /// Whether this peer is in a ring that can save writes.
+    pub fn is_in_viable_ring(&self) -> bool {
+        let mut machines = BTreeSet::new();
+        self.is_discovered
+            && self.iter_online().any(|member| {
+                machines.insert(member.machine) && machines.len() == MIN_VIABLE_MACHINES
+            })
     }
 
     /// The alive peers that both this peer and one with `remote_range` must know. Suspected ones are

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_peer::NetworkChoice;
 use lumen_peer::writes::WriteStatus;
-use lumen_sim::{SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
+use lumen_sim::{Direction, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
 
 use crate::recovery::add_peer_with_ticket;
@@ -171,6 +171,35 @@ fn firewalled_peer_without_a_valid_contact_joins_at_the_first_probe() {
             (simulation.wait_until("the prober joins", JOIN_TIMEOUT, || has_slice(&prober))).await;
             let timeout = Duration::from_secs(8);
             (simulation.wait_until("the peer joins", timeout, || has_slice(&peer))).await;
+        });
+    }
+}
+
+#[test]
+fn new_peers_behind_one_firewall_dial_their_only_online_contact() {
+    for online_index in 0..7 {
+        run_simulation(1, async |simulation| {
+            let members = simulation.add_peers(8).await;
+            let ticket = members[0].peer().create_ticket();
+            simulation.add_peers(1).await;
+            let (machine, network) = (simulation.allocate_machine(), simulation.network());
+            network.block_datagrams(machine);
+            network.partition_machines([machine], Direction::Both);
+            let online_id = ticket.contacts[online_index].peer_id;
+            (members.iter().filter(|peer| peer.peer_id() != online_id))
+                .for_each(SimulatedPeer::kill);
+            let start_peer = async |ticket| {
+                let peer = simulation.create_peer(machine);
+                peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+                peer.start().await;
+                peer
+            };
+            let first = start_peer(ticket).await;
+            let second = start_peer(first.peer().create_ticket()).await;
+            sleep(Duration::from_secs(60)).await;
+            network.heal_partitions();
+            let have_joined = || has_slice(&first) && has_slice(&second);
+            (simulation.wait_until("both peers join", JOIN_TIMEOUT, have_joined)).await;
         });
     }
 }
