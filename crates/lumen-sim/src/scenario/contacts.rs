@@ -6,7 +6,7 @@
 //! A file with too few addresses is no excuse: a group also gets no ticket if a peer with a
 //! faultless disk should have stored an address outside it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -241,19 +241,27 @@ pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
         peer.shut_down().await;
         cluster.start_peer(peer).await;
     }
-    form_ring_if_no_member_remains(cluster).await;
+    form_ring_unless_two_members_remain(cluster).await;
 }
 
-/// Restarts one peer with [`NetworkChoice::New`] if no online peer has ever had a slice.
-async fn form_ring_if_no_member_remains(cluster: &Cluster<'_>) {
+/// Restarts one peer with [`NetworkChoice::New`] if at most one online peer has ever had a slice.
+async fn form_ring_unless_two_members_remain(cluster: &Cluster<'_>) {
     let peers = cluster.simulation.get_online_peers();
-    let online_ids = BTreeSet::from_iter(peers.iter().map(SimulatedPeer::peer_id));
-    let has_member = cluster.simulation.has_observation(|observation| {
-        matches!(observation, Observation::SliceChanged { peer_id, slice }
-            if !slice.range().is_empty() && online_ids.contains(peer_id))
-    });
-    if !has_member && let Some(peer) = peers.first() {
-        tracing::info!(peer = peer.index(), "no member remains");
+    let members = Vec::from_iter(peers.iter().filter(|peer| {
+        let member_id = peer.peer_id();
+        cluster.simulation.has_observation(|observation| {
+            matches!(observation, Observation::SliceChanged { peer_id, slice }
+                if !slice.range().is_empty() && *peer_id == member_id)
+        })
+    }));
+    if members.len() < 2
+        && let Some(peer) = members.first().copied().or(peers.first())
+    {
+        tracing::info!(
+            peer = peer.index(),
+            member_count = members.len(),
+            "no other member remains"
+        );
         let replication = cluster.scenario.replication;
         peer.configure(|config| config.network = NetworkChoice::New { replication });
         peer.shut_down().await;
