@@ -134,6 +134,14 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             give its ticket to the peers that still report this problem."
                 .into(),
         );
+    } else if status.neighbor_count == 0 && !neighborhood.is_known {
+        report(
+            "no_contacts",
+            "No other member is reachable, so writes stay pending. Check the network connection, or \
+            restart with `--join` and a new ticket from a member. Only if every other member is gone \
+            for good, restart with `--new-network` and give the ticket from `lumen invite` to others."
+                .into(),
+        );
     } else if status.neighbor_count == 0 {
         report("no_contacts", "No other peer is reachable, so writes stay pending. Check the network connection, \
             restart with `--join` and a new ticket, or give the ticket from `lumen invite` to others.".into());

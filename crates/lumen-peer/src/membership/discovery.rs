@@ -32,8 +32,6 @@ const SEARCHES_BEFORE_CLAIM: u32 = 2;
 /// In a small network, all former neighbors can be offline. If more than this many are unreachable,
 /// the network has probably continued without this peer.
 const MAX_NEIGHBORS_OF_SOLE_SURVIVOR: usize = 7;
-/// After this many failed searches, about a minute, a peer without a ring logs the remedies.
-const SEARCHES_BEFORE_WARNING: u32 = 6;
 
 pub(super) async fn run_discovery_loop(membership: Arc<Membership>) {
     let mut changes = membership.watch_neighborhood();
@@ -97,16 +95,6 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
         let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(failure_count));
         failure_count += 1;
         responder_ids.clear();
-        if failure_count == SEARCHES_BEFORE_WARNING
-            && known_range.is_empty()
-            && !membership.network.is_paused()
-        {
-            tracing::warn!(
-                "no member of the network is reachable; still retrying. If the stored contacts are \
-                 outdated, restart with --join and a new ticket. If every other member is gone for \
-                 good, restart with --new-network"
-            );
-        }
         if failure_count % SEARCHES_PER_REBIND == 0
             && !membership.network.is_paused()
             && membership.network.get_recent_peers().is_empty()

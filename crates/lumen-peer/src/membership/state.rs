@@ -17,11 +17,10 @@ use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{self, Route, RoutingTable};
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
 use super::{Neighborhood, PeerRecord, extent};
+use crate::REQUIRED_MACHINE_COUNT;
 
 /// A peer that did not run or receive for this long may be offline in its neighbors' views.
 const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
-/// A ring of fewer machines cannot save a write.
-const MIN_VIABLE_MACHINES: usize = 4;
 
 /// Where entries come from.
 #[derive(Clone, Copy)]
@@ -259,7 +258,7 @@ impl State {
         let mut machines = BTreeSet::new();
         self.is_discovered
             && self.iter_online().any(|member| {
-                machines.insert(member.machine) && machines.len() == MIN_VIABLE_MACHINES
+                machines.insert(member.machine) && machines.len() == REQUIRED_MACHINE_COUNT
             })
     }
 
