@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
-use super::contacts::{Contacts, SEED_BATCH_SIZE};
+use super::contacts::SEED_BATCH_SIZE;
 use super::extent::find_missing_address;
 use super::message::{Entry, Query, Request, Scope};
 use super::persistence::repair_contacts;
@@ -170,8 +170,12 @@ async fn search_range(
     let mut referrers = search.referrers;
     referrers.retain(|referrer| referrer.entry.signed.verify_record().is_ok());
     let may_claim = if gap == AddressRange::FULL {
-        membership.config.may_form_ring_without_member
-            || membership.update_state(|state| may_form_ring(&state.contacts, &referrers))
+        membership.update_state(|state| {
+            for referrer in &referrers {
+                state.add_ringless_members(&referrer.member_ids);
+            }
+            membership.config.may_form_ring_without_member || may_form_ring(state)
+        })
     } else {
         failure_count + 1 >= SEARCHES_BEFORE_CLAIM
     };
@@ -179,13 +183,13 @@ async fn search_range(
     (may_claim && !entries.is_empty()).then_some((gap, entries))
 }
 
-/// Whether `referrers`, none of which has a ring, indicate that no ring exists. A second ring would
+/// Whether responses from peers without a ring indicate that no ring exists. A second ring would
 /// save records whose absence the first one confirms. A peer that never joined is no evidence: its
 /// ticket may come from this peer, and list the same outdated contacts.
-fn may_form_ring(contacts: &Contacts, referrers: &[Referrer]) -> bool {
-    contacts.has_joined()
-        && (contacts.neighbors.len() <= MAX_NEIGHBORS_OF_SOLE_SURVIVOR
-            || referrers.iter().any(|referrer| referrer.has_joined))
+fn may_form_ring(state: &State) -> bool {
+    state.contacts.has_joined()
+        && (state.contacts.neighbors.len() <= MAX_NEIGHBORS_OF_SOLE_SURVIVOR
+            || !state.ringless_member_ids.is_empty())
 }
 
 /// The range around `target` that no reachable peer knows, as after a restart of the whole network

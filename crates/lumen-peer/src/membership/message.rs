@@ -126,8 +126,8 @@ pub(super) enum Reply {
     },
     Referral {
         responder: Entry,
-        /// Whether the responder remembers a neighbor.
-        has_joined: bool,
+        /// The responder if it has ever joined, and up to 2 other such peers that seek a ring.
+        member_ids: Vec<PeerId>,
         contacts: Vec<Contact>,
     },
     Sample(Vec<Contact>),

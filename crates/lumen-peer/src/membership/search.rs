@@ -43,7 +43,7 @@ pub(super) struct Answer {
 /// A peer that responded without knowing the target. Its record is not verified.
 pub(super) struct Referrer {
     pub entry: Entry,
-    pub has_joined: bool,
+    pub member_ids: Vec<PeerId>,
     pub known_range: AddressRange,
 }
 
@@ -244,12 +244,12 @@ impl<'a> Search<'a> {
             }
             Reply::Referral {
                 responder,
-                has_joined,
+                member_ids,
                 contacts,
             } if responder.signed.record.peer_id() == responder_id => {
                 self.referrers.push(Referrer {
                     entry: responder,
-                    has_joined,
+                    member_ids,
                     known_range: response.known_range,
                 });
                 for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {

@@ -83,7 +83,7 @@ fn answer_query(state: &State, query: Query) -> Reply {
         let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
         return Reply::Referral {
             responder: state.own.to_entry(state.now),
-            has_joined: state.contacts.has_joined(),
+            member_ids: state.list_joined_peers(),
             contacts: convert_routes(state, routes),
         };
     }

@@ -21,6 +21,8 @@ use crate::REQUIRED_MACHINE_COUNT;
 
 /// A peer that did not run or receive for this long may be offline in its neighbors' views.
 const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
+/// With two, each member that asks learns of one other than itself.
+const MAX_RINGLESS_MEMBERS: usize = 2;
 
 /// Where entries come from.
 #[derive(Clone, Copy)]
@@ -52,6 +54,8 @@ pub(super) struct State {
     pub view_generation: u64,
     /// Whether the known range has been sufficient since the view was last discarded.
     pub is_discovered: bool,
+    /// Other peers that have joined before and now lack a ring, as referrals have reported.
+    pub ringless_member_ids: BTreeSet<PeerId>,
     /// Whether anything changed that the published neighborhood or the links depend on.
     pub has_changed: bool,
 }
@@ -90,6 +94,7 @@ impl State {
             epoch: 0,
             view_generation: 0,
             is_discovered: false,
+            ringless_member_ids: BTreeSet::new(),
             has_changed: false,
         }
     }
@@ -169,11 +174,28 @@ impl State {
         }
     }
 
+    /// Records the `member_ids` of a referral from a peer without a ring.
+    pub fn add_ringless_members(&mut self, member_ids: &[PeerId]) {
+        let own_id = self.own.peer_id();
+        for peer_id in member_ids.iter().filter(|peer_id| **peer_id != own_id) {
+            if self.ringless_member_ids.len() < MAX_RINGLESS_MEMBERS {
+                self.ringless_member_ids.insert(*peer_id);
+            }
+        }
+    }
+
+    /// The `member_ids` of a referral.
+    pub fn list_joined_peers(&self) -> Vec<PeerId> {
+        let own_id = self.contacts.has_joined().then(|| self.own.peer_id());
+        Vec::from_iter(self.ringless_member_ids.iter().copied().chain(own_id))
+    }
+
     /// Marks the neighborhood as known. Remembered neighbors that are absent from it count as lost,
     /// so that a restart or a short suspend does not hide a partition.
     pub fn finish_discovery(&mut self) {
         self.is_discovered = true;
         self.has_changed = true;
+        self.ringless_member_ids.clear();
         let downtime = self
             .time
             .get_time(self.now)

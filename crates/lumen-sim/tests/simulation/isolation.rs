@@ -203,3 +203,26 @@ fn new_peers_behind_one_firewall_dial_their_only_online_contact() {
         });
     }
 }
+
+#[test]
+fn two_members_that_share_only_new_peers_form_a_ring() {
+    run_simulation(1, async |simulation| {
+        let (peer, mut members) = create_network(&simulation, PEER_COUNT).await;
+        let second_member = members.remove(0);
+        second_member.shut_down().await;
+        members.iter().for_each(SimulatedPeer::kill);
+        peer.change_address();
+        second_member.change_address();
+        let first_new_peer = simulation.add_peer(simulation.allocate_machine()).await;
+        let second_new_peer = simulation.create_peer(simulation.allocate_machine());
+        let chain = [peer, first_new_peer, second_new_peer, second_member];
+        // Only the new peers issue tickets, so no referral carries a member's address.
+        for (index, inviter_index) in [(2, 1), (0, 1), (3, 2)] {
+            let mut ticket = chain[inviter_index].peer().create_ticket();
+            ticket.contacts.truncate(1);
+            chain[index].configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
+            chain[index].start().await;
+        }
+        assert_group_saves_writes(&simulation, &chain).await;
+    });
+}
