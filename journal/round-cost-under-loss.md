@@ -70,3 +70,7 @@ to a better path and logs each attempt as a failure. Two paths would leave none 
 
 With 3 paths, every stall that starts after a side's first packet stays under 14.1 kB, against 16.9 kB before. The limit is still missed if the
 acceptor's packets are dropped from the start, if they are delayed for 4 s, or if the dialer's are dropped for 7 s.
+
+Catch-up times differ by less than their noise. With real processes, home links and 200,000 records, the medians of 25 alternating runs were 0.71 s with
+3 paths and 0.75 s with 8 after a night offline, and 3.39 and 3.33 s from an empty disk (load average 35 to 350). An earlier series of 5 runs gave
+0.53 and 0.46 s, and 3.45 and 3.38 s.
