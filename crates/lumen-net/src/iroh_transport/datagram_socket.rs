@@ -21,7 +21,7 @@ use crate::header::ShortProof;
 use crate::{Datagram, DatagramSocket, NetworkSecret, Traffic};
 
 /// Changes with the ALPN, because exchanges carry the same messages as streams.
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 /// The unencrypted version, sender ID, nonce and proof.
 const HEADER_BYTES: usize = 1 + size_of::<PeerId>() + NONCE_LEN + size_of::<ShortProof>();
 const KEY_CONTEXT: &str = "lumen datagram key v1";

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::NetError;
 
 /// Changes with every incompatible change to the messages of any service.
-pub(super) const ALPN: &str = "lumen/3";
+pub(super) const ALPN: &str = "lumen/4";
 /// The TLS alert `no_application_protocol`.
 const ALPN_MISMATCH_ALERT: u8 = 120;
 /// Any host can cause the warning, so its rate is limited.
@@ -78,7 +78,7 @@ mod tests {
         });
         for result in [dial_result.map(drop), accept_result] {
             let message = result.unwrap_err().to_string();
-            assert!(message.contains("protocol version lumen/3"), "{message}");
+            assert!(message.contains("protocol version lumen/4"), "{message}");
         }
     }
 }

@@ -7,7 +7,7 @@ use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every [`Request`].
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 /// The size limit of a [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 
