@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::Scenario;
 use super::contacts::ContactGraph;
 use super::observer::Observer;
-use super::workload::Ledger;
+use super::workload::ClientState;
 use crate::checker::Observation;
 use crate::executor::DEFAULT_DISK_LATENCY;
 use crate::simulation::format_machine_name;
@@ -31,7 +31,7 @@ pub(super) struct Cluster<'a> {
     pub simulation: &'a Simulation,
     pub scenario: &'a Scenario,
     pub observer: Observer<'a>,
-    pub ledger: RefCell<Ledger>,
+    pub client_state: RefCell<ClientState>,
     pub contact_graph: RefCell<ContactGraph>,
     /// The machines whose peers stopped before the archive was written.
     pub stale_machines: RefCell<Vec<MachineIndex>>,
@@ -47,7 +47,7 @@ impl<'a> Cluster<'a> {
             simulation,
             scenario,
             observer: Observer::new(simulation, scenario.peer_count),
-            ledger: RefCell::new(Ledger::new(simulation)),
+            client_state: RefCell::new(ClientState::new(simulation)),
             contact_graph: RefCell::default(),
             stale_machines: RefCell::default(),
             retired_peers: RefCell::default(),

@@ -96,7 +96,7 @@ async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap
             .into_iter()
             .map(add_status)
             .collect();
-        let mut saved_writes = cluster.ledger.borrow().saved_writes.clone();
+        let mut saved_writes = cluster.client_state.borrow().saved_writes.clone();
         saved_writes.sort_unstable_by_key(|(id, _)| id.address());
         let mut is_settled = pending_count == 0;
         for (peer, status) in &peers {

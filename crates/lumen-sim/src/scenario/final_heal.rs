@@ -72,7 +72,7 @@ fn find_rings(cluster: &Cluster<'_>) -> Vec<BTreeSet<PeerId>> {
 
 /// Reads the first third of the records that were saved under load.
 async fn read_early_records(cluster: &Cluster<'_>) {
-    let saved_writes = cluster.ledger.borrow().saved_writes.clone();
+    let saved_writes = cluster.client_state.borrow().saved_writes.clone();
     let saved_writes = saved_writes.get(ARCHIVE_RECORD_COUNT..).unwrap_or_default();
     let send_read = async |index| {
         sleep(READ_INTERVAL * index).await;

@@ -350,7 +350,7 @@ impl LoadRun<'_> {
 
     /// The saved records are Zipf-distributed, so the first few are hot keys.
     fn draw_record_id(&self) -> RecordId {
-        let saved_writes = &self.cluster.ledger.borrow().saved_writes;
+        let saved_writes = &self.cluster.client_state.borrow().saved_writes;
         if saved_writes.is_empty() || self.cluster.draw_bool(ABSENT_READ_PROBABILITY) {
             return RecordId(self.cluster.simulation.with_rng(|rng| rng.random()));
         }
@@ -386,14 +386,16 @@ impl LoadRun<'_> {
     /// Starts `peer` and waits until it has every earlier saved record of its slice, or is offline.
     async fn measure_catch_up(&self, peer: &SimulatedPeer) -> Option<Duration> {
         let Cluster {
-            simulation, ledger, ..
+            simulation,
+            client_state,
+            ..
         } = &self.cluster;
-        let (saved_count, started_at) = (ledger.borrow().saved_writes.len(), Instant::now());
+        let (saved_count, started_at) = (client_state.borrow().saved_writes.len(), Instant::now());
         self.cluster.start_peer(peer).await;
         let has_caught_up = || {
             let status = peer.peer().get_status();
             status.state != ChunkState::Syncing
-                && ledger.borrow().saved_writes[..saved_count]
+                && client_state.borrow().saved_writes[..saved_count]
                     .iter()
                     .all(|(id, _)| !status.slice.contains(id.address()) || peer.has_record(*id))
         };

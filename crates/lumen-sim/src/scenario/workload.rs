@@ -28,7 +28,7 @@ const AUTHOR_COUNT: usize = 8;
 const SECOND_US: i64 = 1_000_000;
 
 /// What the clients know about their writes.
-pub(super) struct Ledger {
+pub(super) struct ClientState {
     author_keys: Vec<SecretKey>,
     /// Each saved record with the peer that took it, oldest first.
     pub saved_writes: Vec<(RecordId, PeerId)>,
@@ -36,7 +36,7 @@ pub(super) struct Ledger {
     pub unresolved_writes: BTreeMap<RecordId, PeerId>,
 }
 
-impl Ledger {
+impl ClientState {
     pub fn new(simulation: &Simulation) -> Self {
         Self {
             author_keys: (0..AUTHOR_COUNT).map(|_| simulation.create_key()).collect(),
@@ -125,7 +125,7 @@ async fn measure_latency<T>(request: impl Future<Output = T>) -> (T, Duration) {
 
 /// Reads a saved record or, in a tenth of the calls, one that was never written.
 pub(super) async fn read_random_record(cluster: &Cluster<'_>, peer: &SimulatedPeer) {
-    let saved_write = cluster.choose_item(&cluster.ledger.borrow().saved_writes);
+    let saved_write = cluster.choose_item(&cluster.client_state.borrow().saved_writes);
     let id = match saved_write.filter(|_| cluster.draw_bool(0.9)) {
         Some((id, _)) => id,
         None => RecordId(cluster.simulation.with_rng(|rng| rng.random())),
@@ -162,7 +162,7 @@ pub(super) async fn read_record(
 /// Asks the online authors about their unresolved writes. Returns how many are still pending.
 pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
     let mut pending_count = 0;
-    let unresolved_writes = cluster.ledger.borrow().unresolved_writes.clone();
+    let unresolved_writes = cluster.client_state.borrow().unresolved_writes.clone();
     let query_write = async |(id, peer_id)| {
         let peer = cluster.simulation.find_peer(peer_id)?;
         let response = peer.call_peer(async move |peer| peer.get_write_result(id).await);
@@ -181,7 +181,11 @@ pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
             pending_count += 1;
             continue;
         }
-        cluster.ledger.borrow_mut().unresolved_writes.remove(&id);
+        cluster
+            .client_state
+            .borrow_mut()
+            .unresolved_writes
+            .remove(&id);
         if let WriteOutcome::Saved(replica_ids) = &outcome {
             register_save(
                 cluster,
@@ -235,7 +239,7 @@ async fn write_records(
             )),
             WriteOutcome::Pending | WriteOutcome::Failed if is_admissible(&record, started_at) => {
                 cluster
-                    .ledger
+                    .client_state
                     .borrow_mut()
                     .unresolved_writes
                     .insert(id, peer_id);
@@ -261,7 +265,7 @@ fn register_save(
     stores: &mut DurableStores,
 ) -> Vec<MachineIndex> {
     cluster
-        .ledger
+        .client_state
         .borrow_mut()
         .saved_writes
         .push((id, author_id));
@@ -336,7 +340,7 @@ fn sign_record(cluster: &Cluster<'_>, offset_us: i64) -> Bytes {
     cluster
         .simulation
         .with_rng(|rng| rng.fill_bytes(&mut payload));
-    let key = &cluster.ledger.borrow().author_keys[draw_zipf_index(cluster, AUTHOR_COUNT)];
+    let key = &cluster.client_state.borrow().author_keys[draw_zipf_index(cluster, AUTHOR_COUNT)];
     let timestamp = Timestamp(cluster.simulation.get_true_time().0 + offset_us);
     VerifiedRecord::sign(key, timestamp, &payload)
         .expect("the payload is within the limit")
