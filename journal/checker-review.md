@@ -44,3 +44,10 @@ check, no copy of 8 of the 166 peers could be inspected, and Availability judged
 | `b50b00b` | Only adds a regression seed |
 | `c35a215`: a shared proxy for stalled links | As strict: the same stalls and limit. A stall now starts at its first packet, so it ends slightly later. |
 | `b0f3e70`, `cd9c3d0`: mocks and calls follow new signatures | As strict |
+| `3a91f10`, `83e6394`, `3dd7aad`: tests and constants move | As strict: the same seeds, workloads and limits |
+| `fc93c07`: load steps can submit batches | As strict: the normal load is unchanged, and the checker judges each record. The printed table counts a batch as saved if any of its records is. |
+| `dfbc0f7`: an announcement applies for as long as it is renewed | The old test required what P3 forbids. **Weaker** against a lying peer, which can now keep misses `unavailable` without a time limit. |
+| `6bbe48b`: the documented exception to P3 includes machines that are switched off | The checker is unchanged, and still fails such a miss. |
+| `5784e74`: unrepairable damage hits the same offset of both copies | Stricter: the old damage must now be repaired. |
+| `4a351b2`: a write is not savable while no address leads from its author to a ring | **A new exemption**, and justified: only a second ring could save such a write in time. It is computed from disks and addresses, and the write must still be saved by the end. The checker's side had no test, so this review added one. |
+| `49ed46e`: the scenario also requests a new ring if one member remains | **Weaker**, following a design change: such a network used to recover by itself, and now needs an operator. The step also runs if that member remembers 1 to 7 neighbors and needs none, so only a directed test covers that case. |

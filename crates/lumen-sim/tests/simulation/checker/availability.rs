@@ -69,3 +69,28 @@ fn write_that_stays_pending_after_a_partition_fails() {
         .add_inventory(20, 0, &[&record, &create_record(SAVE_SECONDS)])
         .assert_violations(&[]);
 }
+
+#[test]
+fn unreachable_ring_excuses_only_the_delay_of_a_concurrent_write_of_that_peer() {
+    for (index, seconds, expected_late_count) in [(0, 30, 0), (0, -1, 1), (0, 31, 1), (1, 30, 1)] {
+        let write = Observation::Write {
+            peer_id: get_peer_id(0),
+            started_at: Timestamp(SAVE_SECONDS * 1_000_000),
+            record: create_record(1).bytes().to_vec(),
+            outcome: WriteOutcome::Pending,
+        };
+        let peer_id = get_peer_id(index);
+        let history = History::new()
+            .add_event(
+                SAVE_SECONDS + seconds,
+                Observation::RingUnreachable { peer_id },
+            )
+            .add_event(SAVE_SECONDS + 30, write);
+        assert_eq!(
+            check_history(&history.events).late_write_count,
+            expected_late_count
+        );
+        // The write stays pending until the end.
+        history.assert_violations(&[Property::Availability]);
+    }
+}
