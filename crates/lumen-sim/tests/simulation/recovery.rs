@@ -173,6 +173,8 @@ fn two_peers_behind_one_firewall_find_their_only_valid_contact() {
             network.partition_machines([machine], Direction::Both);
             others[1..].iter().for_each(SimulatedPeer::kill);
             first.change_address();
+            let replication = NetworkChoice::DEFAULT_REPLICATION;
+            first.configure(|config| config.network = NetworkChoice::New { replication });
             first.start().await;
             let mut ticket = first.peer().create_ticket();
             ticket.contacts.truncate(1);
@@ -180,6 +182,7 @@ fn two_peers_behind_one_firewall_find_their_only_valid_contact() {
             second.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
             second.start().await;
             sleep(Duration::from_secs(120)).await;
+            assert_eq!(first.peer().get_neighbors().len(), 1);
             network.heal_partitions();
             let has_merged = || first.peer().get_neighbors().len() == 2;
             (simulation.wait_until("the rings merge", Duration::from_secs(120), has_merged)).await;
