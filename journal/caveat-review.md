@@ -13,7 +13,7 @@ of `run` and `import`, at 658a032. [final-check.md](final-check.md) has an earli
 | The exception of P3 "applies again if the handoff takes over an hour" | False `not_found` in a directed test, without a partition. [Fixed](handoff-announcements.md#a-limit-of-one-hour-a-day-removed). |
 | "Pass `--duplicate-check network`" after restoring a data directory | Under defaults, a repeated import then publishes rows twice. The import now [detects a restore](../docs/import-export.md#repeating-an-import). |
 | P5 is missed if a link stalls during a handshake | It costs bytes and gives no wrong result. It is a [missed promise](../docs/guarantees.md#p5-agreement-is-cheap). |
-| Peers without contacts form a second ring | A failed seed, and outside this review; see [the results](../docs/simulation.md#results). |
+| Peers without contacts form a second ring | [Fixed for one isolated member](second-ring.md). Two cannot be told from a restart of the whole network. |
 
 ## The exception of P3
 

@@ -327,7 +327,4 @@ Each campaign used new seeds, after fixes for the previous one.
 | 1f11d07 | 43,804 from 1000000 up | 16 |
 | 4224c04 | `2000000..2021000` | 2 |
 | b5cbced | `3000000..3010000` | 2, with one cause |
-| 9000f1e | `4000000..4010000` | 1: 4002110, not fixed |
-
-In 4002110, a peer reached nobody after a restart with flipped bits, and at 860 s issued a ticket that listed only itself. Its invitees formed a second ring, whose `partial`
-holders acknowledged writes until the merge at 1,811 s. Catch-ups in the first ring missed those records. Seed 1958075 had the same form.
+| 9000f1e | `4000000..4010000` | 1: 4002110, [a second ring](second-ring.md) |
