@@ -19,6 +19,8 @@ use crate::{
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// QUIC's smoothed round-trip time is at least the latest round trip divided by this.
+const ROUND_TRIP_SMOOTHING_DIVISOR: u32 = 8;
 const ACCEPT_QUEUE_LENGTH: usize = 256;
 
 /// Limits on transport bytes. `None` is unlimited.
@@ -233,8 +235,15 @@ impl Network {
 
     /// Reports the duration of a small request on a stream that its receiver answers from memory.
     /// Exchanges measure their own round trips.
-    pub fn record_response_time(&self, response_time: Duration) {
-        self.state.queuing_delay.lock().add_sample(response_time);
+    ///
+    /// A wait for a retransmission is no queuing delay. If `response_time` is too long to be one
+    /// round trip of the connection to `peer_id`, the connection's round-trip time replaces it.
+    pub fn record_response_time(&self, peer_id: &PeerId, response_time: Duration) {
+        let sample = match self.get_round_trip_time(peer_id) {
+            Some(time) if response_time > ROUND_TRIP_SMOOTHING_DIVISOR * time => time,
+            _ => response_time,
+        };
+        self.state.queuing_delay.lock().add_sample(sample);
     }
 
     /// How much longer than usual a round trip takes; zero unless [`Network::is_saturated`].

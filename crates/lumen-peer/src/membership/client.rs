@@ -57,7 +57,8 @@ impl Membership {
             state.last_message_at = state.now;
         });
         if uses_open_connection {
-            self.network.record_response_time(sent_at.elapsed());
+            self.network
+                .record_response_time(&address.peer_id, sent_at.elapsed());
         }
         if !needs_dial {
             let mut average = self.round_trip_time.lock();

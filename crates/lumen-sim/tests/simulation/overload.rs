@@ -166,3 +166,73 @@ fn busy_author_is_not_refused_in_a_partition() {
         assert_eq!(last.saved_count, 10 * 200);
     });
 }
+
+/// Without datagrams, every response time is measured on a stream.
+async fn add_firewalled_peers(simulation: &Simulation, peer_count: usize) -> Vec<SimulatedPeer> {
+    for _ in 0..peer_count {
+        let machine = simulation.allocate_machine();
+        simulation.network().block_datagrams(machine);
+        simulation.add_peer(machine).await;
+    }
+    simulation.wait_until_complete().await;
+    simulation.get_peers()
+}
+
+/// Stalls each peer in turn for 7 s, which its connections survive, and submits a batch to it
+/// 0.25 to 4 s afterward.
+async fn assert_batches_are_saved_after_stalls(
+    simulation: &Simulation,
+    start_stall: impl Fn(&SimulatedPeer),
+    end_stall: impl Fn(&SimulatedPeer),
+) {
+    for (step, author) in (1..).zip(add_firewalled_peers(simulation, 16).await) {
+        sleep(Duration::from_secs(45)).await;
+        start_stall(&author);
+        sleep(Duration::from_secs(7)).await;
+        end_stall(&author);
+        sleep(step * Duration::from_millis(250)).await;
+        let records = encode_records(&simulation.create_records(60, 100));
+        for result in write_records(&author, records).await.unwrap() {
+            assert_eq!(result.status, WriteStatus::Saved);
+        }
+    }
+}
+
+#[test]
+fn retransmissions_after_a_suspend_do_not_refuse_a_batch() {
+    run_simulation(6, async |simulation| {
+        assert_batches_are_saved_after_stalls(
+            &simulation,
+            SimulatedPeer::suspend,
+            SimulatedPeer::resume,
+        )
+        .await;
+    });
+}
+
+#[test]
+fn retransmissions_after_a_link_outage_do_not_refuse_a_batch() {
+    run_simulation(7, async |simulation| {
+        let network = simulation.network();
+        assert_batches_are_saved_after_stalls(
+            &simulation,
+            |peer| network.partition_machines([peer.machine()], Direction::Both),
+            |_| network.heal_partitions(),
+        )
+        .await;
+    });
+}
+
+#[test]
+fn overload_is_refused_without_datagrams() {
+    run_simulation(8, async |simulation| {
+        let peers = add_firewalled_peers(&simulation, 30).await;
+        sleep(Duration::from_secs(120)).await;
+        for peer in &peers {
+            (simulation.network())
+                .set_machine_capacity(peer.machine(), DATAGRAMS_PER_MACHINE_SECOND);
+        }
+        let outcomes = offer_load(&simulation, &peers, 0..30, 10 * SATURATION_RATE).await;
+        assert!(outcomes.overloaded_count > outcomes.saved_count + outcomes.pending_count);
+    });
+}
