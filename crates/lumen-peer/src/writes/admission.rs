@@ -172,21 +172,28 @@ impl State {
         self.is_congested()
             && (self.is_shedding()
                 || self.burst_count >= SUSTAINED_BURST_COUNT
-                || !self.is_isolated_request()
-                    && self.record_count as f64 >= SUSTAINED_RECORD_COUNT + self.get_bucket_size())
+                || self.record_count as f64 >= self.get_max_record_count())
     }
 
     fn has_concurrent_requests(&self) -> bool {
         self.permit_count > 1
     }
 
-    /// Whether one request is all of the demand, and jitter can explain the delay. Its size is then
-    /// no reason to refuse it.
+    /// Whether one request is all of the demand.
     fn is_isolated_request(&self) -> bool {
         !self.has_concurrent_requests()
             && (self.backlog_refused_at).is_none_or(|time| time.elapsed() >= BACKLOG_DURATION)
-            && self.queuing_seconds.0 < MIN_SHEDDING_QUEUING_SECONDS
-            && !self.has_late_response()
+    }
+
+    /// The records that may be in progress under congestion. An isolated request gets the next
+    /// higher limit, because an idle author's few samples may stem from jitter or an ended stall.
+    fn get_max_record_count(&self) -> f64 {
+        let extra_count = match self.is_isolated_request() {
+            false if self.is_shedding() => MAX_SHEDDING_RECORD_COUNT,
+            true if !self.has_high_delay() && !self.has_late_response() => f64::INFINITY,
+            _ => SUSTAINED_RECORD_COUNT,
+        };
+        self.get_bucket_size() + extra_count
     }
 
     fn is_saving_in_bulk(&self) -> bool {
@@ -196,15 +203,11 @@ impl State {
     fn is_shedding(&self) -> bool {
         self.refused_at
             .is_some_and(|time| time.elapsed() < SHEDDING_DURATION)
-            || self.queuing_seconds.0 >= MIN_SHEDDING_QUEUING_SECONDS
+            || self.has_high_delay()
     }
 
-    /// Whether only the remembered delay suggests an overload. An idle author has few samples, so
-    /// its median outlasts a stall, such as the retransmissions after a suspend.
-    fn has_delay_ended(&self) -> bool {
-        self.get_timely_response_time().is_some()
-            && !self.has_concurrent_requests()
-            && (self.refused_at).is_none_or(|time| time.elapsed() >= BACKLOG_DURATION)
+    fn has_high_delay(&self) -> bool {
+        self.queuing_seconds.0 >= MIN_SHEDDING_QUEUING_SECONDS
     }
 
     fn refuse_request(&mut self) -> WriteError {
@@ -226,15 +229,9 @@ impl State {
 
     /// A client whose requests are slow may combine its records into ever larger ones.
     fn is_request_too_large(&self, record_count: usize) -> bool {
-        let max_count = if self.is_shedding() && !self.has_delay_ended() {
-            MAX_SHEDDING_RECORD_COUNT
-        } else {
-            SUSTAINED_RECORD_COUNT
-        };
         self.is_congested()
             && !self.is_saving_in_bulk()
-            && !self.is_isolated_request()
-            && record_count as f64 > max_count + self.get_bucket_size()
+            && record_count as f64 > self.get_max_record_count()
     }
 
     fn is_queue_full(&self) -> bool {
@@ -441,24 +438,31 @@ impl Drop for AdmissionPermit<'_> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn ended_delay_raises_the_size_limit_of_an_idle_author() {
-        let is_refused = |record_count, modify_state: fn(&mut State)| {
-            let mut state = State {
-                queuing_seconds: DecayingValue(1.4),
-                latest_response: Some((Instant::now(), Duration::ZERO)),
-                permit_count: 1,
-                ..State::default()
-            };
-            modify_state(&mut state);
-            state.is_request_too_large(record_count)
+    /// The size limit for the only request of an author with a delay of 1.4 s.
+    fn find_size_limit(modify_state: impl FnOnce(&mut State)) -> Option<usize> {
+        let mut state = State {
+            queuing_seconds: DecayingValue(1.4),
+            permit_count: 1,
+            ..State::default()
         };
-        assert!(!is_refused(49, |_| {}));
-        assert!(is_refused(50, |_| {}));
-        assert!(is_refused(6, |state| state.permit_count = 2));
-        assert!(is_refused(6, |state| state.refused_at = Some(Instant::now())));
-        assert!(is_refused(6, |state| {
-            state.latest_response = Some((Instant::now(), 2 * MAX_TIMELY_DELAY));
-        }));
+        modify_state(&mut state);
+        (0..10_000).find(|record_count| state.is_request_too_large(record_count + 1))
+    }
+
+    #[test]
+    fn isolated_request_gets_the_next_higher_size_limit() {
+        assert_eq!(find_size_limit(|_| {}), Some(49));
+        assert_eq!(find_size_limit(|state| state.permit_count = 2), Some(5));
+        assert_eq!(
+            find_size_limit(|state| state.backlog_refused_at = Some(Instant::now())),
+            Some(5)
+        );
+        for (permit_count, expected_limit) in [(1, None), (2, Some(49))] {
+            let limit = find_size_limit(|state| {
+                state.queuing_seconds.0 = 0.5;
+                state.permit_count = permit_count;
+            });
+            assert_eq!(limit, expected_limit);
+        }
     }
 }
