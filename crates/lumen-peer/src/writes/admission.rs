@@ -6,7 +6,8 @@
 //! - While the network has a queuing delay, a token bucket paces the records.
 //! - A limit on concurrent requests holds back a surge until that delay has been measured.
 //!
-//! Only a queuing delay causes a refusal. It is measured on responses, so unreachable peers cause none.
+//! A refusal needs a queuing delay or, for a large batch, an excessive [`ServiceTime`]. Both are
+//! measured on messages that arrive, so unreachable peers cause neither.
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::WriteError;
+use super::decaying_value::DecayingValue;
+use super::service_time::ServiceTime;
 
 /// Demand is sustained once this many bursts have arrived since the queue was last empty, or the
 /// requests in progress have this many records beyond the bucket size. Requests within
@@ -68,21 +71,6 @@ const MIN_BULK_REQUEST_BYTES: usize = 256 << 10;
 /// Below this rate of saves, a bulk request is not what delays the responses.
 const MIN_BULK_BYTES_PER_SECOND: f64 = 16_000.0;
 
-/// A value that decays exponentially with a time constant of `SECONDS`.
-#[derive(Debug, Default)]
-struct DecayingValue<const SECONDS: u32>(f64);
-
-impl<const SECONDS: u32> DecayingValue<SECONDS> {
-    fn apply_decay(&mut self, elapsed_seconds: f64) {
-        self.0 *= (-elapsed_seconds / f64::from(SECONDS)).exp();
-    }
-
-    /// The average rate per second at which the value was increased.
-    fn get_rate(&self) -> f64 {
-        self.0 / f64::from(SECONDS)
-    }
-}
-
 #[derive(Debug, Default)]
 struct State {
     updated_at: Option<Instant>,
@@ -94,6 +82,7 @@ struct State {
     /// The same over a longer time, which gives the usual rate.
     usual_save_count: DecayingValue<20>,
     saved_bytes: DecayingValue<10>,
+    service_time: ServiceTime,
     /// The tokens missing from a full bucket, at one per record.
     used_token_count: f64,
     refused_at: Option<Instant>,
@@ -123,6 +112,7 @@ impl State {
         self.recent_save_count.apply_decay(seconds);
         self.usual_save_count.apply_decay(seconds);
         self.saved_bytes.apply_decay(seconds);
+        self.service_time.advance_time(now);
         if self.bulk_request_count == 0 || !self.is_saving_in_bulk() {
             self.latest_response = network.get_latest_response_delay();
             let current_seconds = network
@@ -188,9 +178,11 @@ impl State {
     /// The records that may be in progress under congestion. An isolated request gets the next
     /// higher limit, because an idle author's few samples may stem from jitter or an ended stall.
     fn get_max_record_count(&self) -> f64 {
+        let exceeds_jitter =
+            self.has_high_delay() || self.has_late_response() || self.service_time.is_excessive();
         let extra_count = match self.is_isolated_request() {
             false if self.is_shedding() => MAX_SHEDDING_RECORD_COUNT,
-            true if !self.has_high_delay() && !self.has_late_response() => f64::INFINITY,
+            true if !exceeds_jitter => f64::INFINITY,
             _ => SUSTAINED_RECORD_COUNT,
         };
         self.get_bucket_size() + extra_count
@@ -229,7 +221,7 @@ impl State {
 
     /// A client whose requests are slow may combine its records into ever larger ones.
     fn is_request_too_large(&self, record_count: usize) -> bool {
-        self.is_congested()
+        (self.is_congested() || self.service_time.is_excessive())
             && !self.is_saving_in_bulk()
             && record_count as f64 > self.get_max_record_count()
     }
@@ -357,6 +349,14 @@ impl Admission {
         self.lock_state(network).saved_bytes.0 += byte_count as f64;
     }
 
+    /// Reports how long this peer, as a holder, took to verify and store a request.
+    pub fn add_service_time(&self, duration: Duration) {
+        self.state
+            .lock()
+            .service_time
+            .add_sample(duration, Instant::now());
+    }
+
     /// Returns the guard of `queue_lock`, or `None` if the wait is too long under congestion.
     async fn wait_for_capacity(
         &self,
@@ -447,6 +447,20 @@ mod tests {
         };
         modify_state(&mut state);
         (0..10_000).find(|record_count| state.is_request_too_large(record_count + 1))
+    }
+
+    #[test]
+    fn excessive_service_time_limits_the_size_without_a_queuing_delay() {
+        for (saved_bytes, expected_limit) in [(0.0, Some(49)), (1e6, None)] {
+            let limit = find_size_limit(|state| {
+                state.queuing_seconds.0 = 0.0;
+                state.saved_bytes.0 = saved_bytes;
+                for _ in 0..6 {
+                    (state.service_time).add_sample(Duration::from_millis(300), Instant::now());
+                }
+            });
+            assert_eq!(limit, expected_limit);
+        }
     }
 
     #[test]

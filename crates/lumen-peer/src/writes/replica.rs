@@ -8,7 +8,7 @@ use futures::channel::mpsc;
 use futures::future::join3;
 use lumen_core::{ChunkState, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::attempt::ATTEMPT_TIMEOUT;
 use super::collection::collect_acknowledgements;
@@ -61,6 +61,7 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
         _ => (receiver.receive_frame(max_frame_bytes).await?, true),
     };
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
+    let received_at = Instant::now();
     let (batch, records) = match header.kind {
         RequestKind::Check => (Batch::from_ids(decode_ids(&frame)?), Vec::new()),
         RequestKind::Store => {
@@ -84,6 +85,7 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
                 .collect(),
         };
         drop(reservation);
+        (node.writes.admission).add_service_time(received_at.elapsed());
         if needs_acknowledgement
             && let Some(acknowledgement) =
                 acknowledge_records(node, &header.nonce, ids, stored_indices)
