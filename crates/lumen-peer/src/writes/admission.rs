@@ -350,11 +350,11 @@ impl Admission {
     }
 
     /// Reports how long this peer, as a holder, took to verify and store a request.
-    pub fn add_service_time(&self, duration: Duration) {
+    pub fn add_service_time(&self, duration: Duration, byte_count: usize) {
         self.state
             .lock()
             .service_time
-            .add_sample(duration, Instant::now());
+            .add_sample(duration, byte_count, Instant::now());
     }
 
     /// Returns the guard of `queue_lock`, or `None` if the wait is too long under congestion.
@@ -456,7 +456,11 @@ mod tests {
                 state.queuing_seconds.0 = 0.0;
                 state.saved_bytes.0 = saved_bytes;
                 for _ in 0..6 {
-                    (state.service_time).add_sample(Duration::from_millis(300), Instant::now());
+                    (state.service_time).add_sample(
+                        Duration::from_millis(300),
+                        400,
+                        Instant::now(),
+                    );
                 }
             });
             assert_eq!(limit, expected_limit);

@@ -85,7 +85,7 @@ async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
                 .collect(),
         };
         drop(reservation);
-        (node.writes.admission).add_service_time(received_at.elapsed());
+        (node.writes.admission).add_service_time(received_at.elapsed(), header.content_bytes);
         if needs_acknowledgement
             && let Some(acknowledgement) =
                 acknowledge_records(node, &header.nonce, ids, stored_indices)

@@ -15,6 +15,8 @@ const MIN_EXCESS_SECONDS: f64 = 0.1;
 /// cannot cause that excess.
 const MIN_REQUEST_COUNT: f64 = 5.0;
 const MAX_SAMPLE_SECONDS: f64 = MIN_REQUEST_COUNT * MIN_EXCESS_SECONDS;
+/// Subtracted from each sample, because a large body takes long without any overload.
+const SECONDS_PER_BYTE: f64 = 1e-6;
 /// Lets the baseline follow a permanently slow disk or CPU.
 const BASELINE_GROWTH_PER_SECOND: f64 = 0.001;
 
@@ -28,10 +30,11 @@ pub(super) struct ServiceTime {
 }
 
 impl ServiceTime {
-    pub fn add_sample(&mut self, duration: Duration, now: Instant) {
+    pub fn add_sample(&mut self, duration: Duration, byte_count: usize, now: Instant) {
         self.advance_time(now);
         self.request_count.0 += 1.0;
-        self.total_seconds.0 += duration.as_secs_f64().min(MAX_SAMPLE_SECONDS);
+        let seconds = duration.as_secs_f64() - SECONDS_PER_BYTE * byte_count as f64;
+        self.total_seconds.0 += seconds.clamp(0.0, MAX_SAMPLE_SECONDS);
     }
 
     pub fn advance_time(&mut self, now: Instant) {
@@ -62,7 +65,7 @@ mod tests {
         for &(time_ms, request_count) in steps {
             for _ in 0..request_count {
                 now += Duration::from_millis(500);
-                service_time.add_sample(Duration::from_millis(time_ms), now);
+                service_time.add_sample(Duration::from_millis(time_ms), 400, now);
             }
         }
         service_time.is_excessive()
@@ -73,6 +76,15 @@ mod tests {
         assert!(is_excessive_after(&[(5, 100), (300, 6)]));
         assert!(is_excessive_after(&[(5, 100), (300, 120)]));
         assert!(!is_excessive_after(&[(5, 100), (300, 120), (5, 12)]));
+    }
+
+    #[test]
+    fn large_bodies_may_take_longer() {
+        let mut service_time = ServiceTime::default();
+        for _ in 0..20 {
+            service_time.add_sample(Duration::from_millis(500), 512 << 10, Instant::now());
+        }
+        assert!(!service_time.is_excessive());
     }
 
     #[test]

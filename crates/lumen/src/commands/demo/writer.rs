@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{TIMEOUT, create_progress_bar, get_current_time};
 use crate::api::WriteStatus;
-use crate::client::Client;
+use crate::client::{Client, retry_while_overloaded};
 use crate::workload::Workload;
 
 const BULK_BATCH_RECORDS: usize = 4000;
@@ -109,7 +109,9 @@ impl Writer {
             .iter()
             .map(|record| record.bytes().clone())
             .collect();
-        for result in client.write_records(&encoded_records, TIMEOUT).await? {
+        for result in
+            retry_while_overloaded(|| client.write_records(&encoded_records, TIMEOUT)).await?
+        {
             ensure!(
                 result.status == WriteStatus::Saved,
                 "a write was not saved: {result:?}"
