@@ -45,6 +45,8 @@ def test_signing_refuses_values_past_the_limits():
     assert len(key.sign_record(bytes(MAX_PAYLOAD_BYTES)).payload) == MAX_PAYLOAD_BYTES
     with pytest.raises(LumenError, match="record_too_large"):
         key.sign_record(bytes(MAX_PAYLOAD_BYTES + 1))
+    with pytest.raises(LumenError, match="record_too_large"):
+        key.sign_record(memoryview(bytes(MAX_PAYLOAD_BYTES + 8)).cast("d"))
     with pytest.raises(LumenError, match="timestamp_us"):
         key.sign_record(b"", 2**63)
 

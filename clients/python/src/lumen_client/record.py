@@ -88,12 +88,12 @@ class AuthorKey:
 
     def sign_record(self, payload: bytes, timestamp_us: int | None = None) -> Record:
         """Signs `payload`. `timestamp_us` defaults to the local clock."""
-        _check_payload_size(len(payload))
         if timestamp_us is None:
             timestamp_us = time.time_ns() // 1000
         if not -(2**63) <= timestamp_us < 2**63:
             raise LumenError("malformed_record", f"timestamp_us {timestamp_us} exceeds 64 bits")
         content = HEADER.pack(RECORD_VERSION, bytes(self._key.verify_key), timestamp_us) + payload
+        _check_payload_size(len(content) - HEADER.size)
         signature = self._key.sign(SIGNATURE_CONTEXT + content).signature
         # Bypasses the constructor, whose verification takes longer than the signing.
         record = object.__new__(Record)
