@@ -14,7 +14,7 @@ use super::digest::{Interpretation, RowDigest, hash_column_name};
 use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
 use super::history::{EarlierVersion, ImportHistory};
 use super::outline_cache::OutlineCache;
-use super::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
+use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 use super::{
     DuplicateCheck, ImportOptions, SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
 };
@@ -29,6 +29,15 @@ const MAX_COINCIDENT_DATED_ROWS: usize = 2;
 const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
 /// With fewer own records per row of the file, reading them all costs about as much as selecting some.
 const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
+const STAMP_ERROR: &str = "nothing was published: cannot update the import stamp";
+
+struct Comparison {
+    plan: ImportPlan,
+    /// One per row of the file.
+    digests: Vec<RowDigest>,
+    /// See [`RowDigester::has_dates`].
+    has_dates: bool,
+}
 
 /// Where the published rows come from.
 enum RowSource {
@@ -47,49 +56,37 @@ pub(super) async fn create_plan(
     options: &ImportOptions,
     progress: &ProgressBar,
 ) -> anyhow::Result<ImportPlan> {
-    let source = choose_row_source(client, data_directory, author, file, options).await?;
-    let mut digester = RowDigester::new(author, &file.columns, Interpretation::default());
-    let mut comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
-    // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
-    let mixed_columns = digester.find_mixed_columns();
-    if !mixed_columns.is_empty() && comparison.0.has_new_rows() {
-        drop(comparison);
-        digester = RowDigester::new(
-            author,
-            &file.columns,
-            Interpretation {
-                mixed_columns,
-                ..digester.interpretation
-            },
-        );
-        comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
+    if !options.dry_run {
+        prepare_stamp(data_directory).context(STAMP_ERROR)?;
     }
-    // Likewise, only both sides show to how many decimals their numbers can be compared.
-    let precisions = std::mem::take(&mut comparison.0.common_precisions);
-    if !precisions.is_empty() {
-        drop(comparison);
-        digester = RowDigester::new(
-            author,
-            &file.columns,
-            Interpretation {
-                precisions,
-                ..digester.interpretation
-            },
-        );
-        comparison = compare_rows(client, &mut digester, file, &source, progress).await?;
+    let mut source = choose_row_source(client, data_directory, author, file, options).await?;
+    let Comparison {
+        mut plan,
+        digests,
+        has_dates,
+    } = loop {
+        let comparison = compare_file(client, author, file, &source, progress).await?;
+        // The peer omits a damaged record, and this comparison may have been the first to read it.
+        if options.duplicate_check.is_some()
+            || matches!(source, RowSource::OwnRecordsAndNetwork)
+            || client.get_status().await?.store.damaged_record_count == 0
+        {
+            break comparison;
+        }
+        invalidate_stamp(data_directory).context(STAMP_ERROR)?;
+        source = RowSource::OwnRecordsAndNetwork;
+    };
+    if plan.has_remote_rows {
+        invalidate_stamp(data_directory).context(STAMP_ERROR)?;
+    } else if !options.dry_run
+        && (matches!(source, RowSource::OwnRecordsAndNetwork) || is_stamp_valid(data_directory))
+    {
+        commit_stamp(data_directory).context(STAMP_ERROR)?;
     }
-    let (mut plan, digests) = comparison;
-    match source {
-        RowSource::OwnRecordsAndNetwork if plan.has_remote_rows => invalidate_stamp(data_directory),
-        RowSource::OwnRecordsAndNetwork => renew_stamp(data_directory),
-        _ if !options.dry_run && is_stamp_valid(data_directory)? => renew_stamp(data_directory),
-        _ => Ok(()),
-    }
-    .context("nothing was published: cannot write the import stamp")?;
     resolve_similar_rows(&mut plan, file, options.similar_rows)?;
     let history = ImportHistory::from_data_directory(data_directory)?;
     if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
-        check_equal_rows(&plan, file, &digests, &history, digester.has_dates())?;
+        check_equal_rows(&plan, file, &digests, &history, has_dates)?;
     }
     if !options.dry_run {
         history
@@ -108,7 +105,7 @@ async fn choose_row_source(
 ) -> anyhow::Result<RowSource> {
     let checks_network = match options.duplicate_check {
         Some(scope) => scope == DuplicateCheck::Network,
-        None => is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory)?,
+        None => is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory),
     };
     if checks_network {
         return Ok(RowSource::OwnRecordsAndNetwork);
@@ -119,6 +116,52 @@ async fn choose_row_source(
     }
     let cache = OutlineCache::new(data_directory, author);
     Ok(RowSource::SelectedOwnRecords(cache))
+}
+
+/// Repeats the comparison as long as it refines the [`Interpretation`].
+async fn compare_file(
+    client: &Client,
+    author: PublicKey,
+    file: &ValidatedFile,
+    source: &RowSource,
+    progress: &ProgressBar,
+) -> anyhow::Result<Comparison> {
+    let mut digester = RowDigester::new(author, &file.columns, Interpretation::default());
+    let mut comparison = compare_rows(client, &mut digester, file, source, progress).await?;
+    // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
+    let mixed_columns = digester.find_mixed_columns();
+    if !mixed_columns.is_empty() && comparison.0.has_new_rows() {
+        drop(comparison);
+        digester = RowDigester::new(
+            author,
+            &file.columns,
+            Interpretation {
+                mixed_columns,
+                ..digester.interpretation
+            },
+        );
+        comparison = compare_rows(client, &mut digester, file, source, progress).await?;
+    }
+    // Likewise, only both sides show to how many decimals their numbers can be compared.
+    let precisions = std::mem::take(&mut comparison.0.common_precisions);
+    if !precisions.is_empty() {
+        drop(comparison);
+        digester = RowDigester::new(
+            author,
+            &file.columns,
+            Interpretation {
+                precisions,
+                ..digester.interpretation
+            },
+        );
+        comparison = compare_rows(client, &mut digester, file, source, progress).await?;
+    }
+    let (plan, digests) = comparison;
+    Ok(Comparison {
+        plan,
+        digests,
+        has_dates: digester.has_dates(),
+    })
 }
 
 async fn compare_rows(

@@ -33,7 +33,7 @@ mod validation;
 
 pub use options::*;
 pub use publication::{ImportReport, import_rows};
-pub(crate) use stamp::{initialize_stamp, invalidate_stamp};
+pub(crate) use stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
 pub use validation::{FileSummary, ValidatedFile, validate_file};
 
 /// The column that `--source` adds to every row.

@@ -28,6 +28,8 @@ pub(super) const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 /// invalidates all blocks.
 const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 1");
 const READ_BUFFER_BYTES: usize = 256 << 10;
+/// A hash, and a column index if no other row of the block has the same columns.
+const CELL_BYTES: u64 = 3;
 
 /// The entries of one append.
 #[derive(Serialize, Deserialize)]
@@ -113,6 +115,14 @@ impl OutlineCache {
             author,
             hash_key: blake3::derive_key(HASH_CONTEXT, &hash_value(author).to_le_bytes()),
         }
+    }
+
+    /// The size of the files after adding `row_count` rows with `cell_count` cells in total.
+    pub fn estimate_bytes(&self, row_count: u64, cell_count: u64) -> u64 {
+        let file_bytes: u64 = (0..PARTITION_COUNT)
+            .filter_map(|partition| Some(self.get_path(partition).metadata().ok()?.len()))
+            .sum();
+        file_bytes + row_count * size_of::<IdPrefix>() as u64 + cell_count * CELL_BYTES
     }
 
     /// Appends the outlines of `records`, and returns them even if they cannot be written.

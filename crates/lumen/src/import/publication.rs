@@ -74,9 +74,10 @@ pub async fn import_rows(
         report.new_count = plan.timestamp_offsets.iter().flatten().count();
         report.duplicate_count = row_count - report.new_count;
         report.pending_count = plan.pending_count;
-        check_disk_quota(client, &file, report.new_count).await?;
+        let cache = OutlineCache::new(data_directory, key.public_key());
+        check_disk_quota(client, &cache, &file, report.new_count).await?;
         signer = Some(RowSigner {
-            cache: OutlineCache::new(data_directory, key.public_key()),
+            cache,
             key,
             start_time: Timestamp(client.get_status().await?.network_time_us),
             started_at: Instant::now(),
@@ -107,6 +108,7 @@ pub async fn import_rows(
 /// Own records are never handed off, so rows beyond the quota would fail after a partial publication.
 async fn check_disk_quota(
     client: &Client,
+    cache: &OutlineCache,
     file: &ValidatedFile,
     new_count: usize,
 ) -> anyhow::Result<()> {
@@ -115,8 +117,10 @@ async fn check_disk_quota(
     let own_count = status.store.own_record_count + new_count as u64;
     let own_bytes = status.store.own_record_bytes
         + new_count as u64 * (mean_payload_bytes + MIN_RECORD_BYTES as u64);
+    let mean_cell_count = file.cell_count.div_ceil(file.summary.row_count as u64);
+    let cache_bytes = cache.estimate_bytes(new_count as u64, new_count as u64 * mean_cell_count);
     // The store reserves up to an eighth of the quota for compaction and garbage.
-    let required_bytes = (own_bytes + own_count * OWN_RECORD_OVERHEAD_BYTES) / 7 * 8;
+    let required_bytes = (own_bytes + own_count * OWN_RECORD_OVERHEAD_BYTES + cache_bytes) / 7 * 8;
     ensure!(
         new_count == 0 || required_bytes <= status.disk_quota_bytes,
         "nothing was published: this peer keeps all its own records, which would need about {}, but its \

@@ -30,6 +30,7 @@ pub(super) struct RowCollector<'a> {
     entries: BufWriter<File>,
     /// Whether each column has a value. A column without any is compared as if it were removed.
     column_names: HashMap<String, bool>,
+    cell_count: u64,
     pub locations: RowLocations,
     timestamp_column: TimestampColumn,
     errors: Vec<String>,
@@ -48,6 +49,7 @@ impl<'a> RowCollector<'a> {
             ),
             inherited_timestamp: None,
             column_names: HashMap::new(),
+            cell_count: 0,
             locations: RowLocations::default(),
             timestamp_column: TimestampColumn::new(options)?,
             errors: Vec::new(),
@@ -147,6 +149,7 @@ impl<'a> RowCollector<'a> {
         }
         for (name, text) in cells {
             let is_value = !text.as_ref().trim().is_empty();
+            self.cell_count += u64::from(is_value);
             if let Some(has_value) = self.column_names.get_mut(*name) {
                 *has_value |= is_value;
             } else {
@@ -202,6 +205,7 @@ impl<'a> RowCollector<'a> {
                 .filter(|(_, has_value)| **has_value)
                 .map(|(name, _)| hash_column_name(name))
                 .collect(),
+            cell_count: self.cell_count,
             locations: self.locations,
             timestamps,
         })

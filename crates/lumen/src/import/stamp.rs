@@ -1,51 +1,64 @@
-//! A file that says whether the peer's own records are still all records of its author.
+//! A file that says that the peer's own records are still all records of its author.
 //!
 //! A valid stamp contains its own inode number and creation time, so a copy of it is invalid. Each
-//! import replaces it, so restoring an older directory over the present one invalidates it too.
+//! import and shutdown replaces it, so restoring an older directory over the present one invalidates
+//! it too. Without a valid stamp, imports search the network.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 const STAMP_FILE: &str = "import-stamp-v1";
+const PREPARED_STAMP_FILE: &str = "import-stamp-v1.prepared";
 
-/// Creates a valid stamp, unless `data_directory` has a valid or invalid one.
-pub(crate) fn initialize_stamp(data_directory: &Path) -> io::Result<()> {
-    match data_directory.join(STAMP_FILE).try_exists()? {
-        true => Ok(()),
-        false => renew_stamp(data_directory),
-    }
+/// An absent or unreadable stamp is invalid.
+pub(crate) fn is_stamp_valid(data_directory: &Path) -> bool {
+    File::open(data_directory.join(STAMP_FILE))
+        .and_then(|file| Ok(format_file_identity(&file)? == io::read_to_string(file)?))
+        .unwrap_or(false)
 }
 
-/// Makes imports search the network, until a search finds only own records.
-pub(crate) fn invalidate_stamp(data_directory: &Path) -> io::Result<()> {
-    if is_stamp_valid(data_directory)? {
-        File::create(data_directory.join(STAMP_FILE))?.sync_all()?;
-    }
-    Ok(())
-}
-
-/// An absent stamp is no evidence of other records, and counts as valid.
-pub(super) fn is_stamp_valid(data_directory: &Path) -> io::Result<bool> {
-    let mut file = match File::open(data_directory.join(STAMP_FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
-        file => file?,
-    };
-    let mut content = Vec::new();
-    file.read_to_end(&mut content)?;
-    Ok(content == format_file_identity(&file)?.as_bytes())
-}
-
-/// Durably replaces the stamp with a valid one.
-pub(super) fn renew_stamp(data_directory: &Path) -> io::Result<()> {
+/// Writes the stamp that [`commit_stamp`] installs.
+pub(super) fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(data_directory)?;
     let identity = format_file_identity(file.as_file())?;
     file.write_all(identity.as_bytes())?;
     file.as_file().sync_all()?;
-    file.persist(data_directory.join(STAMP_FILE))?;
-    File::open(data_directory)?.sync_all()
+    file.persist(data_directory.join(PREPARED_STAMP_FILE))?;
+    Ok(())
+}
+
+/// Durably installs a valid stamp, unless [`invalidate_stamp`] was called after [`prepare_stamp`].
+pub(super) fn commit_stamp(data_directory: &Path) -> io::Result<()> {
+    let [source, target] = [PREPARED_STAMP_FILE, STAMP_FILE].map(|name| data_directory.join(name));
+    sync_if_changed(data_directory, std::fs::rename(source, target))
+}
+
+/// Durably installs a new valid stamp.
+pub(crate) fn renew_stamp(data_directory: &Path) -> io::Result<()> {
+    prepare_stamp(data_directory)?;
+    commit_stamp(data_directory)
+}
+
+/// Durably removes the stamp, and cancels a prepared one.
+pub(crate) fn invalidate_stamp(data_directory: &Path) -> io::Result<()> {
+    // In the reverse order, a concurrent commit could escape both removals.
+    for name in [PREPARED_STAMP_FILE, STAMP_FILE] {
+        let result = std::fs::remove_file(data_directory.join(name));
+        sync_if_changed(data_directory, result)?;
+    }
+    Ok(())
+}
+
+/// `result` is that of removing or renaming a file that may be absent.
+fn sync_if_changed(directory: &Path, result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Ok(()) => File::open(directory)?.sync_all(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// File systems reuse inode numbers, and some have no creation time.
@@ -54,4 +67,23 @@ fn format_file_identity(file: &File) -> io::Result<String> {
     let creation_time = metadata.created().unwrap_or(UNIX_EPOCH);
     let since_epoch = creation_time.duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(format!("{} {}", metadata.ino(), since_epoch.as_nanos()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalidation_during_a_comparison_cancels_the_renewal() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path();
+        prepare_stamp(path)?;
+        assert!(!is_stamp_valid(path));
+        invalidate_stamp(path)?;
+        commit_stamp(path)?;
+        assert!(!is_stamp_valid(path));
+        renew_stamp(path)?;
+        assert!(is_stamp_valid(path));
+        Ok(())
+    }
 }

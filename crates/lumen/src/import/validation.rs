@@ -62,6 +62,8 @@ pub struct ValidatedFile {
     /// Tells the file from another one with equal rows.
     pub(super) path: PathBuf,
     pub(super) columns: ColumnSet,
+    /// The cells of all rows that are not blank.
+    pub(super) cell_count: u64,
     pub(super) locations: RowLocations,
     /// Empty without a timestamp column.
     pub(super) timestamps: Vec<Timestamp>,

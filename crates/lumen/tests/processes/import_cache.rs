@@ -106,7 +106,8 @@ async fn cached_row_is_new_if_its_record_is_absent_or_the_author_has_changed() -
     cluster.get_client(0).set_paused(true).await?;
     damage_record(cluster.get_data_directory(0), &Bytes::from("Bird 199"))?;
     cluster.get_client(0).scrub_store().await?;
-    assert_eq!(count_new_rows(&cluster, &table), 1);
+    let arguments = ["--dry-run", "--duplicate-check=local", "--skip-equal-rows"];
+    assert_eq!(import_content(&cluster, 0, &table, &arguments), 1);
 
     let key = get_stdout(&mut cluster.build_command(1, &["key", "export"]));
     cluster.peers[0].terminate().await?;
@@ -116,7 +117,6 @@ async fn cached_row_is_new_if_its_record_is_absent_or_the_author_has_changed() -
             .write_stdin(key),
     );
     cluster.peers[0].restart().await?;
-    let arguments = ["--dry-run", "--duplicate-check=local"];
     assert_eq!(import_content(&cluster, 0, &table, &arguments), 2);
     Ok(())
 }

@@ -274,6 +274,14 @@ async fn import_displaces_replicas_and_refuses_rows_beyond_the_quota() -> Result
         1,
         "nothing was published: this peer keeps",
     );
+    // These records would fit without their entries in the import cache.
+    let header = Vec::from_iter((100..500).map(|index| format!("c{index}"))).join(",");
+    let rows = format!("{}\n", ["1"; 400].join(",")).repeat(320);
+    assert_failure(
+        &mut build_import(&cluster, 0, format!("{header}\n{rows}"), &[]),
+        1,
+        "nothing was published: this peer keeps",
+    );
     assert_eq!(import_content(&cluster, 0, &create_table(60), &[]), 60);
     Ok(())
 }

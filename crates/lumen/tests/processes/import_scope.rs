@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use bytes::Bytes;
 use lumen::cluster::poll_until;
 
 use crate::import_export::{build_import, export_backup, import_content};
@@ -87,4 +88,69 @@ async fn original_peer_searches_the_network_once_its_key_is_used_elsewhere() -> 
     cluster.wait_until_complete(TIMEOUT).await?;
     assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
     Ok(())
+}
+
+/// Starts a cluster in which peer 0 has published [`TABLE`] and cannot fetch anything again.
+async fn start_offline_author() -> Result<TestCluster> {
+    let mut cluster = TestCluster::start(4).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 3);
+    for peer in &mut cluster.peers[1..] {
+        peer.kill();
+    }
+    Ok(cluster)
+}
+
+async fn assert_import_needs_network(cluster: &TestCluster) -> Result<()> {
+    cluster.get_client(0).set_paused(true).await?;
+    let mut command = build_import(cluster, 0, TABLE, &[]);
+    assert_failure(&mut command, 4, "cannot all be listed");
+    Ok(())
+}
+
+#[tokio::test]
+async fn damaged_own_record_is_not_published_again() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 3);
+    cluster.get_client(0).set_paused(true).await?;
+    damage_record(cluster.get_data_directory(0), &Bytes::from("Stork"))?;
+    assert_import_needs_network(&cluster).await?;
+    cluster.get_client(0).set_paused(false).await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn damage_requires_a_search_after_a_restart() -> Result<()> {
+    let mut cluster = start_offline_author().await?;
+    damage_record(cluster.get_data_directory(0), &Bytes::from("Stork"))?;
+    cluster.get_client(0).scrub_store().await?;
+    cluster.peers[0].terminate().await?;
+    cluster.peers[0].restart().await?;
+    assert_import_needs_network(&cluster).await
+}
+
+#[tokio::test]
+async fn directory_without_a_stamp_requires_a_search() -> Result<()> {
+    let mut cluster = start_offline_author().await?;
+    cluster.peers[0].terminate().await?;
+    cluster.peers[0].restart().await?;
+    assert_eq!(import_content(&cluster, 0, TABLE, &[]), 0);
+    cluster.peers[0].terminate().await?;
+    std::fs::remove_file(cluster.get_data_directory(0).join("import-stamp-v1"))?;
+    cluster.peers[0].restart().await?;
+    assert_import_needs_network(&cluster).await
+}
+
+#[tokio::test]
+async fn restore_is_detected_without_an_import_since_the_backup() -> Result<()> {
+    let mut cluster = start_offline_author().await?;
+    let backup = tempfile::tempdir()?;
+    cluster.peers[0].terminate().await?;
+    copy_directory(cluster.get_data_directory(0), backup.path())?;
+    cluster.peers[0].restart().await?;
+    cluster.peers[0].terminate().await?;
+    copy_directory(backup.path(), cluster.get_data_directory(0))?;
+    cluster.peers[0].restart().await?;
+    assert_import_needs_network(&cluster).await
 }

@@ -1,5 +1,6 @@
 //! `lumen run`: one peer and its HTTP API, in the foreground.
 
+mod import_stamp;
 mod monitoring;
 mod options;
 
@@ -17,7 +18,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Context, Outcome};
-use crate::import::initialize_stamp;
 use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
 use crate::{api, data_directory};
 
@@ -42,8 +42,9 @@ pub(super) async fn run_command(
     // The directory stays locked until the process ends, and so must the PID file.
     std::mem::forget(pid_publication);
     let token = data_directory::load_or_create_api_token(&directory)?;
-    if let Err(error) = initialize_stamp(&directory) {
-        tracing::warn!(%error, "cannot create the import stamp");
+    if Identity::read_author_key(&StateFiles::new(file_system.clone()))?.is_none() {
+        // The key that this run creates has no records.
+        import_stamp::try_renew_stamp(&directory);
     }
     let api_address = arguments.api.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
     let listener = TcpListener::bind(api_address)
@@ -86,18 +87,23 @@ pub(super) async fn run_command(
         data_directory = %directory.display(),
         "the peer is running"
     );
-    let monitored_peer = peer.clone();
+    let (monitored_peer, monitored_directory) = (peer.clone(), directory.clone());
     let monitor = AbortOnDropHandle::new(tokio::spawn(async move {
         tokio::join!(
             monitoring::log_new_problems(&monitored_peer),
-            monitoring::watch_for_author_replicas(&monitored_peer, &directory),
+            import_stamp::watch_own_records(&monitored_peer, &monitored_directory),
         )
     }));
     api::serve_connections(listener, router, shutdown).await;
     drop((api_publication, monitor));
 
     tracing::info!("shutting down");
-    if tokio::time::timeout(SHUTDOWN_TIMEOUT, peer.shut_down())
+    let shut_down = async {
+        peer.shut_down().await;
+        let job = move || import_stamp::finalize_stamp(&peer, &directory);
+        tokio::task::spawn_blocking(job).await
+    };
+    if tokio::time::timeout(SHUTDOWN_TIMEOUT, shut_down)
         .await
         .is_err()
     {
