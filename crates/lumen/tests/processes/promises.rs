@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lumen::api::{WriteResult, WriteStatus};
-use lumen::cluster::{PeerProcess, PeerSpec};
+use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
 use lumen_core::{MAX_PAYLOAD_BYTES, RING_LENGTH, RecordId, Timestamp};
 
 use crate::support::*;
@@ -160,12 +160,14 @@ async fn p2_sync_alone_converges_when_push_is_disabled() -> Result<()> {
 #[tokio::test]
 async fn p3_every_peer_returns_the_exact_record_or_not_found() -> Result<()> {
     let cluster = TestCluster::start(20).await?;
-    let statuses = cluster.wait_until_complete(TIMEOUT).await?;
-    assert!(
-        statuses
-            .iter()
-            .any(|status| status.slice.length() < RING_LENGTH)
-    );
+    // A peer can be complete before its slice has shrunk.
+    poll_until("a slice to be shorter than the ring", TIMEOUT, || async {
+        let statuses = cluster.wait_until_complete(TIMEOUT).await?;
+        Ok(statuses
+            .into_iter()
+            .find(|status| status.slice.length() < RING_LENGTH))
+    })
+    .await?;
     let mut records = create_records(0..30);
     records.extend([
         sign_record(0, i64::MIN, b""),
