@@ -49,3 +49,22 @@ A table of only numbers gains nothing: either side may have rounded any number, 
 - After its deletion, a new release or a change of the author key, one import fills it again: 5.0 s, 30 CPU-s and 254 MiB at 2 million records.
   Records from `put`, the API or a restored backup are likewise read once.
 - A search of the ring does not use it.
+
+## Review
+
+A script drove real peer processes and compared a full export with the multiset of input rows. The cache gave no wrong result when it was
+deleted, truncated, damaged, stale, swapped between partitions or read-only, nor with records from `put` and the API, 4 separators and 4 date
+spellings. After 8 rounds of SIGKILL to concurrent imports and dry runs, 4 of them also to the peer, the export had exactly the 140,400 rows.
+
+The faults were in the assumption that the own records are all records of the author, and in the quota.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| The peer omits a damaged own record, so its row looked new | One changed byte in a log file: 501 records for 500 rows | Damage invalidates the stamp, and an import that finds damage compares again with the ring |
+| A start gave a valid stamp to any directory without one | A restored backup counted 50 published rows as new | Only a new author key gets a stamp |
+| A restore in place kept a valid stamp if no import had started since the backup | By reading | A shutdown replaces the stamp too |
+| The end of a search overwrote an invalidation that occurred during it | By reading | The new stamp is prepared before the search, and an invalidation deletes it |
+| The quota check ignored the cache | With 100 columns, the cache took 5.5 of 40 MB, and an accepted import failed with a full quota | The check counts the cache |
+
+The store counts damaged records without their origin, and only since its start. So a damaged replica also causes a search, and a peer that is killed within
+10 s of finding damage may forget it. A count of the receipts without a record would have neither problem.

@@ -244,7 +244,7 @@ The Python client handled a tenth as many records of 405 B. Cells are its own CP
 | `list_records(author=)` | 4 / 10 | 180 / 312 | 1,770 / 3,864 | 11,990 / 36,894 |
 
 `get_status`, `write_record`, `read_record` and `get_write_result` took at most 7 ms at every size. `demo` took 3.5 CPU-s and 0.8 s for 2,000
-records, and 75 CPU-s and 15 s for 200,000. `relay` was not timed again.
+records, and 75 CPU-s and 15 s for 200,000.
 
 ### Findings
 
@@ -270,3 +270,28 @@ Both the command and the peer ran under `prlimit --data=400000000`.
 | A batch of 4 million empty entries; a header of 10 MB | 400 in 85 ms; 431 in 14 ms |
 
 The peer peaked at 60 MiB.
+
+## The relay
+
+Real processes of 27f718a, started with the commands of [relay.md](../docs/relay.md) and the default directories and listen addresses. Each of 4 peers with
+`--cores 1` was behind its own nftables router, in network namespaces without added delay. Cells are the range of 3 runs, at a load average of 80 to 220.
+
+| Step | Hole-punched | UDP blocked |
+|---|--:|--:|
+| `relay` with a new key, until it prints the URL | 8 to 34 ms | 8 to 30 ms |
+| `relay`, from SIGTERM to its exit | 2 to 7 ms | 2 to 4 ms |
+| The first `put`, right after the fourth peer starts | 0.5 to 0.6 s | 3.2 to 3.3 s |
+| The next `put` | 13 to 37 ms | 14 to 41 ms |
+| CPU time of the relay during an `import` of 200 rows of 280 B | Under 1 ms | 3 to 4 ms |
+| The same for 20,000 rows | Up to 1 ms | 82 to 96 ms |
+| The same for 200,000 rows | 2 to 4 ms | 673 to 896 ms |
+| Wall time of that import | 4.2 to 10.5 s | 4.2 to 10.0 s |
+| Peak memory of the relay | 19 to 20 MiB | 21 to 22 MiB |
+| `put` after a restart of the relay, whose URL stayed the same | 14 to 47 ms | 31 to 68 ms |
+| `put` after a restart of all peers without `--relay` | 1.5 to 1.6 s | 1.5 to 1.6 s |
+| `put` after SIGKILL to one of two relays | 11 to 12 ms | 7.6 to 8.4 s |
+| `put` after a revocation, with the new URL on one other peer | 0.1 to 0.3 s | Still pending after 45 s |
+| The same with the new URL on every peer | Not needed | 2.2 to 3.0 s |
+
+The page lacked two facts: a first `run` also needs `--new-network` or `--join`, and a relay-only peer cannot learn the URL that replaces a
+revoked one. Until those peers restart, the relay logs a TLS error for each of their attempts.
