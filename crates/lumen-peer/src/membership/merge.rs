@@ -27,7 +27,6 @@ const PERMANENT_PROBE_FACTOR: f64 = 0.125;
 /// it probes every stored contact. In a larger ring, many peers share each contact.
 const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
 const ROUNDS_PER_SWEEP: usize = 12;
-const ROUNDS_PER_EVICTED_SWEEP: usize = 48;
 const ROUNDS_PER_SWEEP_IN_SMALL_GROUP: usize = 8;
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;
@@ -64,7 +63,8 @@ pub(super) async fn run_merge_loop(
                 .into_iter()
                 .map(|address| probe_contact(&membership, address)),
         );
-        tokio::join!(probes, sleep(ROUND_INTERVAL));
+        let evicted_probes = probe_evicted_contacts(&membership, round);
+        tokio::join!(probes, evicted_probes, sleep(ROUND_INTERVAL));
         addresses = select_contacts(&membership, round);
     }
 }
@@ -158,17 +158,8 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
             } else {
                 ROUNDS_PER_SWEEP
             };
-            let is_due = |address: &PeerAddress, period: usize| {
-                usize::from(address.peer_id.0[0]) % period == round % period
-                    && !state.view.is_online(address.peer_id)
-            };
-            let (seeds, evicted) = (contacts.list_seeds().into_iter(), contacts.evicted.iter());
-            addresses.extend(seeds.filter(|address| is_due(address, period)));
-            addresses.extend(
-                evicted
-                    .filter(|address| is_due(address, ROUNDS_PER_EVICTED_SWEEP))
-                    .cloned(),
-            );
+            let seeds = contacts.list_seeds().into_iter();
+            addresses.extend(seeds.filter(|address| is_probe_due(state, address, round, period)));
         }
         if round.is_multiple_of(ROUNDS_PER_DISTANT_PROBE) {
             let route = environment.with_rng(|rng| state.table.iter().choose(rng));
@@ -176,6 +167,35 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
         }
         addresses
     })
+}
+
+/// Whether `address` is not an online neighbor, and has its turn in a sweep of `period` rounds.
+fn is_probe_due(state: &State, address: &PeerAddress, round: usize, period: usize) -> bool {
+    usize::from(address.peer_id.0[0]) % period == round % period
+        && !state.view.is_online(address.peer_id)
+}
+
+/// Probes the evicted contacts that are due in `round`. Nearly all are offline, so each must first
+/// answer a ping, which is smaller than a padded query.
+async fn probe_evicted_contacts(membership: &Membership, round: usize) {
+    let neighborhood = membership.get_neighborhood();
+    if neighborhood.is_merging || neighborhood.known_range.length() < MIN_KNOWN_LENGTH_FOR_SWEEP {
+        return;
+    }
+    drop(neighborhood);
+    let addresses: Vec<_> = membership.update_state(|state| {
+        (state.contacts.evicted.iter())
+            .filter(|address| is_probe_due(state, address, round, ROUNDS_PER_SWEEP))
+            .cloned()
+            .collect()
+    });
+    let probes = addresses.into_iter().map(|address| async move {
+        let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
+        if ping.await.is_ok() {
+            probe_contact(membership, address).await;
+        }
+    });
+    join_all(probes).await;
 }
 
 /// Selects among the `addresses` that are not online neighbors; consecutive turns visit them all.

@@ -226,3 +226,46 @@ fn two_members_that_share_only_new_peers_form_a_ring() {
         assert_group_saves_writes(&simulation, &chain).await;
     });
 }
+
+/// Returns a stopped member without a valid contact. One online peer knows its address, which
+/// churn has evicted from that peer's stored contacts.
+async fn create_evicted_member(simulation: &Simulation) -> SimulatedPeer {
+    simulation.set_replication(5);
+    let mut peers = simulation.add_peers(16).await;
+    let survivor = peers.remove(0);
+    sleep(Duration::from_secs(60)).await;
+    let mut replace_peers = async || {
+        let previous_peers = std::mem::take(&mut peers);
+        for _ in 0..16 {
+            peers.push(add_peer_with_ticket(simulation, &survivor).await);
+        }
+        sleep(Duration::from_secs(30)).await;
+        previous_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_secs(60)).await;
+    };
+    // This fills the survivor's list of contacts that are never evicted.
+    replace_peers().await;
+    let member = simulation.add_peer(simulation.allocate_machine()).await;
+    // The survivor stores its neighbors at least every 300 s.
+    sleep(Duration::from_secs(310)).await;
+    member.kill();
+    survivor.change_address();
+    for _ in 0..5 {
+        replace_peers().await;
+    }
+    member
+}
+
+/// With these delays, a probe every 480 s is too late in at least one run.
+#[test]
+fn member_rejoins_within_one_sweep_after_churn_has_evicted_its_address() {
+    for delay_seconds in [0, 240] {
+        run_simulation(1, async |simulation| {
+            let member = create_evicted_member(&simulation).await;
+            sleep(Duration::from_secs(delay_seconds)).await;
+            member.start().await;
+            let timeout = Duration::from_secs(180);
+            (simulation.wait_until("the member joins", timeout, || has_slice(&member))).await;
+        });
+    }
+}
