@@ -55,6 +55,34 @@ listing in which no neighbor advertises an unchecked address. Each case has a te
 With the command of the next section, seeds 1 and 2 had median returns of 0.91 and 0.81 s before and 0.81 s after, and maximums of
 7.4 and 6.1 s before and 7.5 and 6.1 s after. A ring of 2,000 peers that join within 20 s formed in 21 s before and 22 s after.
 
+## Rounds that agreed on too small a scope
+
+At 670f0f1, seed 7001669 was the only failure in 10,000. No replica was skipped. A record was saved 0.3 s before a peer started,
+the transfer's source lacked it, and its push reached the peer as the cross-check began. The fsync failed. A record is listed as a
+recent arrival before its append, so a temporary log line showed 17 snapshots that excluded it although the store lacked it.
+
+"It arrived after the catch-up began, so it was not saved earlier" holds only at the record's replicas, and not at the returning
+peer. So each of the three bounds on a round's scope was compared with the promise:
+
+| Bound | Finding | Rule |
+|---|---|---|
+| Excluded arrivals | The seed. A slow disk has the same effect as a failing one. | In every round, a side excludes only records in its own snapshot. |
+| Timestamps | By reading: a restarted replica uses its own clock until it has 2 samples. If that is slow, its admission limit hides records, and it counts as reconciled. | The responder of a cross-check only sends, so its limit does not apply. |
+| Addresses | The responder already served addresses outside its slice. | Unchanged |
+
+Three tests in `catch_up.rs` failed before: with a failing fsync, a disk latency of 2 s, and replicas whose clocks are an hour slow.
+
+| Option not built | Reason |
+|---|---|
+| Remove an arrival when its append fails | It misses the slow disk. |
+| List an arrival after its append | A snapshot could hold a record that is not listed yet, so more digests would differ under load. |
+| No exclusions by the initiator of a cross-check | Under load, probes would differ and cause dials. |
+| Count a holder with a low time bound as skipped | With all 3 replicas skipped, the range still completes. |
+
+One case was found by reading and is not fixed. An arrival's age is monotonic time, which stops in a suspend. A replica that is suspended
+within 3 s of an arrival can exclude that record for up to 3 s after it resumes. The record is missed only if the other 2 replicas
+do the same or are skipped as the last holders, and gossip then fetches it.
+
 ## Returns while machines die
 
 ```sh

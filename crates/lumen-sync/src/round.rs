@@ -26,8 +26,8 @@ pub struct RoundInput {
     /// The round covers timestamps up to the lower of the two sides' limits, inclusive.
     pub admission_limit: Timestamp,
     /// Records that may still be in flight to the other side. Both sides leave them out if the
-    /// initiator sets [`RoundOptions::excludes_recent_arrivals`]. A side lists none if the two lists
-    /// together would exceed 250 records within the round's range.
+    /// initiator sets [`RoundOptions::excludes_recent_arrivals`]. A side lists only those in its
+    /// `index`, and none if the two lists together would exceed 250 records within the round's range.
     pub recent_arrivals: Vec<IdPrefix>,
 }
 
@@ -380,13 +380,15 @@ impl Round {
         }
     }
 
-    /// Excludes the covered part of `proposed` if it has at most `max_count` records, and returns
-    /// their short IDs. A partial list could not make the digests equal.
+    /// Excludes the snapshot's records in `proposed` if they are at most `max_count`, and returns
+    /// their short IDs. A partial list could not make the digests equal. An arrival outside the
+    /// snapshot stays in the round, because its append can fail or finish after the round.
     fn exclude_own_arrivals(&mut self, proposed: &[IdPrefix], max_count: usize) -> Vec<u64> {
         let covered = proposed
             .iter()
             .filter(|id| self.snapshot.covers_record(id, Timestamp::MIN));
-        let short_ids: Vec<_> = covered.map(to_short_id).take(max_count + 1).collect();
+        let stored = covered.filter(|id| self.snapshot.contains_record(id));
+        let short_ids: Vec<_> = stored.map(to_short_id).take(max_count + 1).collect();
         if short_ids.len() > max_count {
             return Vec::new();
         }

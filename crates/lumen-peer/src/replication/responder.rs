@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{ChunkState, Slice};
+use lumen_core::{ChunkState, Slice, Timestamp};
 use lumen_net::{FairQuota, NetError, Stream};
 use lumen_sync::Round;
 use tokio::time::timeout;
@@ -91,13 +91,15 @@ async fn serve_round(
     let slice_range = node.slice.get_slice().range();
     let ranges_without_history = node.slice.get_ranges_without_history(request.range);
     let is_handoff = request.purpose == Purpose::Handoff;
-    // The initiator may not know yet that this peer has restarted, or has withdrawn the range.
-    let served_range = match request.purpose {
-        Purpose::CrossCheck { .. } => request.range,
-        _ => slice_range,
-    };
-    let round = (!is_handoff)
-        .then(|| Round::respond(create_round_input(node, served_range, request.purpose)));
+    let round = (!is_handoff).then(|| {
+        let mut input = create_round_input(node, slice_range, request.purpose);
+        // This side only sends in a cross-check, so the initiator alone bounds the round. After a
+        // restart, the own slice can be empty and network time can be a slow own clock.
+        if matches!(request.purpose, Purpose::CrossCheck { .. }) {
+            (input.range, input.admission_limit) = (request.range, Timestamp::MAX);
+        }
+        Round::respond(input)
+    });
     let ranges = request.range.intersect(slice_range).collect();
     let session = Session::new(node, Role::Responder, &request, ranges, round, monitor);
     let mut message = None;

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use lumen_core::{ChunkState, VerifiedRecord};
-use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use lumen_net::{Service, encode_batch};
+use lumen_sim::{LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::mock_holders::RECEIVER_ONLY_TAG;
 
 const SOURCE_COUNT: usize = 10;
 /// With 4 kB payloads, this many records occupy a home downlink for [`DOWNLINK_TIME`].
@@ -62,7 +65,7 @@ impl Fixture {
     }
 
     /// Checks the store at the moment when the peer reports `complete`, and returns the wait.
-    async fn wait_for_catch_up(&self) -> Duration {
+    async fn wait_until_complete(&self) -> Duration {
         let peer = self.returning.peer();
         let is_complete = || peer.get_status().state == ChunkState::Complete;
         let duration = self
@@ -74,6 +77,13 @@ impl Fixture {
             )
             .await;
         assert_eq!(self.returning.count_missing_records(&self.missing), 0);
+        duration
+    }
+
+    /// Like `wait_until_complete`, and checks that no record was received twice.
+    async fn wait_for_catch_up(&self) -> Duration {
+        let duration = self.wait_until_complete().await;
+        let peer = self.returning.peer();
         assert_eq!(peer.get_status().sync.duplicate_records_received, 0);
         println!(
             "{duration:?}, {} bytes received",
@@ -244,6 +254,69 @@ fn complete_includes_records_whose_replicas_are_catching_up_themselves() {
         let peer = fixture.returning.start().await;
         fixture.wait_for_catch_up().await;
         assert_eq!(peer.get_status().sync.records_sent, 0);
+    });
+}
+
+/// Pushes a record with 3 replicas to a returning peer whose disk cannot store it for 2 s.
+fn assert_complete_includes_unstored_push(impair_disk: fn(&SimulatedPeer)) {
+    // In some seeds the transfer's source is a replica, so the cross-check is not needed.
+    for seed in 0..3 {
+        run_simulation(seed, async |simulation| {
+            let mut fixture = Fixture::create(simulation, 0).await;
+            fixture.missing = fixture.simulation.create_records(1, 100);
+            append_records(&fixture.sources[..3], &fixture.missing);
+            let network = MockPeer::start(&fixture.simulation).network;
+            let peer = fixture.returning.start().await;
+            impair_disk(&fixture.returning);
+            let address = peer.create_ticket().contacts.remove(0);
+            let body = encode_batch([&*fixture.missing[0]]);
+            let request = (0u8, [0u8; 16], 1000u64, (RECEIVER_ONLY_TAG, true, body));
+            let send_pushes = async {
+                for _ in 0..40 {
+                    let result = network.send_notification(&address, Service::Write, &request);
+                    result.await.unwrap();
+                    sleep(Duration::from_millis(50)).await;
+                }
+                fixture.returning.disk().fail_syncs(0, 0);
+            };
+            futures::future::join(send_pushes, fixture.wait_until_complete()).await;
+        });
+    }
+}
+
+#[test]
+fn complete_includes_a_record_whose_late_push_fails_to_sync() {
+    assert_complete_includes_unstored_push(|peer| peer.disk().fail_syncs(0, u64::MAX));
+}
+
+#[test]
+fn complete_includes_a_record_whose_late_push_waits_for_the_disk() {
+    assert_complete_includes_unstored_push(|peer| {
+        peer.process().set_disk_latency(Duration::from_secs(2))
+    });
+}
+
+#[test]
+fn complete_includes_records_whose_replicas_have_a_slow_network_time() {
+    run_simulation(14, async |simulation| {
+        let mut fixture = Fixture::create(simulation, 0).await;
+        fixture.delay_sources(3);
+        fixture.missing = fixture.simulation.create_records(10, 100);
+        let replicas = &fixture.sources[7..];
+        append_records(replicas, &fixture.missing);
+        // A round trip of over 2 s gives no clock sample, so a restarted replica uses its own clock.
+        let link = LinkProfile {
+            latency: Duration::from_millis(1100),
+            ..LinkProfile::HOME
+        };
+        for replica in replicas {
+            replica.kill();
+            (fixture.simulation.network()).set_link_profile(replica.machine(), link);
+            (fixture.simulation.get_clock(replica.machine())).set_offset_us(-3_600_000_000);
+            replica.start().await;
+        }
+        fixture.returning.start().await;
+        fixture.wait_for_catch_up().await;
     });
 }
 

@@ -15,7 +15,7 @@ use crate::reads::{UNKNOWN_ID, get_sorted_ids};
 use crate::writes::assert_writes_stay_pending;
 
 /// The encoding of `Targets::ReceiverOnly`.
-const RECEIVER_ONLY_TAG: u8 = 2;
+pub const RECEIVER_ONLY_TAG: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Behavior {

@@ -37,6 +37,18 @@ fn ranges_that_overlap_at_both_ends_reconcile_both_arcs() {
 }
 
 #[test]
+fn arrival_that_its_side_has_not_stored_is_still_sent() {
+    let entries = generate_entries(&mut create_rng(0), 100, AddressRange::FULL, 3);
+    for side in 0..2 {
+        let mut inputs = [create_input(&[&entries]), create_input(&[&entries])];
+        inputs[side] = create_input(&[&entries[1..]]);
+        inputs[side].recent_arrivals = vec![entries[0].id];
+        let outcome = run_round(&inputs, create_options(0), false);
+        assert!(outcome.sent_ids == compute_difference(&inputs) && outcome.has_equal_digests());
+    }
+}
+
+#[test]
 fn records_in_flight_do_not_prevent_agreement() {
     let entries = generate_entries(&mut create_rng(0), 5000, AddressRange::FULL, 3);
     let mut inputs = [
