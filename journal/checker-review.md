@@ -1,7 +1,7 @@
 # Review of the checker and the fault tests
 
 [The fourth check](fourth-check.md) left three commits of its own unreviewed, and a real run had passed with half of its peers
-unjudged. This review had no part in the commits that it judges. Its own changes (`f5bce17`, `85b3961`, `41ec0a4`, `d4d97e7`) had no independent review.
+unjudged. This review had no part in the commits that it judges. Its own changes, chiefly `f5bce17`, `41ec0a4` and `d4d97e7`, had no independent review.
 
 ## Peers that no property judged
 
@@ -49,5 +49,11 @@ check, no copy of 8 of the 166 peers could be inspected, and Availability judged
 | `dfbc0f7`: an announcement applies for as long as it is renewed | The old test required what P3 forbids. **Weaker** against a lying peer, which can now keep misses `unavailable` without a time limit. |
 | `6bbe48b`: the documented exception to P3 includes machines that are switched off | The checker is unchanged, and still fails such a miss. |
 | `5784e74`: unrepairable damage hits the same offset of both copies | Stricter: the old damage must now be repaired. |
-| `4a351b2`: a write is not savable while no address leads from its author to a ring | **A new exemption**, and justified: only a second ring could save such a write in time. It is computed from disks and addresses, and the write must still be saved by the end. The checker's side had no test, so this review added one. |
-| `49ed46e`: the scenario also requests a new ring if one member remains | **Weaker**, following a design change: such a network used to recover by itself, and now needs an operator. The step also runs if that member remembers 1 to 7 neighbors and needs none, so only a directed test covers that case. |
+| `4a351b2`: a write is not savable while no address leads from its author to a ring | **A new exemption**, and justified: only a second ring could save such a write in time. It is computed from disks and addresses, and the write must still be saved by the end. The checker's side had no test, so this review added one. A campaign now prints the number of exempt writes. |
+| `49ed46e`: the scenario also requests a new ring if one member remains | **Weaker**, following a design change: such a network used to recover by itself, and now needs an operator. The step also runs for a member that remembers 1 to 7 neighbors and needs none. With the commit reverted, 1 of 94 regression seeds fails: in 1277007, peers still have no slice after 20 minutes. The revert was therefore not published. |
+| `49bf4a9`: the firewall test requests its ring | Stricter: after `832cffe` it had passed without a merge, and it now asserts that the ring exists. |
+| `4ff2462`: one size rule for an isolated request | A design change. The unit test no longer requires the refusal of 6 records after a late response or a refusal, which no promise needs. The simulated overload tests are unchanged. |
+| `9674966`: the process test of P3 waits for a partial slice | As strict: only a precondition waits, and the reads are unchanged. |
+| `546cda3`: the test of the import cache requests the local comparison | As strict for the cache. With the default, the old assertion required a duplicate. |
+
+The checker reported all 5 planted bugs at `31552ca`.

@@ -54,7 +54,7 @@ Each product change has a test in `tests/simulation/isolation.rs` that fails wit
 ## The price
 
 The sole survivor of a network of 9 or more peers needs one restart with `--new-network`. This narrows an assumption of P2, and the
-scenario now takes that step (49ed46e).
+scenario now takes that step (49ed46e). [The review](checker-review.md) judged that weaker: regression seed 1277007 fails without the step.
 
 An isolated member's writes stay `pending` until it gets a ticket. The checker counted them as late, although only a second ring
 could save them. It now excuses a write whose author has no slice and no chain of surviving addresses to a peer with one (4a351b2). The write

@@ -194,10 +194,11 @@ fn print_statistics(runs: &[&(Scenario, Report)]) {
             .sum::<u64>()
     };
     println!(
-        "writes: {} saved; {} savable, of which {} late; {} deletions inspected",
+        "writes: {} saved; {} savable, of which {} late; {} exempt for an unreachable ring; {} deletions inspected",
         sum_counts(|report| report.saved_record_count),
         sum_counts(|report| report.savable_write_count),
         sum_counts(|report| report.late_write_count),
+        sum_counts(|report| report.isolated_write_count),
         sum_counts(|report| report.deletion_count),
     );
     println!(

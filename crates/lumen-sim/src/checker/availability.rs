@@ -55,7 +55,14 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
 pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
     let mut first_late_write = None;
     for write in get_admissible_writes(timeline) {
-        let is_judged = is_savable(timeline, write.author, write.id.address(), write.interval);
+        let mut is_judged = is_savable(timeline, write.author, write.id.address(), write.interval);
+        if is_judged
+            && (write.author.isolation_times.iter())
+                .any(|time| write.interval.overlaps(Interval::from_instant(*time)))
+        {
+            report.isolated_write_count += 1;
+            is_judged = false;
+        }
         report.add_case(Property::Availability, write.author_id, is_judged);
         if is_judged {
             report.savable_write_count += 1;
@@ -101,7 +108,7 @@ fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> b
     false
 }
 
-/// Whether, throughout `interval`, there is no partition, the author can reach a ring, and it and
+/// Whether, throughout `interval`, there is no partition, the author can join, and it and
 /// acknowledging holders on 3 other machines are online with working disks.
 fn is_savable(
     timeline: &Timeline,
@@ -119,8 +126,6 @@ fn is_savable(
     author.is_healthy_throughout(interval)
         && !timeline.is_partitioned_during(interval)
         && can_join(timeline, author, interval)
-        && !(author.isolation_times.iter())
-            .any(|time| interval.overlaps(Interval::from_instant(*time)))
         && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
             >= REQUIRED_MACHINE_COUNT
 }

@@ -85,6 +85,8 @@ pub struct Report {
     pub savable_write_count: u64,
     /// Those of them that were not saved within their timeout.
     pub late_write_count: u64,
+    /// Writes that would count as savable without [`Observation::RingUnreachable`].
+    pub isolated_write_count: u64,
     /// Reads that returned a record.
     pub found_read_count: u64,
     /// Reads that confirmed an absence.

@@ -86,10 +86,9 @@ fn unreachable_ring_excuses_only_the_delay_of_a_concurrent_write_of_that_peer() 
                 Observation::RingUnreachable { peer_id },
             )
             .add_event(SAVE_SECONDS + 30, write);
-        assert_eq!(
-            check_history(&history.events).late_write_count,
-            expected_late_count
-        );
+        let report = check_history(&history.events);
+        assert_eq!(report.late_write_count, expected_late_count);
+        assert_eq!(report.isolated_write_count, 1 - expected_late_count);
         // The write stays pending until the end.
         history.assert_violations(&[Property::Availability]);
     }
