@@ -50,7 +50,7 @@ check, no copy of 8 of the 166 peers could be inspected, and Availability judged
 | `6bbe48b`: the documented exception to P3 includes machines that are switched off | The checker is unchanged, and still fails such a miss. |
 | `5784e74`: unrepairable damage hits the same offset of both copies | Stricter: the old damage must now be repaired. |
 | `4a351b2`: a write is not savable while no address leads from its author to a ring | **A new exemption**, and justified: only a second ring could save such a write in time. It is computed from disks and addresses, and the write must still be saved by the end. The checker's side had no test, so this review added one. A campaign now prints the number of exempt writes. |
-| `49ed46e`: the scenario also requests a new ring if one member remains | **Weaker**, following a design change: such a network used to recover by itself, and now needs an operator. The step also runs for a member that remembers 1 to 7 neighbors and needs none. With the commit reverted, 1 of 94 regression seeds fails: in 1277007, peers still have no slice after 20 minutes. The revert was therefore not published. |
+| `49ed46e`: the scenario also requests a new ring if one member remains | **Weaker**, following a design change: such a network used to recover by itself, and now needs an operator. The step also runs for a member that remembers 1 to 7 neighbors and needs none. With the commit reverted, 1 of 94 regression seeds fails: in 1277007, peers still have no slice after 20 minutes. At `658a032` that seed needed the operator too, because no member remained. The step was kept. |
 | `49bf4a9`: the firewall test requests its ring | Stricter: after `832cffe` it had passed without a merge, and it now asserts that the ring exists. |
 | `4ff2462`: one size rule for an isolated request | A design change. The unit test no longer requires the refusal of 6 records after a late response or a refusal, which no promise needs. The simulated overload tests are unchanged. |
 | `9674966`: the process test of P3 waits for a partial slice | As strict: only a precondition waits, and the reads are unchanged. |
