@@ -68,13 +68,14 @@ the previous section, whose backlog can arrive as one request. The simulated ove
 In seed 2020620, an author resumed from a suspend of 6.5 s. Six membership requests on its open connections then took 1.4 to 2.9 s,
 which matches the simulated retransmission backoff. An idle peer takes few samples, so 9 s later the median still gave a delay of 1.39 s,
 although the last two responses were timely. The author was therefore shedding, and refused its only request, of 11 records.
-The only request in progress now keeps the limit of 49 records if the latest response was timely and no request was refused in the last 30 s.
+A first fix kept the limit of 49 records for the only request in progress if the latest response was timely. In seed 6009231 that
+response was stale too. An isolated request now always has at least that limit (4ff2462).
 Discarding the samples after a suspend was not tried, because it would miss other stalls, such as a short link outage.
 A batch of over 49 records is still refused until the remembered delay falls below 0.75 s. The rule was not run on separate machines.
 
 ## Ten times the saturation rate
 
-The target is missed. At cecce89, 95 surviving machines of 100 got 300 writes/s each for 20 s. Of the run's writes, 43% were refused.
+The target was missed. At cecce89, 95 surviving machines of 100 got 300 writes/s each for 20 s. Of the run's writes, 43% were refused.
 The write p99 was still 7.7 s when the writes ended, 80 s later, and the read p99 fell below 1 s after 100 s. Design 8 had refused
 65% of its run's writes at 200 per second, and recovered in about 30 s.
 
@@ -101,6 +102,45 @@ Three variants of cdbfbc4 then ran side by side, on 30 machines each, at the sam
 The comparison is inconclusive, because none of the networks had finished forming; see the next section. None recovered in 30 s,
 and no variant was kept. Both ping variants passed the simulation tests, but the first still did not refuse a third of the records in
 requests of 400 or more. The reason is unknown. Admitting a large batch in parts was not tried.
+
+## Service time as a holder
+
+By arithmetic, the 100 s were the admitted work: 3,168 records per machine, at 30 per second. Four attempts to make that work cheaper
+or less harmful failed. Each is one simulated run of `lumen-sim load --peers 600 --machines 15 --capacity 75 --unlimited-formation
+--join-seconds 240 --batch-records 600`, with a step of `20x100`. The code is [a patch](overload/dispatch-variants.patch) for fc93c07.
+
+| Variant | Last unsaved write, after the overload |
+|---|---|
+| Unchanged, two runs | 50 s; 50 s |
+| Sparse groups of a batch use datagrams instead of streams | 80 s |
+| A batch is sent with slow start, behind single writes | 90 s |
+| Both, and bulk saves do not hide the delay | 80 s |
+| Gossip cycles stay 25 s apart for a minute after saturation | 80 s |
+| Saturated coordinators push to all holders | Still saturated after 100 s |
+
+So peers must admit less. [A median of pings](overload/median-ping.patch) before each large batch then showed why the earlier pings
+had probably failed too. On real processes, while writes took 20 s, 95 probes measured a median delay of 87 ms and at most 627 ms. They
+changed the refusals from 6% to 7%. The wrong guess was that the delay estimate is stale: round trips hardly see this overload.
+The likely reason is that the scheduler favors a thread that only answers a datagram.
+
+The time to verify and store other authors' writes did see it. Its mean passed 100 ms about 1 s into the overload and then stayed
+between 120 and 1,755 ms. Every peer has these samples, even one that never writes. They now limit a request to 49 records.
+
+The runs used [160 real peers on 2 cores](../docs/performance/requests.md#batches) of a host with a load average of 50 to 250.
+The first three of the new design ran beside the three old ones, with alternating cores.
+
+| Design | Records refused | Write p99, 10 to 20 s after | 30 to 40 s after | 50 to 60 s after |
+|---|---|---|---|---|
+| Round trips only | 8%; 18%; 7% | 24; 13; 18 s | 5.4; 2.4; 3.8 s | 2.6; 2.6; 3.3 s, still saturated |
+| Prototype: a mean above 100 ms | 87% | 0.15 s | 0.08 s | 0.10 s |
+| With a baseline, and not while saving in bulk (2dc78c3) | 82%; 80%; 88% | 1.8; 0.29; 1.8 s | 0.24; 0.06; 0.38 s | 0.07; 0.06; 0.64 s |
+| With 1 µs allowed per byte (9926180, kept) | 76%; 75%; 78% | 0.13; 0.13; 5.5 s | 0.11; 0.09; 0.16 s | 0.12; 0.12; 0.08 s |
+
+Two further old runs left no summary within their limit of 200 s. Two runs of 2dc78c3 had a later 10 s period with a p99 of 4.2 and 1.8 s.
+The baseline keeps a slow disk from refusing imports forever. The allowance keeps another author's import from looking like an overload.
+
+The cost is throughput: the old design saved 40,000 to 45,000 records in a run, and the new one about 11,000, because large batches are
+efficient in a ring this small. The rule was not run on separate machines, and the simulator has no CPU time to test it with.
 
 ## Joins that saturate the ticket contact
 
