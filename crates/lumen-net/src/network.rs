@@ -82,6 +82,16 @@ impl Network {
         self.state.open_stream(address, service).await
     }
 
+    /// Connects to `address` unless it is connected. Unlike the dial of a stream, this one ends at
+    /// `timeout`, which bounds the handshake retransmissions to an offline peer.
+    pub async fn try_connect(
+        &self,
+        address: &PeerAddress,
+        timeout: Duration,
+    ) -> Result<(), NetError> {
+        self.state.try_connect(address, timeout).await
+    }
+
     /// One message and its response on a new stream, all within `timeout`.
     pub async fn send_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,

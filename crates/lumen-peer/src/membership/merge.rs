@@ -28,6 +28,10 @@ const PERMANENT_PROBE_FACTOR: f64 = 0.125;
 const MIN_KNOWN_LENGTH_FOR_SWEEP: u64 = RING_LENGTH / 4;
 const ROUNDS_PER_SWEEP: usize = 12;
 const ROUNDS_PER_SWEEP_IN_SMALL_GROUP: usize = 8;
+/// A silent contact is dialed once in this many rounds, a multiple of both sweep periods.
+const ROUNDS_PER_SWEEP_DIAL: usize = 24;
+/// Allows one slow round trip. An offline peer is sent at most 3 handshake packets per address.
+const SWEEP_DIAL_TIMEOUT: Duration = Duration::from_millis(950);
 const MAX_QUERY_COUNT: usize = 6;
 const MAX_UNLISTED_PROBES: usize = 4;
 
@@ -42,6 +46,7 @@ pub(super) async fn run_merge_loop(
     ticket_contacts.truncate(FIRST_TICKET_PROBE_COUNT);
     let mut has_new_ticket = !ticket_contacts.is_empty();
     let mut addresses = ticket_contacts;
+    let mut sweep_addresses = Vec::new();
     let mut was_in_small_group = false;
     let first_round: u16 = membership.environment.with_rng(|rng| rng.random());
     for round in usize::from(first_round).. {
@@ -63,9 +68,14 @@ pub(super) async fn run_merge_loop(
                 .into_iter()
                 .map(|address| probe_contact(&membership, address)),
         );
-        let evicted_probes = probe_evicted_contacts(&membership, round);
-        tokio::join!(probes, evicted_probes, sleep(ROUND_INTERVAL));
+        let sweep_probes = join_all(
+            sweep_addresses
+                .into_iter()
+                .map(|address| probe_sweep_contact(&membership, address, round)),
+        );
+        tokio::join!(probes, sweep_probes, sleep(ROUND_INTERVAL));
         addresses = select_contacts(&membership, round);
+        sweep_addresses = select_sweep_contacts(&membership, round + 1);
     }
 }
 
@@ -152,15 +162,6 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
             let permanent = contacts.from_tickets.iter().chain(&contacts.public);
             addresses.extend(select_in_rotation(state, permanent, cycle));
         }
-        if state.view.known_range().length() >= MIN_KNOWN_LENGTH_FOR_SWEEP {
-            let period = if is_in_small_group(&neighborhood) {
-                ROUNDS_PER_SWEEP_IN_SMALL_GROUP
-            } else {
-                ROUNDS_PER_SWEEP
-            };
-            let seeds = contacts.list_seeds().into_iter();
-            addresses.extend(seeds.filter(|address| is_probe_due(state, address, round, period)));
-        }
         if round.is_multiple_of(ROUNDS_PER_DISTANT_PROBE) {
             let route = environment.with_rng(|rng| state.table.iter().choose(rng));
             addresses.extend(route.map(|route| route.address.clone()));
@@ -169,33 +170,51 @@ fn select_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
     })
 }
 
-/// Whether `address` is not an online neighbor, and has its turn in a sweep of `period` rounds.
-fn is_probe_due(state: &State, address: &PeerAddress, round: usize, period: usize) -> bool {
+/// Whether `address` is due in `round`, which holds once in `period` rounds.
+fn is_probe_due(address: &PeerAddress, round: usize, period: usize) -> bool {
     usize::from(address.peer_id.0[0]) % period == round % period
-        && !state.view.is_online(address.peer_id)
 }
 
-/// Probes the evicted contacts that are due in `round`. Nearly all are offline, so each must first
-/// answer a ping, which is smaller than a padded query.
-async fn probe_evicted_contacts(membership: &Membership, round: usize) {
+/// Selects the stored and evicted contacts that are due in `round` and are not online neighbors.
+fn select_sweep_contacts(membership: &Membership, round: usize) -> Vec<PeerAddress> {
     let neighborhood = membership.get_neighborhood();
     if neighborhood.is_merging || neighborhood.known_range.length() < MIN_KNOWN_LENGTH_FOR_SWEEP {
-        return;
+        return Vec::new();
     }
-    drop(neighborhood);
-    let addresses: Vec<_> = membership.update_state(|state| {
-        (state.contacts.evicted.iter())
-            .filter(|address| is_probe_due(state, address, round, ROUNDS_PER_SWEEP))
-            .cloned()
+    let period = if is_in_small_group(&neighborhood) {
+        ROUNDS_PER_SWEEP_IN_SMALL_GROUP
+    } else {
+        ROUNDS_PER_SWEEP
+    };
+    membership.update_state(|state| {
+        let stored = (state.contacts.list_seeds().into_iter())
+            .filter(|address| is_probe_due(address, round, period));
+        let evicted = (state.contacts.evicted.iter())
+            .filter(|address| is_probe_due(address, round, ROUNDS_PER_SWEEP));
+        (stored.chain(evicted.cloned()))
+            .filter(|address| !state.view.is_online(address.peer_id))
             .collect()
-    });
-    let probes = addresses.into_iter().map(|address| async move {
-        let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
-        if ping.await.is_ok() {
-            probe_contact(membership, address).await;
-        }
-    });
-    join_all(probes).await;
+    })
+}
+
+/// Probes a contact of a sweep. Most are offline, so it must first answer a ping, which is smaller
+/// than a padded query, or accept a dial.
+async fn probe_sweep_contact(membership: &Membership, address: PeerAddress, round: usize) {
+    let network = &membership.network;
+    let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
+    // Offline contacts exhaust the ping's fallback dials, so a contact whose firewall blocks
+    // datagrams needs its own dial. Without a datagram path, the ping has already dialed.
+    let is_reachable = ping.await.is_ok()
+        || (is_probe_due(&address, round, ROUNDS_PER_SWEEP_DIAL)
+            && network.has_datagram_path(&address)
+            && network.get_queuing_delay().is_zero()
+            && network
+                .try_connect(&address, SWEEP_DIAL_TIMEOUT)
+                .await
+                .is_ok());
+    if is_reachable {
+        probe_contact(membership, address).await;
+    }
 }
 
 /// Selects among the `addresses` that are not online neighbors; consecutive turns visit them all.
