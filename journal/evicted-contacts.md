@@ -40,9 +40,42 @@ was measured over 480 idle seconds, from 3 minutes after the last departures, an
 
 A single probe at the time of the eviction was not built. It would help this seed, but no member that returns later.
 
+## A member behind a firewall
+
+If the member returned behind a firewall that blocks datagrams, it did not join within 1,200 s, in all 12 runs of every row above.
+Offline contacts used up the prober's 4 fallback dials of every 30 s. A fair queue for those dials was not built: it would need
+1,200 s for 160 contacts (arithmetic).
+
+Each silent contact of a sweep now gets its own dial every 240 s, which allows two attempts within the 600 s of P2. An ordinary dial
+lasts 10 s and costs 9.6 kB in the simulator. This one ends after 950 ms and costs 2.4 kB. Real QUIC retransmits after 450 ms, so it
+should send 3.6 kB per socket address (arithmetic, not measured).
+
+The method is the one above, with the firewall. All rows come from one build with temporary switches. Its first row is 0.2 kB/s above the last row above;
+the cause was not traced.
+
+| Variant | Seeds | Until the member joins | All bytes that the prober sends |
+|---|---|---|---|
+| Before | 12 | Over 1,200 s | 4.6 to 4.7 kB/s |
+| A dial of 950 ms | 3 | 20 to 230 s | 5.6 to 5.7 kB/s |
+| A ping before the query of a stored contact | 3 | Over 1,200 s | 2.4 to 2.5 kB/s |
+| That ping, and a dial of 9 s | 3 | 38 to 150 s | 5.0 to 5.2 kB/s |
+| That ping, and a dial of 950 ms (chosen) | 12 | 10 to 240 s | 3.5 to 3.6 kB/s |
+
+`firewalled_member_rejoins_within_two_sweeps_after_churn_has_evicted_its_address` fails with the first row.
+
+For 20% churn per hour, one random peer of 20 idle ones was killed and replaced every 900 s. The table has the mean bytes sent per peer
+and second, for seeds 1 and 2.
+
+| Variant | Hour 1 | Hour 3 | Hour 4 | Hour 6 |
+|---|---|---|---|---|
+| Before | 811; 935 | 1,604; 1,430 | 1,832; 1,732 | 2,177; 2,074 |
+| Chosen | 778; 902 | 1,463; 1,289 | 1,638; 1,537 | 1,875; 1,772 |
+
 ## Not solved
 
-- If the member returns behind a firewall that blocks datagrams, it does not join within 1,200 s, in all 12 runs of every row. It needs a
-  ticket. By reading, offline contacts use up the prober's 4 fallback dials of every 30 s, as [simulation.md](simulation.md) predicts.
-- This prober exceeds the idle target of 1.5 kB/s in every row. A ping before the probes of stored contacts should lower that, but was not tried.
+- The firewalled member misses the convergence target of 180 s in 3 of 12 runs.
+- A peer that knows less than a quarter of its ring does not sweep, and a handshake of over 950 ms fails the sweep's dial. Both cases still
+  depend on the fallback dials.
+- Peers that sweep exceed the idle target of 1.5 kB/s once enough contacts have departed. The fallback dials cost up to 1.3 kB/s
+  (arithmetic). Pings without that fallback were not tried, because they would delay firewalled contacts that are now found in 120 s.
 - Evicted contacts are not stored, so a restart of the prober loses them.
