@@ -66,5 +66,6 @@ The faults were in the assumption that the own records are all records of the au
 | The end of a search overwrote an invalidation that occurred during it | By reading | The new stamp is prepared before the search, and an invalidation deletes it |
 | The quota check ignored the cache | With 100 columns, the cache took 5.5 of 40 MB, and an accepted import failed with a full quota | The check counts the cache |
 
-The store counts damaged records without their origin, and only since its start. So a damaged replica also causes a search, and a peer that is killed within
-10 s of finding damage may forget it. A count of the receipts without a record would have neither problem.
+The store counts damaged records without their origin, so a damaged replica also causes a search. That count starts at 0 in each process, so a SIGKILL before
+the stamp's invalidation would hide the damage. An import therefore also checks the number of receipts without a record. That number alone would miss a
+pending record, and a lost log file that held both a record and its receipt.

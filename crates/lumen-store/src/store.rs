@@ -73,6 +73,8 @@ pub struct StoreStatistics {
     pub directory_bytes: u64,
     /// The records lost to damage since `open`. A loss of unknown size counts as one.
     pub damaged_record_count: u64,
+    /// The saved own records that were lost to damage, also before `open`, and have not returned.
+    pub missing_saved_record_count: u64,
     /// Why the latest append failed; `None` after a new record was stored.
     pub append_error: Option<String>,
 }
@@ -232,6 +234,8 @@ impl Store {
     pub fn get_statistics(&self) -> StoreStatistics {
         let append_error = self.append_error.lock().clone();
         let catalog = self.catalog.read();
+        // Each indexed own record is either in the outbox or has a receipt, which outlives it.
+        let write_count = (catalog.outbox.len() + catalog.receipts.len()) as u64;
         StoreStatistics {
             record_count: catalog.index.len() as u64,
             own_record_count: catalog.totals.own_record_count,
@@ -240,6 +244,7 @@ impl Store {
             own_record_bytes: catalog.totals.own_record_bytes,
             directory_bytes: self.get_directory_bytes(&catalog),
             damaged_record_count: catalog.damage.record_count,
+            missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),
             append_error,
         }
     }

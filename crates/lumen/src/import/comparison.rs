@@ -67,9 +67,10 @@ pub(super) async fn create_plan(
     } = loop {
         let comparison = compare_file(client, author, file, &source, progress).await?;
         // The peer omits a damaged record, and this comparison may have been the first to read it.
+        let store = client.get_status().await?.store;
         if options.duplicate_check.is_some()
             || matches!(source, RowSource::OwnRecordsAndNetwork)
-            || client.get_status().await?.store.damaged_record_count == 0
+            || (store.damaged_record_count == 0 && store.missing_saved_record_count == 0)
         {
             break comparison;
         }

@@ -131,6 +131,23 @@ async fn damage_requires_a_search_after_a_restart() -> Result<()> {
 }
 
 #[tokio::test]
+async fn missing_saved_record_requires_a_search_despite_a_valid_stamp() -> Result<()> {
+    let mut cluster = start_offline_author().await?;
+    let [stamp_path, link_path] =
+        ["import-stamp-v1", "stamp-link"].map(|name| cluster.get_data_directory(0).join(name));
+    // Preserves the stamp, as a SIGKILL before its invalidation would.
+    std::fs::hard_link(&stamp_path, &link_path)?;
+    damage_record(cluster.get_data_directory(0), &Bytes::from("Stork"))?;
+    cluster.get_client(0).scrub_store().await?;
+    cluster.peers[0].terminate().await?;
+    std::fs::rename(link_path, stamp_path)?;
+    cluster.peers[0].restart().await?;
+    let store = cluster.get_client(0).get_status().await?.store;
+    assert_eq!(store.missing_saved_record_count, 1);
+    assert_import_needs_network(&cluster).await
+}
+
+#[tokio::test]
 async fn directory_without_a_stamp_requires_a_search() -> Result<()> {
     let mut cluster = start_offline_author().await?;
     cluster.peers[0].terminate().await?;
