@@ -7,7 +7,7 @@ use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
 
-use crate::recovery::add_peer_with_ticket;
+use crate::recovery::{add_peer_with_ticket, replace_peers};
 
 /// The smallest network whose sole survivor forms no ring by itself.
 const PEER_COUNT: usize = 9;
@@ -234,24 +234,15 @@ async fn create_evicted_member(simulation: &Simulation) -> SimulatedPeer {
     let mut peers = simulation.add_peers(16).await;
     let survivor = peers.remove(0);
     sleep(Duration::from_secs(60)).await;
-    let mut replace_peers = async || {
-        let previous_peers = std::mem::take(&mut peers);
-        for _ in 0..16 {
-            peers.push(add_peer_with_ticket(simulation, &survivor).await);
-        }
-        sleep(Duration::from_secs(30)).await;
-        previous_peers.iter().for_each(SimulatedPeer::kill);
-        sleep(Duration::from_secs(60)).await;
-    };
     // This fills the survivor's list of contacts that are never evicted.
-    replace_peers().await;
+    replace_peers(simulation, &mut peers, &survivor).await;
     let member = simulation.add_peer(simulation.allocate_machine()).await;
     // The survivor stores its neighbors at least every 300 s.
     sleep(Duration::from_secs(310)).await;
     member.kill();
     survivor.change_address();
     for _ in 0..5 {
-        replace_peers().await;
+        replace_peers(simulation, &mut peers, &survivor).await;
     }
     member
 }

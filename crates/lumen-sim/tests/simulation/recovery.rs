@@ -190,6 +190,21 @@ fn two_peers_behind_one_firewall_find_their_only_valid_contact() {
     }
 }
 
+/// Replaces `peers` with as many new ones that join through `inviter`.
+pub async fn replace_peers(
+    simulation: &Simulation,
+    peers: &mut Vec<SimulatedPeer>,
+    inviter: &SimulatedPeer,
+) {
+    let previous_peers = std::mem::take(peers);
+    for _ in &previous_peers {
+        peers.push(add_peer_with_ticket(simulation, inviter).await);
+    }
+    sleep(Duration::from_secs(30)).await;
+    previous_peers.iter().for_each(SimulatedPeer::kill);
+    sleep(Duration::from_secs(60)).await;
+}
+
 #[test]
 fn rings_merge_after_churn_has_evicted_the_only_valid_addresses() {
     run_simulation(1, async |simulation| {
@@ -197,24 +212,15 @@ fn rings_merge_after_churn_has_evicted_the_only_valid_addresses() {
         let mut peers = simulation.add_peers(16).await;
         let survivor = peers.remove(0);
         sleep(Duration::from_secs(60)).await;
-        let mut replace_peers = async || {
-            let previous_peers = std::mem::take(&mut peers);
-            for _ in 0..16 {
-                peers.push(add_peer_with_ticket(&simulation, &survivor).await);
-            }
-            sleep(Duration::from_secs(30)).await;
-            previous_peers.iter().for_each(SimulatedPeer::kill);
-            sleep(Duration::from_secs(60)).await;
-        };
         // This fills the survivor's list of contacts that are never evicted.
-        replace_peers().await;
+        replace_peers(&simulation, &mut peers, &survivor).await;
         let group = simulation.add_peers(2).await;
         sleep(Duration::from_secs(60)).await;
         let network = simulation.network();
         network.partition_machines(group.iter().map(SimulatedPeer::machine), Direction::Both);
         survivor.change_address();
         for _ in 0..5 {
-            replace_peers().await;
+            replace_peers(&simulation, &mut peers, &survivor).await;
         }
         network.heal_partitions();
         let has_merged = || group[0].peer().get_neighbors().len() > 1;

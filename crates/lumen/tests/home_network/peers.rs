@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lumen::api::WriteStatus;
+use lumen::client::retry_while_overloaded;
 use lumen::cluster::{PeerProcess, PeerSpec, poll_until};
 use lumen::workload::Workload;
 use lumen_core::{RecordId, Timestamp};
@@ -36,7 +37,9 @@ pub async fn save_records(author: &PeerProcess, indexes: Range<u64>) -> Result<B
     let records = Workload::new(1).generate_records(indexes, ARRIVALS);
     for batch in records.chunks(RECORDS_PER_REQUEST) {
         let batch: Vec<_> = batch.iter().map(|record| record.bytes().clone()).collect();
-        for result in author.client().write_records(&batch, TIMEOUT).await? {
+        for result in
+            retry_while_overloaded(|| author.client().write_records(&batch, TIMEOUT)).await?
+        {
             ensure!(result.status == WriteStatus::Saved, "{result:?}");
         }
     }

@@ -109,14 +109,7 @@ async fn cached_row_is_new_if_its_record_is_absent_or_the_author_has_changed() -
     let arguments = ["--dry-run", "--duplicate-check=local", "--skip-equal-rows"];
     assert_eq!(import_content(&cluster, 0, &table, &arguments), 1);
 
-    let key = get_stdout(&mut cluster.build_command(1, &["key", "export"]));
-    cluster.peers[0].terminate().await?;
-    get_stdout(
-        cluster
-            .build_command(0, &["key", "import"])
-            .write_stdin(key),
-    );
-    cluster.peers[0].restart().await?;
+    cluster.copy_author_key(1, 0).await?;
     assert_eq!(import_content(&cluster, 0, &table, &arguments), 2);
     Ok(())
 }

@@ -94,14 +94,7 @@ async fn changed_files_publish_only_their_new_rows() -> Result<()> {
         json!({"species": "Stork", "date": "2024-02-13"})
     );
 
-    let key = get_stdout(&mut cluster.build_command(0, &["key", "export"]));
-    cluster.peers[4].terminate().await?;
-    get_stdout(
-        cluster
-            .build_command(4, &["key", "import"])
-            .write_stdin(key),
-    );
-    cluster.peers[4].restart().await?;
+    cluster.copy_author_key(0, 4).await?;
     cluster.wait_until_complete(TIMEOUT).await?;
     assert_failure(
         &mut build_import(&cluster, 4, extended, &[]),

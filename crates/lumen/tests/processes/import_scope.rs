@@ -70,14 +70,7 @@ async fn restored_directory_searches_the_network_until_it_has_every_row() -> Res
 #[tokio::test]
 async fn original_peer_searches_the_network_once_its_key_is_used_elsewhere() -> Result<()> {
     let mut cluster = TestCluster::start(5).await?;
-    let key = get_stdout(&mut cluster.build_command(0, &["key", "export"]));
-    cluster.peers[4].terminate().await?;
-    get_stdout(
-        cluster
-            .build_command(4, &["key", "import"])
-            .write_stdin(key),
-    );
-    cluster.peers[4].restart().await?;
+    cluster.copy_author_key(0, 4).await?;
     cluster.wait_until_complete(TIMEOUT).await?;
     assert_eq!(import_content(&cluster, 4, TABLE, &[]), 3);
     poll_until("peer 0 to find the rows", TIMEOUT, || async {

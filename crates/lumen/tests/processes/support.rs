@@ -9,7 +9,7 @@ use anyhow::Result;
 use assert_cmd::Command;
 use bytes::Bytes;
 use lumen::api::{WriteResult, WriteStatus};
-use lumen::client::Client;
+use lumen::client::{Client, retry_while_overloaded};
 use lumen::cluster::{ClusterSpec, LocalCluster, PeerProcess, poll_until};
 use lumen_core::{RecordId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::NetworkChoice;
@@ -57,6 +57,21 @@ impl TestCluster {
     /// A `lumen` command for the peer at `index`.
     pub fn build_command(&self, index: usize, arguments: &[&str]) -> Command {
         build_command(self.get_data_directory(index), arguments)
+    }
+
+    /// Restarts the peer at `target_index` with the author key of the one at `source_index`.
+    pub async fn copy_author_key(
+        &mut self,
+        source_index: usize,
+        target_index: usize,
+    ) -> Result<()> {
+        let key = get_stdout(&mut self.build_command(source_index, &["key", "export"]));
+        self.peers[target_index].terminate().await?;
+        get_stdout(
+            self.build_command(target_index, &["key", "import"])
+                .write_stdin(key),
+        );
+        self.peers[target_index].restart().await
     }
 
     /// Waits until every running peer holds each of `records` that lies in its slice.
@@ -150,9 +165,9 @@ pub fn compute_id(record: &Bytes) -> RecordId {
     RecordId::from_record_bytes(record)
 }
 
-/// Writes `records`, all of which must be saved.
+/// Writes `records`, all of which must be saved. On a busy host, a peer may first refuse a large batch.
 pub async fn save_records(client: &Client, records: &[Bytes]) -> Result<Vec<WriteResult>> {
-    let results = client.write_records(records, TIMEOUT).await?;
+    let results = retry_while_overloaded(|| client.write_records(records, TIMEOUT)).await?;
     assert_eq!(results.len(), records.len());
     for (result, record) in results.iter().zip(records) {
         assert_eq!(
