@@ -140,7 +140,23 @@ Two further old runs left no summary within their limit of 200 s. Two runs of 2d
 The baseline keeps a slow disk from refusing imports forever. The allowance keeps another author's import from looking like an overload.
 
 The cost is throughput: the old design saved 40,000 to 45,000 records in a run, and the new one about 11,000, because large batches are
-efficient in a ring this small. The rule was not run on separate machines, and the simulator has no CPU time to test it with.
+efficient in a ring this small. The simulator has no CPU time to test the rule with.
+
+**The gain did not carry over to 100 separate machines.** One run per commit with the same load, on different virtual machines:
+
+| | cecce89 | 9926180 |
+|---|---|---|
+| Records refused | 43% | 53% |
+| Without a response | 146,012 | 79,848 |
+| Writes answered as saved, 30 to 40 s after | 78% | 90% |
+| Write p99, 30 to 40 s after | 22 s | 39 s |
+| Write p99, 70 to 80 s after | 7.7 s | 2.6 s |
+| Read p99 under 1 s again after | 100 s | 90 s |
+
+Single runs cannot establish a difference this small. The likely reason, not traced: with 3,800 authors, most batches have fewer than
+50 records, and a holder serves too few requests to have samples early. A limit per machine instead of per peer is untried.
+The histories of the second run's 5 failed machines were not collected. Its figures come from a temporary build of `check` that
+accepts that. That build also printed 5,298 Durability violations, every one of which names an unknown replica.
 
 ## Joins that saturate the ticket contact
 
