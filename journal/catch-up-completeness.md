@@ -79,9 +79,10 @@ Three tests in `catch_up.rs` failed before: with a failing fsync, a disk latency
 | No exclusions by the initiator of a cross-check | Under load, probes would differ and cause dials. |
 | Count a holder with a low time bound as skipped | With all 3 replicas skipped, the range still completes. |
 
-One case was found by reading and is not fixed. An arrival's age is monotonic time, which stops in a suspend. A replica that is suspended
-within 3 s of an arrival can exclude that record for up to 3 s after it resumes. The record is missed only if the other 2 replicas
-do the same or are skipped as the last holders, and gossip then fetches it.
+A third case was found by reading. An arrival's age was monotonic time, which stops in a suspend. A replica that was suspended
+within 3 s of an arrival could therefore exclude that record for up to 3 s after it resumed. An arrival is now recent only by both the
+monotonic and the wall clock. A forward clock step then costs at most 3 s of exclusions. Only a unit test covers this, because
+a simulated suspend stops neither clock.
 
 ## Returns while machines die
 

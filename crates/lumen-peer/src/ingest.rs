@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lumen_core::{IdPrefix, RecordError, VerifiedRecord, verify_batch};
+use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
 use lumen_store::{Origin, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -44,11 +44,18 @@ pub(crate) struct IngestedRecord {
     pub is_new: bool,
 }
 
+/// When a new record arrived, by both clocks: the monotonic one stops in a suspend.
+struct Arrival {
+    id: IdPrefix,
+    arrived_at: Instant,
+    wall_time: Timestamp,
+}
+
 /// The state of the ingest path.
 pub(crate) struct Ingest {
     started_at: Instant,
     /// New records from clients and pushes, oldest first.
-    arrivals: Mutex<VecDeque<(Instant, IdPrefix)>>,
+    arrivals: Mutex<VecDeque<Arrival>>,
     /// Signals a new replica that was signed with this peer's author key.
     pub author_replica_signal: Notify,
 }
@@ -66,24 +73,34 @@ impl Default for Ingest {
 impl Ingest {
     /// The arrivals within `max_age` that may still be in flight to other holders. A record is listed
     /// before it is indexed, so call this after taking the index snapshot.
-    pub fn get_recent_arrivals(&self, max_age: Duration) -> Vec<IdPrefix> {
+    pub fn get_recent_arrivals(&self, max_age: Duration, wall_time: Timestamp) -> Vec<IdPrefix> {
         let mut arrivals = self.arrivals.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
-        let start = arrivals.partition_point(|(time, _)| now - *time > max_age);
-        arrivals.range(start..).map(|(_, id)| *id).collect()
+        let min_wall_time = wall_time.saturating_sub(max_age.min(MAX_ARRIVAL_AGE));
+        (arrivals.iter())
+            .filter(|arrival| {
+                now - arrival.arrived_at <= max_age && arrival.wall_time >= min_wall_time
+            })
+            .map(|arrival| arrival.id)
+            .collect()
     }
 
-    fn add_arrivals(&self, ids: Vec<IdPrefix>) {
+    fn add_arrivals(&self, ids: Vec<IdPrefix>, wall_time: Timestamp) {
         let mut arrivals = self.arrivals.lock();
         let now = Instant::now();
-        arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| (now, id)));
+        arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| Arrival {
+            id,
+            arrived_at: now,
+            wall_time,
+        }));
         remove_expired_arrivals(&mut arrivals, now);
     }
 }
 
-fn remove_expired_arrivals(arrivals: &mut VecDeque<(Instant, IdPrefix)>, now: Instant) {
-    let expired_count = arrivals.partition_point(|(time, _)| now - *time > MAX_ARRIVAL_AGE);
+fn remove_expired_arrivals(arrivals: &mut VecDeque<Arrival>, now: Instant) {
+    let expired_count =
+        arrivals.partition_point(|arrival| now - arrival.arrived_at > MAX_ARRIVAL_AGE);
     let excess_count = arrivals.len().saturating_sub(MAX_ARRIVAL_COUNT);
     arrivals.drain(..expired_count.max(excess_count));
     if arrivals.len() < arrivals.capacity() / 8 {
@@ -169,7 +186,8 @@ async fn append_records(
     if source != IngestSource::Sync {
         let ids = records.iter().map(|record| record.id().prefix());
         let new_ids = ids.filter(|id| !node.store.contains_record(id));
-        node.ingest.add_arrivals(new_ids.collect());
+        node.ingest
+            .add_arrivals(new_ids.collect(), node.environment.clock.get_time());
     }
     let origin = match source {
         IngestSource::Client => Origin::Own,
@@ -183,6 +201,8 @@ async fn append_records(
 mod tests {
     use super::*;
 
+    const WALL_TIME: Timestamp = Timestamp(0);
+
     fn create_id(number: usize) -> IdPrefix {
         IdPrefix((number as u128).to_be_bytes())
     }
@@ -191,21 +211,34 @@ mod tests {
     async fn arrivals_are_classified_by_age() {
         let ingest = Ingest::default();
         for (number, seconds) in [(0, 1), (1, 2), (2, 1)] {
-            ingest.add_arrivals(vec![create_id(number)]);
+            ingest.add_arrivals(vec![create_id(number)], WALL_TIME);
             tokio::time::advance(Duration::from_secs(seconds)).await;
         }
-        let arrivals = ingest.get_recent_arrivals(Duration::MAX);
+        let arrivals = ingest.get_recent_arrivals(Duration::MAX, WALL_TIME);
         assert_eq!(arrivals, [create_id(1), create_id(2)]);
-        let arrivals = ingest.get_recent_arrivals(Duration::from_secs(2));
+        let arrivals = ingest.get_recent_arrivals(Duration::from_secs(2), WALL_TIME);
         assert_eq!(arrivals, [create_id(2)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn arrivals_age_while_the_monotonic_clock_is_stopped() {
+        let ingest = Ingest::default();
+        ingest.add_arrivals(vec![create_id(0)], WALL_TIME);
+        for (suspend_seconds, max_age_seconds, expected_count) in [(1, 1, 1), (2, 1, 0), (4, 60, 0)]
+        {
+            let wall_time = WALL_TIME.saturating_add(Duration::from_secs(suspend_seconds));
+            let arrivals =
+                ingest.get_recent_arrivals(Duration::from_secs(max_age_seconds), wall_time);
+            assert_eq!(arrivals.len(), expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn arrival_count_is_bounded() {
         let ingest = Ingest::default();
-        ingest.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect());
-        ingest.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)]);
-        let proposed = ingest.get_recent_arrivals(Duration::MAX);
+        ingest.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect(), WALL_TIME);
+        ingest.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)], WALL_TIME);
+        let proposed = ingest.get_recent_arrivals(Duration::MAX, WALL_TIME);
         assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
         assert_eq!(proposed[0], create_id(1));
     }

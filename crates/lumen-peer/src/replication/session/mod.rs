@@ -59,9 +59,10 @@ impl Default for SharedResources {
 /// Takes the snapshot on which a round runs.
 pub(super) fn create_round_input(node: &Node, range: AddressRange, purpose: Purpose) -> RoundInput {
     let index = node.store.get_index();
+    let wall_time = node.environment.clock.get_time();
     let recent_arrivals = purpose
         .get_max_arrival_age()
-        .map(|max_age| node.ingest.get_recent_arrivals(max_age));
+        .map(|max_age| node.ingest.get_recent_arrivals(max_age, wall_time));
     RoundInput {
         index,
         range,
