@@ -11,7 +11,7 @@ of `run` and `import`, at 658a032. [final-check.md](final-check.md) has an earli
 | "After 24 hours, one store that was ever complete there suffices, although it can lack later records" | False `not_found` in two directed tests, although the other holders had seen newer stores. [Fixed](outdated-stores.md). |
 | A store from an old image counts toward a majority | False `not_found` in a directed test. [Fixed](outdated-stores.md) for images over 15 minutes old. |
 | The exception of P3 "applies again if the handoff takes over an hour" | False `not_found` in a directed test, without a partition. [Fixed](handoff-announcements.md#a-limit-of-one-hour-a-day-removed). |
-| "Pass `--duplicate-check network`" after restoring a data directory | Under defaults, a repeated import then publishes rows twice. The import now [detects a restore](../docs/import-export.md#repeating-an-import). |
+| "Pass `--duplicate-check network`" after restoring a data directory | Under defaults, a repeated import then publishes rows twice. The import now [detects a restore](../docs/import-export.md#where-published-rows-are-found). |
 | P5 is missed if a link stalls during a handshake | It costs bytes and gives no wrong result. It is a [missed promise](../docs/guarantees.md#p5-agreement-is-cheap). |
 | Peers without contacts form a second ring | [Fixed for one isolated member](second-ring.md). Two cannot be told from a restart of the whole network. |
 

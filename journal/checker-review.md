@@ -54,7 +54,7 @@ check, no copy of 8 of the 166 peers could be inspected, and Availability judged
 | `49bf4a9`: the firewall test requests its ring | Stricter: after `832cffe` it had passed without a merge, and it now asserts that the ring exists. |
 | `4ff2462`: one size rule for an isolated request | A design change. The unit test no longer requires the refusal of 6 records after a late response or a refusal, which no promise needs. The simulated overload tests are unchanged. |
 | `9674966`: the process test of P3 waits for a partial slice | As strict: only a precondition waits, and the reads are unchanged. |
-| `4024ad1`: a helper of the catch-up tests is split | As strict: existing tests keep both assertions. |
+| `4024ad1`: a shared function of the catch-up tests is split | As strict: existing tests keep both assertions. |
 | `546cda3`: the test of the import cache requests the local comparison | As strict for the cache. With the default, the old assertion required a duplicate. |
 
 The checker reported all 5 planted bugs at `31552ca`.
