@@ -37,9 +37,8 @@ pub async fn save_records(author: &PeerProcess, indexes: Range<u64>) -> Result<B
     let records = Workload::new(1).generate_records(indexes, ARRIVALS);
     for batch in records.chunks(RECORDS_PER_REQUEST) {
         let batch: Vec<_> = batch.iter().map(|record| record.bytes().clone()).collect();
-        for result in
-            retry_while_overloaded(|| author.client().write_records(&batch, TIMEOUT)).await?
-        {
+        let write = retry_while_overloaded(|| author.client().write_records(&batch, TIMEOUT));
+        for result in tokio::time::timeout(TIMEOUT, write).await?? {
             ensure!(result.status == WriteStatus::Saved, "{result:?}");
         }
     }

@@ -167,7 +167,8 @@ pub fn compute_id(record: &Bytes) -> RecordId {
 
 /// Writes `records`, all of which must be saved. On a busy host, a peer may first refuse a large batch.
 pub async fn save_records(client: &Client, records: &[Bytes]) -> Result<Vec<WriteResult>> {
-    let results = retry_while_overloaded(|| client.write_records(records, TIMEOUT)).await?;
+    let write = retry_while_overloaded(|| client.write_records(records, TIMEOUT));
+    let results = tokio::time::timeout(TIMEOUT, write).await??;
     assert_eq!(results.len(), records.len());
     for (result, record) in results.iter().zip(records) {
         assert_eq!(
