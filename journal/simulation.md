@@ -316,7 +316,7 @@ a slice only if online ticket contacts lead from it to the ring. Such writes mus
 
 ## Failures per campaign
 
-Each campaign used new seeds, after fixes for the previous one.
+Each campaign used new seeds. The fixes for a failure followed its campaign, in some cases after the next one.
 
 | Commit | Seeds | Failed |
 |---|---|---|
@@ -328,3 +328,7 @@ Each campaign used new seeds, after fixes for the previous one.
 | 4224c04 | `2000000..2021000` | 2 |
 | b5cbced | `3000000..3010000` | 2, with one cause |
 | 9000f1e | `4000000..4010000` | 1: 4002110, [a second ring](second-ring.md) |
+| 9000f1e | `5000000..5020000` | 1: 5000163, [holders that appeared late](catch-up-completeness.md) |
+| 4d128ea | `6000000..6010000` | 1: 6009231, [a false queuing delay](stream-response-times.md) |
+| 670f0f1 | `7000000..7010000` | 1: 7001669, [an arrival that was not stored](catch-up-completeness.md) |
+| 8482213 | `8000000..8010000` | 0 |
