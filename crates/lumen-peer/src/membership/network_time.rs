@@ -68,6 +68,8 @@ struct Sample {
 struct Jump {
     length_us: i64,
     detected_at: Instant,
+    /// The end of [`JUMP_TIMEOUT`]. A further jump does not extend it, because writes wait only that long.
+    deadline: Instant,
 }
 
 /// The majority vote on whether a jump was a suspend. One machine cannot decide that, because its
@@ -136,13 +138,14 @@ impl NetworkTime {
         self.own_offset_us = offset_us;
         let jump = Duration::from_micros(jump_us.unsigned_abs());
         if jump >= MIN_JUMP {
-            let earlier_us = self
-                .unexplained_jump
-                .take()
-                .map_or(0, |jump| jump.length_us);
+            let earlier_jump = self.unexplained_jump.take();
+            let earlier_us = earlier_jump.as_ref().map_or(0, |jump| jump.length_us);
             self.unexplained_jump = Some(Jump {
                 length_us: jump_us.saturating_add(earlier_us),
                 detected_at: now,
+                deadline: earlier_jump
+                    .filter(|jump| now < jump.deadline)
+                    .map_or(now + JUMP_TIMEOUT, |jump| jump.deadline),
             });
         }
         (jump >= MIN_JUMP).then_some(jump)
@@ -259,8 +262,7 @@ impl NetworkTime {
     /// Whether a recent jump is unexplained, so that network time may lag by a suspend.
     pub fn is_uncertain(&self, now: Instant) -> bool {
         self.has_median()
-            && (self.unexplained_jump.as_ref())
-                .is_some_and(|jump| now - jump.detected_at < JUMP_TIMEOUT)
+            && (self.unexplained_jump.as_ref()).is_some_and(|jump| now < jump.deadline)
     }
 
     /// Whether there are enough samples to outvote the own clock.
@@ -294,7 +296,7 @@ impl NetworkTime {
     /// The lower median of the known clocks; the own clock with fewer than 2 samples.
     pub fn get_time(&self, now: Instant) -> Timestamp {
         let suspend_us = (self.unexplained_jump.as_ref())
-            .filter(|jump| now - jump.detected_at >= JUMP_TIMEOUT)
+            .filter(|jump| now >= jump.deadline)
             .map_or(0, |jump| jump.length_us);
         // The jump may instead have corrected a slow clock, so it counts only up to the own clock.
         let median_us = self.compute_median_us(self.own_offset_us.saturating_sub(suspend_us));

@@ -17,6 +17,7 @@ mod reads;
 mod recheck;
 mod recovery;
 mod ring_merge;
+mod suspend;
 mod sync_stream;
 mod transport;
 mod withdrawal;

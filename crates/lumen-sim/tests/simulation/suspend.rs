@@ -1,0 +1,78 @@
+//! A machine's suspend, which stops its monotonic clock. All peers share tokio's clock, so the tests
+//! step every wall clock forward instead, which is what the resumed machine observes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lumen_core::{ChunkState, Timestamp};
+use lumen_peer::Clock;
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::{Instant, sleep};
+
+const DAY_US: i64 = 86_400_000_000;
+
+fn advance_wall_clocks(simulation: &Simulation, step_us: i64) {
+    for peer in simulation.get_peers() {
+        let clock = simulation.get_clock(peer.machine());
+        clock.set_offset_us(clock.get_offset_us() + step_us);
+    }
+}
+
+fn get_wall_time(simulation: &Simulation, peer: &SimulatedPeer) -> Timestamp {
+    simulation.get_clock(peer.machine()).get_time()
+}
+
+#[test]
+fn resumed_peer_with_stale_connections_finds_a_record_saved_during_its_suspend() {
+    run_simulation(1, async |simulation| {
+        let mut peers = simulation.add_peers(6).await;
+        sleep(Duration::from_mins(2)).await;
+        let resumed_peer = peers.pop().unwrap();
+        resumed_peer.suspend();
+        let suspended_at = Instant::now();
+        peers.iter().for_each(SimulatedPeer::kill);
+        advance_wall_clocks(&simulation, DAY_US);
+        join_all(peers.iter().map(SimulatedPeer::start)).await;
+        let author = peers[0].peer();
+        let write = author.write_payload(Bytes::from("payload"), None, Duration::from_secs(18));
+        let id = write.await.unwrap().id;
+        assert!(peers.iter().filter(|peer| peer.has_record(id)).count() > 3);
+        // From 20 s on, the gap in the monotonic clock would start an epoch by itself.
+        assert!(suspended_at.elapsed() < Duration::from_secs(15));
+
+        resumed_peer.resume();
+        let get_state = || resumed_peer.peer().get_status().state;
+        assert_eq!(get_state(), ChunkState::Syncing);
+        assert!(resumed_peer.peer().read_record(id).await.is_ok());
+        let is_complete = || get_state() == ChunkState::Complete;
+        (simulation.wait_until("the peer is complete", Duration::from_mins(1), is_complete)).await;
+        assert!(resumed_peer.has_record(id));
+    });
+}
+
+#[test]
+fn write_between_two_suspends_is_not_dated_before_its_submission() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        sleep(Duration::from_mins(2)).await;
+        (simulation.network()).partition_machines([peers[0].machine()], Direction::Both);
+        advance_wall_clocks(&simulation, DAY_US);
+        let submitted_at = get_wall_time(&simulation, &peers[0]);
+        let author = peers[0].peer();
+        let write = author.write_payload(Bytes::from("payload"), None, Duration::ZERO);
+        let second_suspend = async {
+            sleep(Duration::from_secs(5)).await;
+            advance_wall_clocks(&simulation, DAY_US);
+        };
+        let (result, ()) = tokio::join!(biased; write, second_suspend);
+
+        let record = author.read_record(result.unwrap().id).await.unwrap();
+        let expected = submitted_at..=get_wall_time(&simulation, &peers[0]);
+        assert!(
+            expected.contains(&record.timestamp()),
+            "timestamp {:?} is outside {expected:?}",
+            record.timestamp()
+        );
+    });
+}
