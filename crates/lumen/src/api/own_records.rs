@@ -3,9 +3,10 @@
 use axum::Json;
 use axum::body::Body;
 use axum::response::Response;
-use lumen_core::{AddressRange, IdPrefix, RING_LENGTH};
+use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::{IndexEntry, RegionIndex};
+use rayon::iter::Either;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -18,6 +19,7 @@ use super::{
 };
 
 const PAGE_BYTES: usize = 4 << 20;
+const OUTBOX_ENTRIES_PER_READ: usize = 256;
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -136,30 +138,44 @@ pub(super) async fn look_up_writes(
         let entries = ids.iter().filter_map(|id| index.get(id));
         read_page(
             &store,
-            entries.filter(|entry| is_listed(&store, entry, pending)),
+            entries
+                .filter(is_own_record)
+                .filter(|entry| !pending || store.is_write_pending(&entry.id)),
         )
     };
     Ok(state.executor.run_disk_job(job).await?)
 }
 
+/// In ID order.
 fn iter_writes(
     store: &Store,
     index: &RegionIndex,
     parameters: &WriteListParameters,
 ) -> impl Iterator<Item = IndexEntry> {
     let cursor = parameters.cursor.unwrap_or(IdPrefix([0; 16]));
-    let end_address = (parameters.last_address).map_or(RING_LENGTH, |last| u64::from(last) + 1);
-    index
-        .iter_range(AddressRange::new(
-            cursor.address(),
-            end_address.saturating_sub(cursor.address().into()),
-        ))
-        .filter(move |entry| entry.id >= cursor && is_listed(store, entry, parameters.pending))
+    let last_address = parameters.last_address.unwrap_or(Address::MAX);
+    if parameters.pending {
+        let entries = iter_outbox(store, cursor);
+        return Either::Left(entries.take_while(move |entry| entry.id.address() <= last_address));
+    }
+    let length = (u64::from(last_address) + 1).saturating_sub(cursor.address().into());
+    let entries = index.iter_range(AddressRange::new(cursor.address(), length));
+    Either::Right(entries.filter(move |entry| entry.id >= cursor && is_own_record(entry)))
 }
 
-fn is_listed(store: &Store, entry: &IndexEntry, requires_pending: bool) -> bool {
+/// The entries from `cursor` on, in ID order.
+fn iter_outbox(store: &Store, cursor: IdPrefix) -> impl Iterator<Item = IndexEntry> {
+    let mut previous_id = cursor.to_u128().checked_sub(1).map(IdPrefix::from_u128);
+    std::iter::from_fn(move || {
+        let entries = store.list_pending_writes(previous_id, OUTBOX_ENTRIES_PER_READ);
+        previous_id = Some(entries.last()?.id);
+        Some(entries)
+    })
+    .flatten()
+}
+
+fn is_own_record(entry: &IndexEntry) -> bool {
     Store::get_origin(entry) == Origin::Own
-        && (!requires_pending || store.is_write_pending(&entry.id))
 }
 
 /// `matches` are in ID order.
@@ -181,4 +197,48 @@ fn read_page(
         &[],
         next_cursor,
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::{SecretKey, Timestamp, VerifiedRecord};
+    use lumen_store::{OsFileSystem, StoreOptions};
+
+    use super::*;
+
+    #[test]
+    fn pending_listing_has_the_unsaved_writes_from_cursor_to_last_address() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let store = Store::open(
+            OsFileSystem::open(directory.path())?,
+            StoreOptions::default(),
+        )?;
+        let key = SecretKey::from_bytes([1; 32]);
+        let records = (0..4 * OUTBOX_ENTRIES_PER_READ as i64)
+            .map(|index| VerifiedRecord::sign(&key, Timestamp(index), b"row"))
+            .collect::<Result<Vec<_>, _>>()?;
+        let (replicas, own_records) = records.split_at(100);
+        store.append_records(replicas, Origin::Replica)?;
+        store.append_records(own_records, Origin::Own)?;
+        let mut ids = Vec::from_iter(own_records.iter().map(|record| record.id().prefix()));
+        store.mark_saved(&[(ids.drain(..100).collect(), Vec::new())], Timestamp(0))?;
+        ids.sort_unstable();
+        let successor = IdPrefix::from_u128(ids[10].to_u128() + 1);
+        for (cursor, last_address, expected) in [
+            (None, None, &ids[..]),
+            (Some(ids[10]), Some(ids[700].address()), &ids[10..=700]),
+            (Some(successor), None, &ids[11..]),
+            (Some(ids[10]), Some(ids[9].address()), &[]),
+        ] {
+            let parameters = WriteListParameters {
+                cursor,
+                last_address,
+                pending: true,
+            };
+            let index = store.get_index();
+            let listed_ids = iter_writes(&store, &index, &parameters).map(|entry| entry.id);
+            assert_eq!(Vec::from_iter(listed_ids), expected);
+        }
+        Ok(())
+    }
 }
