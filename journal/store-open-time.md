@@ -25,3 +25,17 @@ Three versions, timed alternately, three runs each. Open times are the median of
 ## Left for later (catch-up-pipeline.md)
 
 Overlapping one group's fsync with the previous group's index update: ingest ran at 202,000 records/s on disk and 213,000 on tmpfs (one run each, load 60), so the disk is not the limit. The next gain for both ingest and replay is in the index: computing branch hashes lazily would take LtHash out of the serial section.
+
+## After parallel indexing
+
+Three runs of each commit, at load averages of 6 and 11 to 13. They were not timed alternately, and the plain-file rate shows that the second set had a faster disk.
+
+| Measure | a815200 | 9d86530 |
+|---|---|---|
+| Plain file, 1,000 records/s | 1,470 to 1,640 | 2,080 to 2,520 |
+| Ingest, 1,000 records/s | 266 to 334 | 1,005 to 1,170 |
+| Open with a tail of 79,000 records, ms | 127 to 200 | 96 to 124 |
+| Open directly after the ingest, ms | 168 to 418 | 503 to 808 |
+| Open without a snapshot, ms | 800 to 1,400 | 576 to 624 |
+
+The open directly after the ingest became slower, and misses the target of 200 ms. The ingest now ends in under 1 s, before the first maintenance call, and a bulk append writes only one snapshot between two calls. So most of the log is replayed.
