@@ -14,6 +14,7 @@ of `run` and `import`, at 658a032. [final-check.md](final-check.md) has an earli
 | "Pass `--duplicate-check network`" after restoring a data directory | Under defaults, a repeated import then publishes rows twice. The import now [detects a restore](../docs/import-export.md#where-published-rows-are-found). |
 | P5 is missed if a link stalls during a handshake | It costs bytes and gives no wrong result. It is a [missed promise](../docs/guarantees.md#p5-agreement-is-cheap). |
 | Peers without contacts form a second ring | [Fixed for one isolated member](second-ring.md). Two cannot be told from a restart of the whole network. |
+| A peer without a contacts file claims the ring at once | A false `not_found` and a second ring in directed tests. [Fixed](outdated-stores.md#stores-without-contacts), unless a founder's old image meets a new peer first. |
 
 ## The exception of P3
 

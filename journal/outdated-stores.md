@@ -32,8 +32,27 @@ between two network times. A store that wrongly looks outdated only loses its vo
 By arithmetic, an idle peer writes 2 state files every 5 minutes instead of 1 every 10. Seeds `6100000..6100100` pass, and a majority still
 recovers within 3 minutes after an outage of 48 hours.
 
+## Stores without contacts
+
+A peer without a contacts file claimed the whole ring at once. Two directed simulations failed at 7c002f4:
+
+| Case | Result |
+|---|---|
+| A founder returns from an image taken before its first neighbor. | Its holder set named only itself, so it became complete and redated its store. Two `partial` peers with current stores caught up from it, and gave `not_found` for a record that was 13 minutes old. |
+| A member is restored without `contacts.state`. | It formed a second ring with its invitees, which saved a write. |
+
+| Option | Verdict |
+|---|---|
+| The first neighbor of a restarted founder starts an epoch | Not built. The first invitee of a real founder would find no complete source, and a round can arrive before the neighbor's record. |
+| A catch-up rejects an outdated source | Not built. The founder would still advertise `complete`, which stops the others' recovery, and would still confirm absence. |
+| The founder keeps its date, and asks its first requester for its history | Chosen. It fixes the first case, and costs the first invitee one exchange. |
+| A missing file counts as lost if the slice state names another holder | Built, and the second test still failed. Its member stops just after joining, probably before it stores a holder set. |
+| A missing file counts as lost unless the slice state names only the peer itself | Chosen. It fixes the second case. A founder that loses its holder set before its first neighbor now needs `--new-network`. |
+
 ## Not solved
 
+- A catch-up trusts every complete source. An old image that becomes complete before any evidence reaches it, such as a founder's image
+  with a new invitee, completes newer `partial` stores. This is by reading.
 - An image under 15 minutes old counts, and so does one that no reachable holder can date. Each record that it lacks is then only on
   unreachable machines, which is the exception of P3.
 - A peer outside a range cannot see that its complete holders lack the history, so its observations advance. If it later takes part in a recovery there, the

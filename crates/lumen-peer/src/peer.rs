@@ -96,7 +96,7 @@ impl Peer {
             executor.run_disk_job(move || parameters.write_file(&environment))
         };
         if is_first_start && !is_founder {
-            // With parameters but no contacts file, the next start would form a separate ring.
+            // With parameters but no contacts file, the next start would need the ticket again.
             try_write_contacts(&membership).await?;
             write_parameters().await?;
         }

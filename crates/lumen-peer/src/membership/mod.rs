@@ -43,6 +43,7 @@ use parking_lot::Mutex;
 pub(crate) use persistence::try_write_contacts;
 use rand::seq::IteratorRandom;
 pub use record::PeerRecord;
+pub(crate) use record::create_connected_address;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
@@ -50,6 +51,7 @@ use self::holders::HolderCache;
 use self::message::{MAX_REQUEST_BYTES, Response};
 use self::state::State;
 use crate::Environment;
+use crate::slice::is_sole_recorded_holder;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -145,13 +147,24 @@ impl Membership {
         } else {
             persistence::read_contacts(&environment).await
         };
-        let is_file_intact = stored.is_ok();
+        let mut is_file_intact = stored.is_ok();
         let stored = stored
             .inspect_err(|error| tracing::warn!(%error, "the contacts file is unreadable: waiting for a ticket or an incoming connection"))
             .unwrap_or_default();
         let mut contacts = stored.clone();
         for ticket in &config.tickets {
             contacts.add_ticket(ticket, config.peer_key.peer_id());
+        }
+        if is_file_intact
+            && !config.is_founder
+            && !config.may_form_ring_without_member
+            && contacts.list_seeds().is_empty()
+            && !is_sole_recorded_holder(&environment, config.peer_key.peer_id()).await
+        {
+            tracing::warn!(
+                "the contacts file is missing: waiting for a ticket or an incoming connection"
+            );
+            is_file_intact = false;
         }
         let has_new_ticket = contacts.from_tickets != stored.from_tickets;
         let may_join_other_ring =
@@ -389,9 +402,7 @@ impl Membership {
         let reachable_ids = link_ids
             .into_iter()
             .filter(|peer_id| self.network.is_recent_peer(peer_id));
-        let addresses: Vec<_> = reachable_ids
-            .map(record::create_connected_address)
-            .collect();
+        let addresses: Vec<_> = reachable_ids.map(create_connected_address).collect();
         let pushes = join_all(
             addresses
                 .iter()

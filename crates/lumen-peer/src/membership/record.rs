@@ -127,7 +127,7 @@ pub(super) fn truncate_address(mut address: PeerAddress) -> PeerAddress {
 }
 
 /// An address that reaches `peer_id` only over an open connection.
-pub(super) fn create_connected_address(peer_id: PeerId) -> PeerAddress {
+pub(crate) fn create_connected_address(peer_id: PeerId) -> PeerAddress {
     PeerAddress {
         peer_id,
         socket_addresses: Vec::new(),

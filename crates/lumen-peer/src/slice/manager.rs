@@ -61,6 +61,26 @@ impl PersistedState {
     }
 }
 
+async fn read_persisted_state(
+    environment: &Environment,
+) -> Result<Option<PersistedState>, StoreError> {
+    let files = StateFiles::new(environment.file_system.clone());
+    (environment.executor)
+        .run_disk_job(move || files.read_value(STATE_FILE, FORMAT_VERSION))
+        .await
+}
+
+/// Whether the stored state is that of a founder before its first neighbor: it has a holder set, and
+/// no holder set or observation shows a peer other than `own_id`.
+pub(crate) async fn is_sole_recorded_holder(environment: &Environment, own_id: PeerId) -> bool {
+    let stored = read_persisted_state(environment).await;
+    let history = stored.unwrap_or_default().unwrap_or_default().history;
+    history != HolderHistory::default()
+        && HolderObservations::load(environment).await.times == ObservationTimes::default()
+        && (history.iter_range(AddressRange::FULL))
+            .all(|(_, set)| set.holders.iter().all(|holder| holder.peer_id == own_id))
+}
+
 pub(super) struct SliceState {
     pub persisted: PersistedState,
     /// Empty until the slice is first sized.
@@ -74,6 +94,9 @@ pub(super) struct SliceState {
     /// Growth waits for deletions of handed-off records, or it could count those as present.
     pub running_deletion_count: usize,
     pub has_possible_loss: bool,
+    /// The peer restarted without contacts, and has not yet seen another peer's history. The store
+    /// may be an old image, so its holder set keeps its time.
+    pub is_provisional: bool,
     /// The addresses that became complete without any store that has their history, directly or by
     /// a catch-up from such a holder. They get no holder set, so they confirm no absence. Each has
     /// the time at which a holder of the history was last seen.
@@ -169,12 +192,8 @@ impl SliceManager {
         membership: Arc<Membership>,
         is_first_start: bool,
     ) -> Result<Self, StoreError> {
-        let files = StateFiles::new(environment.file_system.clone());
-        let stored = environment
-            .executor
-            .run_disk_job(move || files.read_value(STATE_FILE, FORMAT_VERSION))
-            .await;
-        let mut persisted: PersistedState = stored
+        let mut persisted = read_persisted_state(environment)
+            .await
             .inspect_err(|error| tracing::warn!(%error, "the stored slice is unreadable and is computed anew"))
             .unwrap_or_default()
             .filter(PersistedState::is_within_limits)
@@ -185,6 +204,8 @@ impl SliceManager {
         if is_history_stale {
             persisted.history = HolderHistory::default();
         }
+        let neighborhood = membership.get_neighborhood();
+        let is_alone = neighborhood.is_known && neighborhood.neighbors.is_empty();
         let state = SliceState {
             persisted,
             range: AddressRange::EMPTY,
@@ -195,14 +216,15 @@ impl SliceManager {
             is_leaving: false,
             running_deletion_count: 0,
             has_possible_loss: false,
+            is_provisional: is_alone && !is_first_start,
             ranges_without_history: RingMap::default(),
             observations: HolderObservations::load(environment).await,
             surplus_range: AddressRange::EMPTY,
             merge_progress: MergeProgress::default(),
             undelivered_ranges: RingMap::default(),
             reconnected_at: (!store.get_index().is_empty()).then(Instant::now),
-            merge_count: membership.get_neighborhood().merge_count,
-            epoch: membership.get_neighborhood().epoch,
+            merge_count: neighborhood.merge_count,
+            epoch: neighborhood.epoch,
             reconciled_at: RingMap::default(),
             partition_suspected_at: None,
             recent_holders: RecentHolders::default(),
@@ -414,6 +436,11 @@ impl SliceManager {
         state.has_possible_loss || state.ranges_without_history != RingMap::default()
     }
 
+    /// Whether `verify_provisional_store` must succeed before a round or a read is served.
+    pub fn is_provisional(&self) -> bool {
+        self.state.lock().is_provisional
+    }
+
     pub(super) fn lock_state(&self) -> MutexGuard<'_, SliceState> {
         let mut state = self.state.lock();
         let neighborhood = self.membership.get_neighborhood();
@@ -513,6 +540,9 @@ impl SliceManager {
     /// Records the present holder set for the complete chunks, if it changed or is due for a
     /// refresh, and updates the observations.
     pub(super) fn record_holder_set(&self, state: &mut SliceState) {
+        if state.is_provisional {
+            return;
+        }
         let own_record = self.membership.get_own_record();
         let slice = self.slice.borrow().clone();
         let neighborhood = self.membership.get_neighborhood();

@@ -10,6 +10,7 @@ mod merge_progress;
 mod merge_rounds;
 mod observations;
 mod protocol;
+mod provisional;
 mod recovery;
 mod resizing;
 mod ring_map;
@@ -21,8 +22,9 @@ pub(crate) use chunk_table::SliceVersion;
 pub use handoff::LeaveProgress;
 pub(crate) use handoff::leave_network;
 pub use manager::AbsenceAuthority;
-pub(crate) use manager::SliceManager;
+pub(crate) use manager::{SliceManager, is_sole_recorded_holder};
 pub(crate) use protocol::handle_stream;
+pub(crate) use provisional::verify_provisional_store;
 
 use crate::node::Node;
 

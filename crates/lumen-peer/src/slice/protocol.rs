@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, Timestamp};
-use lumen_net::{NetError, Service, Stream};
+use lumen_net::{NetError, PeerAddress, Service, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -64,7 +64,7 @@ pub(super) async fn request_density(node: &Node, peer: &PeerRecord) -> Result<f6
 
 pub(super) async fn request_history(
     node: &Node,
-    peer: &PeerRecord,
+    address: &PeerAddress,
     mut ranges: &[AddressRange],
 ) -> Result<(HolderHistory, ObservationTimes), NetError> {
     if ranges.len() > MAX_HISTORY_RANGE_COUNT {
@@ -73,7 +73,7 @@ pub(super) async fn request_history(
     let response: HistoryResponse = node
         .network
         .send_short_request(
-            &peer.address,
+            address,
             Service::Slice,
             &Request::History(ranges.to_vec()),
             EXPECTED_HISTORY_BYTES,

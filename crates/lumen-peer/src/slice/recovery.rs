@@ -301,7 +301,7 @@ async fn add_former_holders(
     for peer in &neighborhood.neighbors {
         if recorded_ids.contains(&peer.peer_id()) && !reports.contains_key(&peer.peer_id()) {
             attempts.push(async move {
-                let history = request_history(node, peer, ranges).await.ok()?;
+                let history = request_history(node, &peer.address, ranges).await.ok()?;
                 Some((peer.peer_id(), StoreReport::new(Vec::new(), history)))
             });
         }
@@ -330,7 +330,7 @@ async fn reconcile_with_holder(
     }
     reconciled_ranges.first()?;
     // The history is requested last, so a store that was lost meanwhile does not count as intact.
-    let history = request_history(node, peer, ranges).await.ok()?;
+    let history = request_history(node, &peer.address, ranges).await.ok()?;
     Some((peer.peer_id(), StoreReport::new(reconciled_ranges, history)))
 }
 

@@ -62,7 +62,7 @@ impl MembershipPeer {
             machine_id: format!("machine-{:024}", setup.machine).into(),
             secret: SECRET,
             replication: setup.replication,
-            is_founder: false,
+            is_founder: tickets.is_empty() && setup.disk.read_files().is_empty(),
             may_form_ring_without_member: false,
             tickets,
         };

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use lumen_core::RecordId;
 use lumen_peer::NetworkChoice;
+use lumen_peer::reads::ReadError;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;
@@ -98,6 +100,44 @@ fn peer_that_lost_its_contacts_forms_no_ring_with_its_invitees() {
         peer.change_address();
         let group = start_with_invitees(&simulation, peer).await;
         assert_group_waits_for_ticket(&simulation, &group, &members).await;
+    });
+}
+
+#[test]
+fn member_without_a_contacts_file_forms_no_ring_with_its_invitees() {
+    run_simulation(1, async |simulation| {
+        let (peer, members) = create_network(&simulation, 5).await;
+        peer.disk().mount().remove_file("contacts.state").unwrap();
+        peer.change_address();
+        let group = start_with_invitees(&simulation, peer).await;
+        assert_group_waits_for_ticket(&simulation, &group, &members).await;
+    });
+}
+
+#[test]
+fn founder_that_restarts_before_its_first_neighbor_serves_reads_and_invitees() {
+    run_simulation(1, async |simulation| {
+        let founder = simulation.add_peers(1).await.remove(0);
+        founder.configure(|config| config.network = NetworkChoice::Stored);
+        let absent_id = RecordId([7; 32]);
+        for _ in 0..2 {
+            founder.kill();
+            sleep(Duration::from_hours(1)).await;
+            founder.start().await;
+            sleep(Duration::from_hours(1)).await;
+            let result = founder.peer().read_record(absent_id).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
+        let mut group = vec![founder];
+        for _ in 0..3 {
+            group.push(add_peer_with_ticket(&simulation, &group[0]).await);
+        }
+        assert_group_saves_writes(&simulation, &group).await;
+        sleep(JOIN_TIMEOUT).await;
+        for peer in &group {
+            let result = peer.peer().read_record(absent_id).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
     });
 }
 

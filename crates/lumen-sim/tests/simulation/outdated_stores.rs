@@ -161,3 +161,30 @@ fn old_disk_image_does_not_supply_a_missing_history() {
         .await;
     });
 }
+
+#[test]
+fn founder_image_without_neighbors_does_not_complete_newer_stores() {
+    run_simulation(3, async |simulation| {
+        let founder = simulation.add_peers(1).await.remove(0);
+        sleep(Duration::from_mins(6)).await;
+        let image = founder.disk().clone_image();
+        let peers = simulation.add_peers(6).await;
+        sleep(Duration::from_mins(10)).await;
+        founder.kill();
+        founder.restore_disk(image);
+        sleep(Duration::from_mins(30)).await;
+        let (returning, holders) = peers.split_at(2);
+        returning.iter().for_each(SimulatedPeer::kill);
+        let records = simulation.create_records(1, 100);
+        holders[1].save_records(&records).await;
+        holders.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_mins(11)).await;
+
+        start_peers(returning).await;
+        sleep(Duration::from_mins(1)).await;
+        founder.start().await;
+        sleep(Duration::from_mins(1)).await;
+        assert_read_error(returning, records[0].id(), ReadError::Unavailable).await;
+        assert_recovery(returning, holders, &records[0]).await;
+    });
+}
