@@ -1,6 +1,7 @@
 # Time and memory of commands and endpoints
 
-The question was whether anything that a user can call grows faster than its job. The [second pass](#second-pass-on-a-disk) has the latest figures.
+The question was whether anything that a user can call grows faster than its job. The [second pass](#second-pass-on-a-disk) has the latest figures up to 2 million records, and
+the [third](#third-pass-with-10-million-records) those for 10 million.
 
 Method of the first pass: real processes, a release build from shortly before 1e3c929, and a new 5-peer loopback cluster on tmpfs for each
 size. The records are random 10-column rows, all imported through the measured peer. Each cell is one run. The 32 cores
@@ -270,6 +271,108 @@ Both the command and the peer ran under `prlimit --data=400000000`.
 | A batch of 4 million empty entries; a header of 10 MB | 400 in 85 ms; 431 in 14 ms |
 
 The peer peaked at 60 MiB.
+
+## Third pass, with 10 million records
+
+Real processes of 9d86530, with new random rows (seeds 1967719953 and 3583830276). Each of the 5 peers has `--cores 8 --disk-quota 20GB` and holds every
+record, on tmpfs. The backup and the uploaded file are on ext4. The command and the peers share 16 of 32 cores with other jobs, at a load average of 6 to 46.
+The smaller size ran on the other 16 during the larger one's import. Each cell is one run. `demo` and `relay` do not depend on the store, and `leave` stands for `POST /v1/leave`.
+
+Cells are CPU ms of the command + of all peers / wall ms / peak resident MiB of the command, and of the importing peer.
+
+| Command | 1 million records | 10 million |
+|---|--:|--:|
+| `cluster up` | 23 + 154 / 196 / 16, 29 | 36 + 153 / 194 / 16, 29 |
+| `cluster status` | 11 + 2 / 17 / 14, 29 | 10 + 3 / 8 / 13, 29 |
+| `import --dry-run` | 11,484 + 44 / 7,310 / 78, 29 | 123,657 + 141 / 40,696 / 628, 29 |
+| `import` | 49,187 + 77,565 / 23,526 / 107, 165 | 515,237 + 1,022,920 / 299,966 / 628, 1,159 |
+| `import` (1 new row) | 77 + 36 / 54 / 19, 161 | 475 + 227 / 201 / 18, 1,156 |
+| `import` (1,000 new rows) | 139 + 103 / 141 / 21, 161 | 579 + 345 / 340 / 18, 1,156 |
+| `put` | 7 + 4 / 9 / 13, 161 | 8 + 6 / 10 / 13, 1,156 |
+| `put` (64 KiB) | 7 + 9 / 11 / 14, 161 | 8 + 13 / 14 / 14, 1,156 |
+| `get` | 7 + 1 / 6 / 13, 161 | 9 + 1 / 9 / 13, 1,156 |
+| `get` (64 KiB) | 8 + 1 / 8 / 13, 161 | 9 + 1 / 9 / 13, 1,156 |
+| `get` (absent) | 6 + 3 / 8 / 13, 161 | 8 + 4 / 9 / 13, 1,156 |
+| `status` | 8 + 1 / 8 / 13, 161 | 8 + 0 / 8 / 13, 1,156 |
+| `peers` | 6 + 0 / 6 / 13, 161 | 8 + 1 / 8 / 13, 1,156 |
+| `coverage` | 6 + 1 / 6 / 13, 161 | 8 + 1 / 8 / 13, 1,156 |
+| `sync` | 6 + 2 / 7 / 14, 162 | 9 + 3 / 10 / 13, 1,156 |
+| `scrub` | 8 + 1,420 / 1,438 / 12, 162 | 9 + 21,645 / 21,425 / 13, 1,156 |
+| `invite` | 7 + 0 / 7 / 12, 162 | 8 + 1 / 8 / 12, 1,156 |
+| `open --print` | 6 + 0 / 6 / 13, 162 | 8 + 0 / 7 / 13, 1,156 |
+| `completions bash` | 5 + 0 / 5 / 9, 162 | 8 + 0 / 8 / 9, 1,156 |
+| `key export` | 5 + 0 / 5 / 10, 162 | 7 + 0 / 6 / 11, 1,156 |
+| `key import` | 7 + 0 / 7 / 11, 162 | 8 + 0 / 8 / 10, 1,156 |
+| `import` (1 new row, cache deleted) | 8,640 + 3,050 / 2,069 / 202, 204 | 86,437 + 36,395 / 24,552 / 425, 1,195 |
+| `export --format records` | 1,223 + 10,263 / 1,798 / 40, 168 | 11,168 + 116,876 / 25,470 / 56, 1,164 |
+| `export --format jsonl` | 2,506 + 10,253 / 2,051 / 39, 168 | 22,477 + 111,696 / 15,987 / 59, 1,164 |
+| `export --format csv` | 5,748 + 9,745 / 2,555 / 61, 168 | 62,304 + 120,253 / 22,547 / 74, 1,164 |
+| `export --output` | 1,579 + 10,099 / 2,114 / 41, 168 | 19,784 + 115,631 / 16,645 / 55, 1,164 |
+| `export` (no match) | 14 + 204 / 66 / 13, 168 | 11 + 1,764 / 166 / 13, 1,164 |
+| `import` (repeated) | 20,617 + 3,052 / 10,727 / 147, 168 | 292,983 + 45,905 / 77,997 / 1,063, 1,164 |
+| `import` (rounded, skipped) | 50,197 + 6,534 / 19,270 / 233, 168 | 583,883 + 87,018 / 136,542 / 1,679, 1,184 |
+| `import` (backup) | 8,963 + 38,914 / 18,209 / 97, 178 | 81,797 + 418,221 / 199,320 / 89, 1,183 |
+| `pause` | 9 + 4 / 9 / 13, 178 | 8 + 4 / 9 / 13, 1,183 |
+| `resume` | 9 + 8 / 8 / 13, 178 | 8 + 6 / 7 / 13, 1,183 |
+| `cluster stop` | 12 + 100 / 51 / 14, 178 | 20 + 637 / 438 / 14, 1,183 |
+| `cluster start` | 13 + 140 / 86 / 16, 178 | 24 + 560 / 535 / 15, 1,183 |
+| `leave` | 10 + 4,723 / 6,299 / 12, 179 | 13 + 60,449 / 51,410 / 12, 1,333 |
+| `cluster down` | 518 + 0 / 582 / 10, 0 | 5,637 + 0 / 6,044 / 9, 0 |
+
+During the import, the other peers peaked at 81 to 84 MiB, and at 445 to 489 MiB.
+
+Cells are CPU ms of all peers / wall ms / peak resident MiB of the serving peer. The batch resubmits 30,000 records, and the uploaded file has 40% of the
+published rows, which keeps it under the limit of 1 GiB.
+
+| Request | 1 million records | 10 million |
+|---|--:|--:|
+| `GET /v1/status` | 0.5 / 8 / 162 | 0.6 / 4 / 1,156 |
+| `GET /v1/peers` | 0.3 / 1 / 162 | 0.3 / 1 / 1,156 |
+| `GET /v1/coverage` | 0.3 / 1 / 162 | 0.3 / 1 / 1,156 |
+| `GET /v1/regions` | 21.6 / 23 / 162 | 232 / 231 / 1,156 |
+| `GET /v1/invite` | 0.3 / 1 / 162 | 0.7 / 1 / 1,156 |
+| `GET /v1/local/ids` | 2,773 / 1,676 / 162 | 28,627 / 15,743 / 1,156 |
+| `GET /v1/records` | 17.4 / 23 / 162 | 18.9 / 16 / 1,156 |
+| `GET /v1/records?limit=10000` | 82.2 / 69 / 164 | 93.9 / 63 / 1,159 |
+| `GET /v1/writes` | 33.5 / 34 / 162 | 40.5 / 40 / 1,156 |
+| `GET /v1/writes?pending=true` | 25.9 / 27 / 162 | 263 / 259 / 1,156 |
+| `GET /v1/records?until_us=0` | 188 / 96 / 162 | 2,069 / 721 / 1,156 |
+| `GET /health` | 0.5 / 1 / 162 | 0.6 / 1 / 1,156 |
+| `GET /metrics` | 0.5 / 1 / 162 | 0.5 / 1 / 1,156 |
+| `GET /openapi.json` | 3.2 / 4 / 162 | 3.7 / 4 / 1,156 |
+| `GET /` | 0.4 / 1 / 162 | 1.2 / 1 / 1,156 |
+| `GET /v1/write-ids/sum` | 16.2 / 17 / 162 | 153 / 152 / 1,156 |
+| `GET /v1/write-ids` | 9.4 / 13 / 162 | 9.7 / 10 / 1,156 |
+| `POST /v1/write-lookup` | 4.3 / 5 / 162 | 4.1 / 5 / 1,156 |
+| `GET /v1/records?author=` | 45.3 / 44 / 162 | 38.5 / 35 / 1,156 |
+| `GET /v1/records?author=` (no match) | 5,396 / 2,055 / 162 | 5,674 / 2,004 / 1,156 |
+| `POST /v1/records` | 5.4 / 4 / 162 | 5.6 / 4 / 1,156 |
+| `GET /v1/records/{id}` | 0.5 / 2 / 162 | 0.3 / 1 / 1,156 |
+| `GET /v1/writes/{id}` | 0.9 / 1 / 162 | 0.3 / 1 / 1,156 |
+| `POST /v1/sync` | 2.3 / 2 / 162 | 1.6 / 2 / 1,156 |
+| `POST /v1/scrub` | 1,317 / 1,338 / 162 | 20,189 / 20,001 / 1,156 |
+| `POST /v1/write-session` | 0.3 / 1 / 162 | 1.2 / 1 / 1,156 |
+| `POST /v1/page-codes` | 0.3 / 1 / 162 | 0.5 / 1 / 1,156 |
+| `POST /v1/page-sessions` | 0.2 / 1 / 162 | 0.3 / 1 / 1,156 |
+| `POST /v1/records/batch` | 599 / 528 / 181 | 666 / 599 / 1,174 |
+| `POST /v1/uploads` | 224 / 220 / 172 | 2,481 / 1,959 / 1,165 |
+| `POST /v1/uploads/{id}/import` | 40,747 / 13,197 / 208 | 670,443 / 123,172 / 1,638 |
+| `GET /v1/uploads/{id}` | 0.3 / 1 / 157 | 0.3 / 1 / 1,183 |
+| `POST /v1/pause` | 3.1 / 1 / 178 | 1.6 / 2 / 1,183 |
+| `POST /v1/resume` | 0.8 / 1 / 178 | 0.5 / 1 / 1,183 |
+
+### Findings at 10 million records
+
+- No peak memory grew more than 8.1-fold. Of the calls that take over a CPU-second, total CPU time grew at most 12.8-fold, except for a repeated import (14.3),
+  a scrub (15.3) and the import of an upload (16.5). These three were not profiled or repeated.
+- Fixed: the listing of pending writes scanned the index, and c3b7429 reads the outbox instead. At 1 million records, in 3 alternating runs, it took 0.4 to 0.8
+  CPU-ms instead of 16.8 to 18.6. A first version boxed the iterator, which slowed `GET /v1/write-ids/sum` from 8.4 to 11.6 CPU-ms to 11.0 to 14.8. With `Either` it takes 9.5 to 10.6.
+- The import of an upload costs 168 CPU-µs per row, against 34 for a repeated `import` command. It also selects candidates from the cache, which the command skips
+  for a file of all rows, and it allocates on the peer's single heap. The share of each was not measured.
+- The default quota of 10 GB refuses these 10 million rows before any is published: the estimate is 10.1 GB, and the directory then took 6.5 GB. The estimate
+  allows one receipt frame of 256 B per record, although a batch shares one among up to 256 records.
+- Rebuilding a deleted import cache needs about 25 B of memory per own record, beyond 180 MiB.
+- The region counts and a listing by time still scan the index, at 0.02 and 0.04 µs per record and peer. A page of a listing by author ends after 2 s at both sizes.
 
 ## The relay
 
