@@ -28,7 +28,7 @@ joined before the load, as in the first two checks. Times are seconds after the 
 | Destroyed | 0 and 15 at 502 |
 | Single peers, by the seed | 34 restarts, 6 replacements, 9 suspensions, 7 old disks, 13 erased stores, 8 with flipped bytes |
 
-[docs/fault-testing.md](../docs/fault-testing.md#results) has the figures. The changes were measured only together, on other machines.
+[The fifth check](fifth-check.md) has more of its figures. The changes were measured only together, on other machines.
 
 | | Third check | Fourth check |
 |---|---|---|
