@@ -332,3 +332,7 @@ Each campaign used new seeds. The fixes for a failure followed its campaign, in 
 | 4d128ea | `6000000..6010000` | 1: 6009231, [a false queuing delay](stream-response-times.md) |
 | 670f0f1 | `7000000..7010000` | 1: 7001669, [an arrival that was not stored](catch-up-completeness.md) |
 | 8482213 | `8000000..8010000` | 0 |
+| ea79528 | `10000000..10010000` | 0 |
+
+The last campaign's verdict does not depend on the two checks that [the second ring](second-ring.md#the-price) relaxed. Its logs show no
+restart of a sole remaining member, and no write was exempt for an unreachable ring.
