@@ -188,3 +188,130 @@ fn founder_image_without_neighbors_does_not_complete_newer_stores() {
         assert_recovery(returning, holders, &records[0]).await;
     });
 }
+
+/// A stopped network whose first peers went offline long before the others.
+struct StoppedNetwork {
+    /// 3 of the 5 members of their own, outdated holder set.
+    former_holders: Vec<SimulatedPeer>,
+    /// Stopped just before `record` was saved. Its holder set names itself and `last_holders`.
+    newer_peer: SimulatedPeer,
+    /// The 4 peers that have every copy of `record`.
+    last_holders: Vec<SimulatedPeer>,
+    record: VerifiedRecord,
+}
+
+impl StoppedNetwork {
+    async fn create(simulation: &Simulation) -> Self {
+        let former_holders = simulation.add_peers(3).await;
+        let mut last_holders = simulation.add_peers(2).await;
+        let newer_peer = last_holders.pop().unwrap();
+        sleep(Duration::from_mins(10)).await;
+        former_holders.iter().for_each(SimulatedPeer::kill);
+        sleep(SUSPICION_WAIT).await;
+        last_holders.extend(simulation.add_peers(3).await);
+        sleep(Duration::from_mins(10)).await;
+        newer_peer.kill();
+        let record = simulation.create_records(1, 100).remove(0);
+        (last_holders[0].save_records(std::slice::from_ref(&record))).await;
+        last_holders.iter().for_each(SimulatedPeer::kill);
+        Self {
+            former_holders,
+            newer_peer,
+            last_holders,
+            record,
+        }
+    }
+
+    /// Starts `former_holders` after a week, and then runs `newer_peer` for 3 s.
+    async fn restart_without_last_holders(&self) {
+        sleep(Duration::from_hours(7 * 24)).await;
+        start_peers(&self.former_holders).await;
+        sleep(SUSPICION_WAIT).await;
+        self.newer_peer.start().await;
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+#[test]
+#[ignore = "known fault: a catch-up cannot detect that its source recovered from outdated stores"]
+fn recovered_outdated_stores_do_not_complete_a_newer_store() {
+    run_simulation(3, async |simulation| {
+        let network = StoppedNetwork::create(&simulation).await;
+        network.restart_without_last_holders().await;
+        let readers = std::slice::from_ref(&network.newer_peer);
+        for delay in [Duration::from_mins(1), SUSPICION_WAIT] {
+            sleep(delay).await;
+            assert_read_error(readers, network.record.id(), ReadError::Unavailable).await;
+        }
+        assert_recovery(readers, &network.last_holders, &network.record).await;
+    });
+}
+
+#[test]
+fn newer_store_prevents_a_recovery_from_outdated_stores() {
+    run_simulation(3, async |simulation| {
+        let network = StoppedNetwork::create(&simulation).await;
+        sleep(Duration::from_hours(7 * 24)).await;
+        let returning = [network.former_holders, vec![network.newer_peer]].concat();
+        start_peers(&returning).await;
+        sleep(SUSPICION_WAIT).await;
+        assert_read_error(&returning, network.record.id(), ReadError::Unavailable).await;
+        assert_recovery(&returning, &network.last_holders, &network.record).await;
+    });
+}
+
+#[test]
+fn store_completes_at_once_after_churn_replaced_all_recorded_holders() {
+    run_simulation(3, async |simulation| {
+        let network = StoppedNetwork::create(&simulation).await;
+        start_peers(&network.last_holders).await;
+        sleep(Duration::from_mins(5)).await;
+        start_peers(&network.former_holders).await;
+        for peer in &network.last_holders {
+            sleep(Duration::from_mins(20)).await;
+            peer.shut_down().await;
+        }
+        sleep(SUSPICION_WAIT).await;
+        network.former_holders.iter().for_each(SimulatedPeer::kill);
+
+        network.restart_without_last_holders().await;
+        let peer = network.newer_peer.peer();
+        let slice = peer.watch_slice().borrow().clone();
+        let state = slice.get_state_at(network.record.address());
+        assert_eq!(state, Some(ChunkState::Complete));
+        assert!(peer.read_record(network.record.id()).await.is_ok());
+        sleep(Duration::from_mins(1)).await;
+        let mut absent_id = network.record.id();
+        absent_id.0[31] ^= 1;
+        assert_read_error(&[network.newer_peer], absent_id, ReadError::NotFound).await;
+    });
+}
+
+#[test]
+#[ignore = "known fault: a catch-up cannot detect that its source recovered from outdated stores"]
+fn founder_image_with_new_invitees_does_not_complete_a_newer_store() {
+    run_simulation(3, async |simulation| {
+        let founder = simulation.add_peers(1).await.remove(0);
+        sleep(Duration::from_mins(6)).await;
+        let image = founder.disk().clone_image();
+        let peers = simulation.add_peers(5).await;
+        sleep(Duration::from_mins(30)).await;
+        founder.kill();
+        founder.restore_disk(image);
+        let (returning, holders) = peers.split_at(1);
+        returning[0].kill();
+        let records = simulation.create_records(1, 100);
+        holders[0].save_records(&records).await;
+        holders.iter().for_each(SimulatedPeer::kill);
+
+        founder.start().await;
+        simulation.add_peers(2).await;
+        sleep(Duration::from_mins(11)).await;
+        start_peers(returning).await;
+        for delay in [Duration::from_mins(1), SUSPICION_WAIT] {
+            sleep(delay).await;
+            assert_read_error(returning, records[0].id(), ReadError::Unavailable).await;
+        }
+        assert_recovery(returning, holders, &records[0]).await;
+    });
+}
