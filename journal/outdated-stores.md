@@ -52,7 +52,7 @@ A peer without a contacts file claimed the whole ring at once. Two directed simu
 ## Not solved
 
 - A catch-up trusts every complete source. An old image that becomes complete before any evidence reaches it, such as a founder's image
-  with a new invitee, completes newer `partial` stores. This is by reading.
+  with a new invitee, completes newer `partial` stores. [Store lineage](store-lineage.md) has the reproduction and a design.
 - An image under 15 minutes old counts, and so does one that no reachable holder can date. Each record that it lacks is then only on
   unreachable machines, which is the exception of P3.
 - A peer outside a range cannot see that its complete holders lack the history, so its observations advance. If it later takes part in a recovery there, the
