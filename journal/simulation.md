@@ -336,3 +336,5 @@ Each campaign used new seeds. The fixes for a failure followed its campaign, in 
 
 The last campaign's verdict does not depend on the two checks that [the second ring](second-ring.md#the-price) relaxed. Its logs show no
 restart of a sole remaining member, and no write was exempt for an unreachable ring.
+
+At ea79528 the checker also caught all 5 planted bugs, and each of the 6 fuzz targets ran for 10 minutes without a finding.

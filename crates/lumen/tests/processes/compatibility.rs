@@ -1,25 +1,35 @@
 //! Data directories written by earlier releases. Never regenerate them. Their keys are for tests only.
 
+use std::path::Path;
+
 use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec};
 
-use crate::support::BINARY;
+use crate::support::{BINARY, build_command, get_json};
+
+async fn start_peer_from_copy(fixture_name: &str, parent_directory: &Path) -> Result<PeerProcess> {
+    let data_directory = parent_directory.join("peer");
+    std::fs::create_dir(&data_directory)?;
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data");
+    for entry in std::fs::read_dir(fixtures.join(fixture_name))? {
+        let entry = entry?;
+        std::fs::copy(entry.path(), data_directory.join(entry.file_name()))?;
+    }
+    PeerProcess::start(PeerSpec::new(BINARY, data_directory, "machine-1")).await
+}
+
+fn assert_state_files_readable(peer: &PeerProcess) -> Result<()> {
+    let log = std::fs::read_to_string(peer.spec.get_log_path())?;
+    assert!(!log.contains("unreadable"), "{log}");
+    Ok(())
+}
 
 /// The peer was killed with two records in its index snapshot and a pending write after it.
 #[tokio::test]
 async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let data_directory = directory.path().join("peer");
-    std::fs::create_dir(&data_directory)?;
-    for entry in std::fs::read_dir(concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/data/release-0.1.0"
-    ))? {
-        let entry = entry?;
-        std::fs::copy(entry.path(), data_directory.join(entry.file_name()))?;
-    }
-    let peer = PeerProcess::start(PeerSpec::new(BINARY, data_directory, "machine-1")).await?;
+    let peer = start_peer_from_copy("release-0.1.0", directory.path()).await?;
 
     let status = peer.client().get_status().await?;
     assert_eq!(
@@ -63,7 +73,29 @@ async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
     }
     let ticket: lumen_net::Ticket = peer.client().create_ticket().await?.parse()?;
     assert!(ticket.contacts.len() > 1, "the stored contacts are lost");
-    let log = std::fs::read_to_string(peer.spec.get_log_path())?;
-    assert!(!log.contains("unreadable"), "{log}");
-    Ok(())
+    assert_state_files_readable(&peer)
+}
+
+/// The peer imported 4 rows, stored its holder observations and was shut down.
+#[tokio::test]
+async fn rows_imported_by_release_0_1_0_are_recognized() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("release-0.1.0-import", directory.path()).await?;
+    assert_eq!(peer.client().get_status().await?.record_count, 4);
+    for (rows, expected_new_count) in [
+        ("Stork,1", 0),
+        ("Heron,2\nStork,1\nCrane,5\nEgret,3\nIbis,7", 1),
+    ] {
+        let arguments = [
+            "import",
+            "-",
+            "--dry-run",
+            "--duplicate-check=local",
+            "--skip-equal-rows",
+        ];
+        let mut command = build_command(&peer.spec.data_directory, &arguments);
+        let result = get_json(command.write_stdin(format!("species,count\n{rows}\n")));
+        assert_eq!(result["new_count"], expected_new_count);
+    }
+    assert_state_files_readable(&peer)
 }
