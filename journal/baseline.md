@@ -17,3 +17,41 @@ The host delayed the virtual CPUs during the first three of the six runs.
 The baseline already met the four time targets, because the downlink limits the large cases. The difference for `overnight` is
 within the noise. It missed three others: wire bytes in `ordinary_week` (0.6), memory (94 MiB), and half of the CPU roofline
 on loopback, of which it reached a quarter. discovery-sketches.md and catch-up-memory.md record what closed those gaps.
+
+## Against commit ea79528
+
+Real processes on an otherwise idle 32-vCPU Zen 3 machine, with data on ext4. The two commits alternated three times, baseline first,
+each time with `lumen-bench catch-up --runs 2 --seed 177`. All six invocations exited with status 0. Times are in seconds, in run order.
+
+| Case | Commit | First alternation | Second | Third |
+|---|---|---|---|---|
+| `overnight` | Baseline | 0.616, 0.701 | 0.933, 0.981 | 0.705, 0.622 |
+| `overnight` | ea79528 | **89.107**, 0.527 | 0.519, 0.521 | 0.463, 0.457 |
+| `ordinary_week` | Baseline | 0.830, 0.761 | 0.808, 1.264 | 1.187, 1.185 |
+| `ordinary_week` | ea79528 | 0.676, 0.679 | 0.664, 0.685 | 0.872, 0.691 |
+| `peak_week` | Baseline | 8.196, 8.395 | 8.771, 8.328 | 8.552, 8.269 |
+| `peak_week` | ea79528 | 7.917, 7.837 | 7.650, 7.875 | 7.618, 7.595 |
+| `empty_disk` | Baseline | 15.261, 15.115 | 15.420, 15.174 | 15.127, 15.455 |
+| `empty_disk` | ea79528 | 14.763, 14.596 | 14.851, 14.916 | 14.892, 14.795 |
+
+The host measured each whole invocation, including the set-up and the sources.
+
+| Measurement, s | Baseline | ea79528 |
+|---|---|---|
+| Wall time | 166, 163, 181 | 299, 163, 171 |
+| CPU time | 648, 654, 720 | 524, 468, 544 |
+| Time that the virtual CPUs waited for the host | 0.3, 7.1, 423 | 1.4, 3.4, 151 |
+
+The median is 7% lower in `peak_week` and 3% lower in `empty_disk`, with disjoint ranges. It is 26% lower in `overnight` and 32% lower
+in `ordinary_week`, but those ranges overlap.
+
+### The catch-up that took 89 s
+
+It was the first catch-up of the first invocation of ea79528, with 512 missing records. The first sync message left after 1.23 s
+instead of 0.18 s. Wire bytes were 3.9 times the raw bytes instead of 0.9 to 1.0, and discovery cost 181 B per missing record instead
+of 12 to 13. No record was received twice. The invocation took 128 to 136 s longer than the other two, so it also lost about 40 to 47 s
+outside the timed catch-ups.
+
+The cause is unknown, and the peers' logs were not kept. CPU contention on the host does not explain it: the virtual CPUs waited 1.4 s
+in total. Disk latency was not measured, so neither a disk stall nor a fault in the peer is excluded. The two later invocations with
+the same seed did not repeat it.
