@@ -84,3 +84,35 @@ records that still have a receipt, so other damage to an own record, followed by
 | An outdated store confirms no absence | No: it was not among the faults | No | Yes |
 | A member behind a datagram firewall is dialed again | No | Only through P2 | Yes |
 | An import repeats no row after damage | No | No | Real processes, for saved records |
+
+## The repeat on `ea79528`
+
+Another checker, without a part in the code, ran the same seed, options and schedule once on new machines. It added three read-only
+samples of CPU use and status. **The run failed, with 1 violation of P5**, and was not rerun. No saved record was lost, no read was wrong, and
+all 140 running peers ended `complete` with every saved record of their slices. [The manual](../docs/fault-testing.md#results) has the figures.
+
+- **A round probe at 361 s moved no record in 32,866 B.** It ran on the slowest machine, 25 s after a heal and without injected packet loss.
+  `TrafficMeter` counts the whole connection, so concurrent merge or handoff streams are the probable cause. A difference whose records
+  other rounds delivered, or a retransmitted handshake, would look the same. To tell them apart, a probe must record its remote peer,
+  round trips and stream bytes.
+- **A peer was `complete` at 456 s without a valid copy of one record**, which the checker does not count as a violation. The test had
+  flipped a byte in that copy at 446 s. The peer logged the damage at 699 s, and had the record again at 729 s.
+- 4 pending writes have no recorded save. The test erased their author's store within 10 s of them.
+- **The slow merge did not repeat**: all three cut-off machines had shrunk their slices by 380 s. Machine 13 had the same wrong clock,
+  so its speed is the probable cause. Its idle peers used 0.31% of a core each in the first run, the most of any surviving machine, and 0.19% now, the least.
+  By reading, saturation sustains itself: `resize_slice` withdraws a range only after uploads to 2 holders of each merged ring. Those offer
+  every ID, run one at a time, pause for 4 queuing delays, and are discarded by the next merge, which began at 437 s. Until then,
+  the peer receives every write. This was not reproduced or fixed.
+- Convergence took up to 50 s instead of 14 s. The cause was not determined.
+
+Reading found no defect in `c3b7429`. Its listing reads the live outbox, so it can include a write that arrives during the request.
+
+The two tables of promises omit these, which the real run does not check:
+
+| Promise | Checked by |
+|---|---|
+| A restarted founder's store is provisional | Directed tests; [a miss of P3 remains](store-lineage.md) |
+| A miss is `unavailable` in an announced range | Directed tests |
+| A probe stays under 8,000 B through a 7 s outage | Directed tests |
+| P4 with forged relayed clocks, and for dates before 1970 | Not examined |
+| The design holds at 400,000 peers and at 20 billion records | Not examined |
