@@ -55,3 +55,12 @@ outside the timed catch-ups.
 The cause is unknown, and the peers' logs were not kept. CPU contention on the host does not explain it: the virtual CPUs waited 1.4 s
 in total. Disk latency was not measured, so neither a disk stall nor a fault in the peer is excluded. The two later invocations with
 the same seed did not repeat it.
+
+Two attempts did not reproduce it:
+
+| Attempt at ea79528 | Catch-ups | Result |
+|---|---|---|
+| 8 new networks, 4 at a time on one busy machine | 320 | Median 0.72 s, p99 0.91 s, maximum 0.93 s |
+| The same seed and alternation on another fresh machine, `overnight` only, with an fsync timed every 0.2 s | 9 | 0.44 to 0.65 s. No fsync took over 0.04 s. |
+
+In the second attempt, the baseline took 0.98 to 1.12 s in 6 catch-ups. Its third invocation failed, and the error message was not kept.
