@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lumen_core::Timestamp;
 use lumen_net::Executor;
-use lumen_store::FileSystem;
+use lumen_store::{FileSystem, StateFiles};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -46,5 +46,14 @@ impl Environment {
     /// Calls `draw` with the peer's only source of randomness.
     pub fn with_rng<T>(&self, draw: impl FnOnce(&mut ChaCha12Rng) -> T) -> T {
         draw(&mut self.rng.lock())
+    }
+
+    /// Runs `job` on a disk thread, with the state files of the data directory.
+    pub(crate) async fn run_state_file_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(StateFiles) -> T + Send + 'static,
+    ) -> T {
+        let files = StateFiles::new(self.file_system.clone());
+        self.executor.run_disk_job(move || job(files)).await
     }
 }

@@ -40,19 +40,18 @@ pub(crate) async fn run_scrub_loop(node: Arc<Node>) {
 
 /// A pass can take longer than a process runs, so the number of its current log file is stored.
 async fn resume_scrub_pass(node: &Node) -> Result<(), StoreError> {
-    let open_files = || StateFiles::new(node.environment.file_system.clone());
-    let files = open_files();
     let stored = node
-        .executor()
-        .run_disk_job(move || files.read_value(SCRUB_FILE, FORMAT_VERSION));
+        .environment
+        .run_state_file_job(move |files| files.read_value(SCRUB_FILE, FORMAT_VERSION));
     let mut cursor = LogCursor::from_file_number(stored.await.ok().flatten().unwrap_or(0));
     loop {
         let (_, next_cursor) = run_scrub_step(node, cursor).await?;
         let file_number = next_cursor.unwrap_or_default().file_number();
         if file_number != cursor.file_number() {
-            let files = open_files();
-            let write_number = move || files.write_value(SCRUB_FILE, FORMAT_VERSION, &file_number);
-            if let Err(error) = node.executor().run_disk_job(write_number).await {
+            let write_number = move |files: StateFiles| {
+                files.write_value(SCRUB_FILE, FORMAT_VERSION, &file_number)
+            };
+            if let Err(error) = node.environment.run_state_file_job(write_number).await {
                 tracing::warn!(%error, "the scrub position was not stored");
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::PeerId;
 use lumen_net::PeerAddress;
-use lumen_store::{StateFiles, StoreError};
+use lumen_store::StoreError;
 use tokio::time::{sleep, timeout};
 
 use super::contacts::Contacts;
@@ -19,10 +19,8 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(300);
 
 pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts, StoreError> {
-    let files = StateFiles::new(environment.file_system.clone());
     let read = environment
-        .executor
-        .run_disk_job(move || files.read_value(CONTACTS_FILE, FORMAT_VERSION));
+        .run_state_file_job(move |files| files.read_value(CONTACTS_FILE, FORMAT_VERSION));
     Ok(read.await?.unwrap_or_default())
 }
 
@@ -44,8 +42,7 @@ pub(crate) async fn try_write_contacts(membership: &Membership) -> Result<(), St
         // An empty file would turn a peer whose file was damaged into one that never had a contact.
         return Ok(());
     }
-    let files = StateFiles::new(membership.environment.file_system.clone());
-    let write = membership.environment.executor.run_disk_job(move || {
+    let write = membership.environment.run_state_file_job(move |files| {
         let _guard = guard;
         files.write_value(CONTACTS_FILE, FORMAT_VERSION, &contacts)
     });

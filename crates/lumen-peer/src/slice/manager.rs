@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp};
-use lumen_store::{StateFiles, Store, StoreError};
+use lumen_store::{Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -64,9 +64,8 @@ impl PersistedState {
 async fn read_persisted_state(
     environment: &Environment,
 ) -> Result<Option<PersistedState>, StoreError> {
-    let files = StateFiles::new(environment.file_system.clone());
-    (environment.executor)
-        .run_disk_job(move || files.read_value(STATE_FILE, FORMAT_VERSION))
+    environment
+        .run_state_file_job(move |files| files.read_value(STATE_FILE, FORMAT_VERSION))
         .await
 }
 
@@ -261,10 +260,10 @@ impl SliceManager {
     pub(super) async fn persist_state(&self, environment: &Environment) -> Result<(), StoreError> {
         let _write_guard = self.persistence_lock.lock().await;
         let persisted = self.state.lock().persisted.clone();
-        let files = StateFiles::new(environment.file_system.clone());
         environment
-            .executor
-            .run_disk_job(move || files.write_value(STATE_FILE, FORMAT_VERSION, &persisted))
+            .run_state_file_job(move |files| {
+                files.write_value(STATE_FILE, FORMAT_VERSION, &persisted)
+            })
             .await
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, Timestamp};
-use lumen_store::{StateFiles, StoreError};
+use lumen_store::StoreError;
 use tokio::time::Instant;
 
 use super::ring_map::RingMap;
@@ -31,9 +31,8 @@ pub(super) struct HolderObservations {
 
 impl HolderObservations {
     pub async fn load(environment: &Environment) -> Self {
-        let files = StateFiles::new(environment.file_system.clone());
-        let times = (environment.executor)
-            .run_disk_job(move || files.read_value(STATE_FILE, FORMAT_VERSION))
+        let times = environment
+            .run_state_file_job(move |files| files.read_value(STATE_FILE, FORMAT_VERSION))
             .await
             .inspect_err(|error| tracing::warn!(%error, "the holder observations are unreadable"));
         Self {
@@ -83,8 +82,7 @@ pub(super) async fn persist_observations(
     environment: &Environment,
     times: ObservationTimes,
 ) -> Result<(), StoreError> {
-    let files = StateFiles::new(environment.file_system.clone());
-    (environment.executor)
-        .run_disk_job(move || files.write_value(STATE_FILE, FORMAT_VERSION, &times))
+    environment
+        .run_state_file_job(move |files| files.write_value(STATE_FILE, FORMAT_VERSION, &times))
         .await
 }

@@ -15,9 +15,9 @@ pub(super) const NETWORK_TIME_MARGIN: Duration = Duration::from_secs(600);
 const MIN_CHECKPOINT_ADVANCE: Duration = Duration::from_secs(300);
 
 pub(super) async fn read_checkpoint(node: &Node) -> Timestamp {
-    let files = StateFiles::new(node.environment.file_system.clone());
-    let read_file = move || files.read_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION);
-    (node.executor().run_disk_job(read_file).await)
+    let read_file =
+        move |files: StateFiles| files.read_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION);
+    (node.environment.run_state_file_job(read_file).await)
         .inspect_err(|error| tracing::warn!(%error, "the recheck checkpoint is unreadable"))
         .unwrap_or_default()
         .unwrap_or(Timestamp::MIN)
@@ -35,9 +35,10 @@ pub(super) async fn set_checkpoint(
         return;
     }
     *checkpoint = time;
-    let files = StateFiles::new(node.environment.file_system.clone());
-    let write_file = move || files.write_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION, &time);
-    if let Err(error) = node.executor().run_disk_job(write_file).await {
+    let write_file = move |files: StateFiles| {
+        files.write_value(CHECKPOINT_FILE, CHECKPOINT_FORMAT_VERSION, &time)
+    };
+    if let Err(error) = node.environment.run_state_file_job(write_file).await {
         tracing::warn!(%error, "the recheck checkpoint was not stored");
     }
 }

@@ -112,6 +112,10 @@ impl MovedNetwork {
         }
     }
 
+    async fn assert_recovery(&self) {
+        assert_recovery(&self.former_holders, &self.later_peers, &self.record).await;
+    }
+
     async fn assert_unavailable(&self, expected_state: ChunkState) {
         let peers = [
             &self.former_holders[..],
@@ -136,12 +140,7 @@ fn old_disk_image_confirms_no_absence_in_a_range_that_has_moved() {
         network.assert_unavailable(ChunkState::Partial).await;
         sleep(Duration::from_hours(24)).await;
         network.assert_unavailable(ChunkState::Complete).await;
-        assert_recovery(
-            &network.former_holders,
-            &network.later_peers,
-            &network.record,
-        )
-        .await;
+        network.assert_recovery().await;
     });
 }
 
@@ -153,12 +152,7 @@ fn old_disk_image_does_not_supply_a_missing_history() {
         network.restored.start().await;
         sleep(Duration::from_mins(10)).await;
         network.assert_unavailable(ChunkState::Complete).await;
-        assert_recovery(
-            &network.former_holders,
-            &network.later_peers,
-            &network.record,
-        )
-        .await;
+        network.assert_recovery().await;
     });
 }
 
