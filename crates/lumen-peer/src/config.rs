@@ -45,7 +45,7 @@ pub struct PeerConfig {
 
 impl PeerConfig {
     /// The longest machine ID.
-    pub const MAX_MACHINE_ID_BYTES: usize = 64;
+    pub const MAX_MACHINE_ID_BYTES: usize = crate::membership::MAX_MACHINE_ID_BYTES;
 
     /// The default settings.
     pub fn new(network: NetworkChoice, machine_id: &str) -> Self {

@@ -5,11 +5,9 @@
 
 mod byte_budget;
 mod config;
-mod environment;
 mod holder_selection;
 mod identity;
 mod ingest;
-pub mod membership;
 mod node;
 mod peer;
 mod ranges;
@@ -21,7 +19,9 @@ mod store_maintenance;
 pub mod writes;
 
 pub use config::{NetworkChoice, PeerConfig};
-pub use environment::{Clock, Environment};
 pub use identity::Identity;
+pub use lumen_membership::{self as membership, Clock, Environment};
 pub use peer::{Peer, PeerError};
 pub use status::{PeerStatus, Problem, REQUIRED_MACHINE_COUNT};
+
+const _: () = assert!(REQUIRED_MACHINE_COUNT == membership::REQUIRED_MACHINE_COUNT);

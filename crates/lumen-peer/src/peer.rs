@@ -84,6 +84,8 @@ impl Peer {
             replication: parameters.replication,
             is_founder,
             may_form_ring_without_member: is_new_network_requested,
+            is_sole_recorded_holder: !is_first_start
+                && slice::is_sole_recorded_holder(&environment, identity.peer_key.peer_id()).await,
             tickets: match &config.network {
                 NetworkChoice::Join(tickets) => tickets.clone(),
                 _ => Vec::new(),

@@ -53,6 +53,7 @@ impl MockPeer {
             replication: self.ticket.replication,
             is_founder: false,
             may_form_ring_without_member: false,
+            is_sole_recorded_holder: false,
             tickets: vec![self.ticket.clone()],
         };
         let environment = (self.process).create_environment(simulation.create_disk().mount());

@@ -64,6 +64,7 @@ impl MembershipPeer {
             replication: setup.replication,
             is_founder: tickets.is_empty() && setup.disk.read_files().is_empty(),
             may_form_ring_without_member: false,
+            is_sole_recorded_holder: false,
             tickets,
         };
         let environment = process.create_environment(setup.disk.mount());

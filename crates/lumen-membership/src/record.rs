@@ -6,8 +6,8 @@ use lumen_core::{Address, PeerId, SecretKey, Signature, Slice};
 use lumen_net::{NetError, PeerAddress};
 use serde::{Deserialize, Serialize};
 
-use crate::PeerConfig;
-
+/// The longest machine ID.
+pub const MAX_MACHINE_ID_BYTES: usize = 64;
 const SIGNATURE_CONTEXT: &[u8] = b"lumen-peer-record-v1";
 const MAX_SOCKET_ADDRESSES: usize = 16;
 const MAX_RELAY_URLS: usize = 4;
@@ -43,7 +43,7 @@ impl PeerRecord {
     /// Whether every field is within its bound.
     pub(super) fn is_bounded(&self) -> bool {
         is_address_bounded(&self.address)
-            && (1..=PeerConfig::MAX_MACHINE_ID_BYTES).contains(&self.machine_id.len())
+            && (1..=MAX_MACHINE_ID_BYTES).contains(&self.machine_id.len())
             && self.slice.chunks().len() <= MAX_CHUNKS
     }
 }
@@ -127,7 +127,7 @@ pub(super) fn truncate_address(mut address: PeerAddress) -> PeerAddress {
 }
 
 /// An address that reaches `peer_id` only over an open connection.
-pub(crate) fn create_connected_address(peer_id: PeerId) -> PeerAddress {
+pub fn create_connected_address(peer_id: PeerId) -> PeerAddress {
     PeerAddress {
         peer_id,
         socket_addresses: Vec::new(),

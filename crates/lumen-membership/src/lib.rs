@@ -8,6 +8,7 @@ mod client;
 mod clock_probes;
 mod contacts;
 mod discovery;
+mod environment;
 mod extent;
 mod gossip;
 mod holders;
@@ -33,25 +34,26 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use extent::MAX_REQUIRED_PEERS;
+pub use environment::{Clock, Environment};
+pub use extent::MAX_REQUIRED_PEERS;
 use futures::future::join_all;
 pub use holders::{Freshness, Holders, SettledHolders};
 use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
 use lumen_net::{NetError, Network, NetworkSecret, Stream, Task, Ticket};
 use lumen_store::StoreError;
 use parking_lot::Mutex;
-pub(crate) use persistence::try_write_contacts;
+pub use persistence::try_write_contacts;
 use rand::seq::IteratorRandom;
-pub use record::PeerRecord;
-pub(crate) use record::create_connected_address;
+pub use record::{MAX_MACHINE_ID_BYTES, PeerRecord, create_connected_address};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use self::holders::HolderCache;
 use self::message::{MAX_REQUEST_BYTES, Response};
 use self::state::State;
-use crate::Environment;
-use crate::slice::is_sole_recorded_holder;
+
+/// The machines that a saved write needs: the author's and 3 replicas.
+pub const REQUIRED_MACHINE_COUNT: usize = 4;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,6 +110,9 @@ pub struct MembershipConfig {
     /// Whether this peer may claim the whole ring although it reaches no other member. Only an
     /// operator can know that none is left.
     pub may_form_ring_without_member: bool,
+    /// Whether the data directory records this peer as the only holder that there ever was, so that
+    /// the lack of a contacts file is no sign of damage.
+    pub is_sole_recorded_holder: bool,
     /// Tickets whose contacts and relays are added to the stored ones.
     pub tickets: Vec<Ticket>,
 }
@@ -159,7 +164,7 @@ impl Membership {
             && !config.is_founder
             && !config.may_form_ring_without_member
             && contacts.list_seeds().is_empty()
-            && !is_sole_recorded_holder(&environment, config.peer_key.peer_id()).await
+            && !config.is_sole_recorded_holder
         {
             tracing::warn!(
                 "the contacts file is missing: waiting for a ticket or an incoming connection"

@@ -11,7 +11,7 @@ const MACHINES_BEYOND_SLICE: usize = 4;
 /// The machines kept beyond the required ones, so that ordinary churn rarely needs a look-up.
 const SPARE_MACHINES: usize = 8;
 /// A side with this many peers is sufficient, however few machines they run on.
-pub(crate) const MAX_REQUIRED_PEERS: usize = 256;
+pub const MAX_REQUIRED_PEERS: usize = 256;
 
 /// A direction from the own position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -49,7 +49,7 @@ impl Environment {
     }
 
     /// Runs `job` on a disk thread, with the state files of the data directory.
-    pub(crate) async fn run_state_file_job<T: Send + 'static>(
+    pub async fn run_state_file_job<T: Send + 'static>(
         &self,
         job: impl FnOnce(StateFiles) -> T + Send + 'static,
     ) -> T {

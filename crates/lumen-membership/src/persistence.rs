@@ -32,7 +32,7 @@ pub(super) async fn write_contacts(membership: &Membership) {
 }
 
 /// Writes the current contacts. After a failure the earlier file remains.
-pub(crate) async fn try_write_contacts(membership: &Membership) -> Result<(), StoreError> {
+pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreError> {
     let guard = membership.contacts_file_lock.clone().lock_owned().await;
     let contacts = membership.update_state(|state| {
         state.update_contacts();
