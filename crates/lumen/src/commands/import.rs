@@ -2,16 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context as _;
-use lumen_core::{MAX_FUTURE_OFFSET, Timestamp};
-use serde::Serialize;
-
 use super::format::{create_progress_bar, format_fields};
 use super::{Context, Outcome};
-use crate::client::{Client, ClientError};
-use crate::import::{
-    FileSummary, ImportFormat, ImportOptions, ImportReport, import_rows, validate_file,
-};
+use crate::import::{ImportFormat, ImportOptions, ImportResult, run_import};
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -21,54 +14,19 @@ pub(super) struct Arguments {
     options: ImportOptions,
 }
 
-#[derive(Serialize)]
-struct ImportResult {
-    dry_run: bool,
-    #[serde(flatten)]
-    summary: FileSummary,
-    /// `None` after a dry run without a peer.
-    #[serde(flatten)]
-    report: Option<ImportReport>,
-}
-
 pub(super) async fn run_command(
     context: &Context,
     Arguments { file, options }: Arguments,
 ) -> anyhow::Result<Outcome> {
     let data_directory = context.get_data_directory()?;
-    let client = match Client::from_data_directory(&data_directory) {
-        Err(ClientError::NotRunning(_)) if options.dry_run => None,
-        client => Some(client?),
-    };
-    let now = Timestamp(match &client {
-        Some(client) => client.get_status().await?.network_time_us,
-        None => jiff::Timestamp::now().as_microsecond(),
-    });
     let progress = create_progress_bar(0);
-    let validated_file = validate_file(
-        &file,
-        &options,
-        now.saturating_add(MAX_FUTURE_OFFSET),
-        &progress,
-    )
-    .with_context(|| format!("nothing was published from {}", file.display()))?;
-    let summary = validated_file.summary.clone();
-    let report = match &client {
-        Some(client) => {
-            Some(import_rows(client, &data_directory, validated_file, &options, &progress).await?)
-        }
-        None => None,
-    };
+    let result = run_import(&data_directory, &file, &options, &progress).await?;
     progress.finish_and_clear();
-    context.print_result(
-        &ImportResult {
-            dry_run: options.dry_run,
-            summary,
-            report,
-        },
-        format_result,
-    )?;
-    if let Some(report) = report.filter(|report| report.pending_count > 0 && !options.dry_run) {
+    context.print_result(&result, format_result)?;
+    if let Some(report) = result
+        .report
+        .filter(|report| report.pending_count > 0 && !options.dry_run)
+    {
         eprintln!(
             "pending: {} records are on this peer's disk, but not yet on 3 other machines. The peer \
              keeps trying. `lumen status` shows the cause.",

@@ -16,7 +16,8 @@ use super::history::{EarlierVersion, ImportHistory};
 use super::outline_cache::OutlineCache;
 use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 use super::{
-    DuplicateCheck, ImportOptions, SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
+    ChoiceAction, DuplicateCheck, ImportOptions, Question, QuestionKind, SOURCE_COLUMN,
+    SimilarRows, ValidatedFile, start_phase,
 };
 use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
@@ -214,13 +215,19 @@ fn resolve_similar_rows(
     action: Option<SimilarRows>,
 ) -> anyhow::Result<()> {
     match (action, plan.similar_row_indexes.iter().min()) {
-        (None, Some(&row_index)) => bail!(
-            "nothing was published: {} differs from a published row only in added or removed columns, in rounding, or in the \
-             spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {}). \
-             Pass --similar-rows skip or --similar-rows publish",
-            file.locations.describe_row(row_index),
-            plan.similar_row_indexes.len()
-        ),
+        (None, Some(&row_index)) => {
+            let message = format!(
+                "nothing was published: {} differs from a published row only in added or removed columns, in rounding, \
+                 or in the spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {})",
+                file.locations.describe_row(row_index),
+                plan.similar_row_indexes.len()
+            );
+            bail!(
+                Question::new(QuestionKind::PublishedRows, message)
+                    .with_choice("Count them as published", "similar_rows", "skip")
+                    .with_choice("Publish them as new rows", "similar_rows", "publish")
+            )
+        }
         (Some(SimilarRows::Skip), _) => {
             for &row_index in &plan.similar_row_indexes {
                 plan.timestamp_offsets[row_index] = None;
@@ -261,12 +268,23 @@ fn check_equal_rows(
         }
         _ => "that row came from a file with another path, and so few rows can be equal by chance",
     };
-    bail!(
-        "nothing was published: {} equals a published row, but {cause} (such rows: {}). Pass \
-         --skip-equal-rows if they are the same observations. If no observation in this file is \
-         published yet, pass --source with a name for the file",
+    let message = format!(
+        "nothing was published: {} equals a published row, but {cause} (such rows: {})",
         file.locations.describe_row(row_index),
         published_indexes.len()
+    );
+    bail!(
+        Question::new(QuestionKind::PublishedRows, message)
+            .with_choice(
+                "Skip them as the same observations",
+                "skip_equal_rows",
+                true
+            )
+            .with_action(
+                "Publish every row as a separate observation, under a name for this file",
+                "source",
+                ChoiceAction::Enter("NAME".into())
+            )
     )
 }
 

@@ -20,21 +20,25 @@ mod locations;
 mod options;
 mod outline_cache;
 mod publication;
+mod question;
 mod rounding;
 mod row_outline;
 mod rows;
 mod spelling;
 mod stamp;
 mod submission;
+mod summary;
 mod table;
 #[cfg(test)]
 mod tests;
 mod validation;
 
 pub use options::*;
-pub use publication::{ImportReport, import_rows};
+pub use publication::{import_rows, run_import};
+pub use question::*;
 pub(crate) use stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
-pub use validation::{FileSummary, ValidatedFile, validate_file};
+pub use summary::*;
+pub use validation::{ValidatedFile, validate_file};
 
 /// The column that `--source` adds to every row.
 const SOURCE_COLUMN: &str = "import_source";

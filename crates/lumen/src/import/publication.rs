@@ -9,29 +9,57 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use lumen_core::{MIN_RECORD_BYTES, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::Identity;
 use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, OsFileSystem, StateFiles};
 use rayon::prelude::*;
-use serde::Serialize;
+use tokio::task::block_in_place;
 
 use super::comparison::create_plan;
 use super::outline_cache::OutlineCache;
-use super::submission::submit_entries;
-use super::{ImportFormat, ImportOptions, MIN_ROWS_PER_JOB, ValidatedFile, start_phase};
-use crate::client::Client;
+use super::submission::{Publication, submit_entries};
+use super::{
+    ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB, ValidatedFile,
+    validate_file,
+};
+use crate::client::{Client, ClientError};
 
 const LOCK_FILE: &str = "import-lock";
 
-/// The result of an import.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct ImportReport {
-    /// The rows that were submitted, or would be without `dry_run`. For a backup, all records.
-    pub new_count: usize,
-    /// The rows that were already published.
-    pub duplicate_count: usize,
-    /// The rows of either kind that are on the peer's disk, but not yet saved.
-    pub pending_count: usize,
+/// Validates the file at `path`, or stdin for `-`, and publishes its new rows through the peer that
+/// runs in `data_directory`. A dry run needs no peer. Needs a multi-threaded runtime.
+///
+/// [`Question::from_error`](super::Question::from_error) gives the choices that resolve an error.
+pub async fn run_import(
+    data_directory: &Path,
+    path: &Path,
+    options: &ImportOptions,
+    progress: &ProgressBar,
+) -> anyhow::Result<ImportResult> {
+    let client = match Client::from_data_directory(data_directory) {
+        Err(ClientError::NotRunning(_)) if options.dry_run => None,
+        client => Some(client?),
+    };
+    let now = Timestamp(match &client {
+        Some(client) => client.get_status().await?.network_time_us,
+        None => jiff::Timestamp::now().as_microsecond(),
+    });
+    let admission_limit = now.saturating_add(MAX_FUTURE_OFFSET);
+    let file = block_in_place(|| validate_file(path, options, admission_limit, progress))
+        .with_context(|| {
+            let name = options.file_name.as_deref().unwrap_or(path);
+            format!("nothing was published from {}", name.display())
+        })?;
+    let summary = file.summary.clone();
+    let report = match &client {
+        Some(client) => Some(import_rows(client, data_directory, file, options, progress).await?),
+        None => None,
+    };
+    Ok(ImportResult {
+        dry_run: options.dry_run,
+        summary,
+        report,
+    })
 }
 
 /// Signs and saves the rows of `file` that the author has not published. `client` belongs to the
@@ -87,7 +115,10 @@ pub async fn import_rows(
         });
     }
     if let Some((_lock, session)) = lock_and_session {
-        start_phase(progress, "Saving", report.new_count as u64);
+        let publication = Publication {
+            file_path: file.path,
+            report,
+        };
         let create_records = move |entries| match &mut signer {
             Some(signer) => signer.sign_new_rows(entries),
             None => Ok(entries),
@@ -95,6 +126,7 @@ pub async fn import_rows(
         report.pending_count += submit_entries(
             client,
             session,
+            &publication,
             BufReader::new(file.entries),
             create_records,
             progress,

@@ -9,33 +9,20 @@ use bytes::Bytes;
 use indicatif::ProgressBar;
 use lumen_core::{RECORD_VERSION, Timestamp, verify_batch};
 use rayon::prelude::*;
-use serde::Serialize;
 
 use super::digest::ColumnSet;
 use super::lines::LineReader;
 use super::locations::RowLocations;
 use super::rows::RowCollector;
 use super::submission::read_batch;
-use super::{ImportFormat, ImportOptions, PrivateColumns, archive, json_lines, start_phase, table};
+use super::{
+    FileSummary, ImportFormat, ImportOptions, PrivateColumns, archive, json_lines, start_phase,
+    table,
+};
 
 /// The largest file of rows, after decompression. A backup has no limit.
 const MAX_FILE_BYTES: u64 = 4 << 30;
 const RECORDS_PER_VERIFICATION_JOB: usize = 512;
-
-/// What a valid file contains.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct FileSummary {
-    /// The given or inferred format.
-    pub format: ImportFormat,
-    /// The line of a table's header. Earlier lines are ignored.
-    pub header_line: Option<u64>,
-    /// The number of rows, or of records in a backup.
-    pub row_count: usize,
-    /// The column names of `first_rows`.
-    pub columns: Vec<String>,
-    /// The cells of the first few rows.
-    pub first_rows: Vec<Vec<String>>,
-}
 
 impl FileSummary {
     pub(super) fn add_preview_row(&mut self, cells: &[(&str, impl AsRef<str>)]) {

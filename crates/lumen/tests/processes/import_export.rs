@@ -207,7 +207,7 @@ async fn rounded_numbers_and_cleared_columns_do_not_make_rows_new() -> Result<()
         assert_failure(
             &mut build_import(&cluster, index, tables[1 - index], &[]),
             1,
-            "(such rows: 3). Pass --similar-rows",
+            "(such rows: 3)\n  Count them as published: pass --similar-rows skip",
         );
     }
     for row in ["Heron;５１.１２;7", "Heron;;7"] {

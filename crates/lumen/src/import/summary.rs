@@ -1,0 +1,66 @@
+//! The preview and the result of an import.
+
+use serde::{Deserialize, Serialize};
+
+use super::ImportFormat;
+
+/// What an import published, or would publish without `dry_run`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportResult {
+    /// Whether this is only a preview.
+    pub dry_run: bool,
+    /// What the file contains.
+    #[serde(flatten)]
+    pub summary: FileSummary,
+    /// `None` after a dry run without a running peer.
+    #[serde(flatten)]
+    pub report: Option<ImportReport>,
+}
+
+/// What a valid file contains.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FileSummary {
+    /// The given or inferred format.
+    pub format: ImportFormat,
+    /// The line of a table's header. Earlier lines are ignored.
+    pub header_line: Option<u64>,
+    /// The number of rows, or of records in a backup.
+    pub row_count: usize,
+    /// The sheets of a workbook or the tables of an archive, including omitted ones.
+    pub tables: Vec<TableSummary>,
+    /// The columns that are not published.
+    pub dropped_columns: Vec<String>,
+    /// Sentences that state the header, each table's count, the dropped columns and rows, the private
+    /// data that is included, and the source of the timestamps. Show all of them with the rows.
+    pub notes: Vec<String>,
+    /// The column names of `first_rows`.
+    pub columns: Vec<String>,
+    /// The cells of the first few new rows, and of the first new row of each further table.
+    pub first_rows: Vec<Vec<String>>,
+    /// Where each of `first_rows` is in the file, as in `line 3`.
+    pub first_row_locations: Vec<String>,
+    /// The timestamp of each of `first_rows` in RFC 3339, or `None` for the signing time.
+    pub first_row_timestamps: Vec<Option<String>>,
+}
+
+/// One of several tables in a file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TableSummary {
+    /// The value of `--table` that selects it.
+    pub name: String,
+    /// The rows that are imported from it.
+    pub row_count: usize,
+    /// Why it is not imported, if it is not.
+    pub omission_cause: Option<String>,
+}
+
+/// The comparison of a file with the published rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ImportReport {
+    /// The rows that were submitted, or would be without `dry_run`. For a backup, all records.
+    pub new_count: usize,
+    /// The rows that were already published.
+    pub duplicate_count: usize,
+    /// The rows of either kind that are on the peer's disk, but not yet saved.
+    pub pending_count: usize,
+}
