@@ -158,12 +158,17 @@ async fn search_range(
             search.add_candidate(address);
         }
     }
-    if let Some(answer) = search
+    let answer = search
         .find_answer_with_seeds(contact_seeds(membership, seeds))
-        .await
-    {
+        .await;
+    if let Some(answer) = answer {
         responder_ids.insert(0, answer.responder_id);
         responder_ids.truncate(MAX_QUERY_COUNT);
+        membership.update_state(|state| {
+            for departure in search.departures {
+                state.partition.record_departure(departure, state.now);
+            }
+        });
         return Some((answer.range, answer.entries));
     }
     let gap = find_unclaimed_range(target, known_range, &search.referrers)?;

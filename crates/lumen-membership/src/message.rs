@@ -7,6 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
+use super::partition::Departure;
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
 use super::routing::get_ring_distance;
 
@@ -123,6 +124,7 @@ pub(super) enum Reply {
     Found {
         range: AddressRange,
         entries: Vec<Entry>,
+        departures: Vec<Departure>,
     },
     Referral {
         responder: Entry,

@@ -11,6 +11,9 @@ use super::record::MachineHash;
 use super::view::MAX_MEMBERS;
 
 pub(super) const LOSS_WINDOW: Duration = Duration::from_secs(300);
+/// Machines that are missing after a restart count as lost if the contacts file is at most this old.
+/// The file can be one [`LOSS_WINDOW`] older than the end of the previous process.
+pub(super) const MAX_COMPARABLE_FILE_AGE: Duration = LOSS_WINDOW.saturating_mul(2);
 const MIN_LOST_MACHINES: usize = 4;
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(3600);
 /// The remaining lifetime once other peers have appeared on the missing machines. The lost peers
@@ -44,8 +47,18 @@ struct Loss {
     machine_count: usize,
 }
 
+/// A machine whose last peer announced that it goes offline.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Departure {
+    pub machine: MachineHash,
+    pub position: Address,
+    pub age_seconds: u16,
+}
+
 #[derive(Default)]
 pub(super) struct PartitionDetector {
+    /// The position of each departed machine, and when no restarting peer can still expect it.
+    departures: BTreeMap<MachineHash, (Address, Instant)>,
     recent_losses: BTreeMap<MachineHash, Loss>,
     /// With its expiry time.
     suspicion: Option<(Suspicion, Instant)>,
@@ -69,6 +82,7 @@ impl PartitionDetector {
             .retain(|_, loss| now - loss.lost_at <= LOSS_WINDOW);
         for (machine, position) in machines {
             self.reachable_machines.remove(&machine);
+            self.departures.remove(&machine);
             self.recent_losses.insert(
                 machine,
                 Loss {
@@ -100,9 +114,29 @@ impl PartitionDetector {
         true
     }
 
+    pub fn record_departure(&mut self, departure: Departure, now: Instant) {
+        let age = Duration::from_secs(departure.age_seconds.into());
+        if self.departures.len() < MAX_MEMBERS {
+            let expires_at = now + MAX_COMPARABLE_FILE_AGE.saturating_sub(age);
+            (self.departures).insert(departure.machine, (departure.position, expires_at));
+        }
+    }
+
+    /// The departures that a peer which was offline must not mistake for losses.
+    pub fn iter_departures(&self, now: Instant) -> impl Iterator<Item = Departure> {
+        (self.departures.iter()).map(move |(&machine, &(position, expires_at))| Departure {
+            machine,
+            position,
+            age_seconds: (MAX_COMPARABLE_FILE_AGE.saturating_sub(expires_at - now))
+                .as_secs_f32()
+                .ceil() as u16,
+        })
+    }
+
     /// Records that the peer at `position` on `machine` is online.
     pub fn record_return(&mut self, machine: MachineHash, position: Address) {
         self.recent_losses.remove(&machine);
+        self.departures.remove(&machine);
         self.suspicion.take_if(|(suspicion, _)| {
             if suspicion.missing_machines.get(&machine) == Some(&position) {
                 suspicion.missing_machines.remove(&machine);
@@ -116,6 +150,7 @@ impl PartitionDetector {
     /// Stops waiting for machines outside `known_range`, whose return would not be seen. Such a
     /// machine can only be forgotten because others have returned or joined closer by.
     pub fn restrict_range(&mut self, known_range: AddressRange) {
+        (self.departures).retain(|_, (position, _)| known_range.contains(*position));
         self.recent_losses
             .retain(|_, loss| known_range.contains(loss.position));
         self.suspicion.take_if(|(suspicion, _)| {
@@ -133,6 +168,7 @@ impl PartitionDetector {
 
     /// Ends a suspicion that has reached its lifetime, and returns whether it did.
     pub fn expire_suspicion(&mut self, now: Instant) -> bool {
+        (self.departures).retain(|_, (_, expires_at)| now < *expires_at);
         let Some((suspicion, expires_at)) = &mut self.suspicion else {
             self.reachable_machines.clear();
             return false;

@@ -57,8 +57,8 @@ pub(super) async fn repair_contacts(membership: &Membership) {
     }
 }
 
-/// Writes the contacts periodically, and as soon as the file lacks the current address of over a
-/// fifth of the neighbors. After a restart at a new address, those are the only way back.
+/// Writes the contacts periodically, and as soon as the file differs from the view in over a fifth of
+/// the neighbors. After a restart, their addresses are the way back, and their absence is a loss.
 pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ticket: bool) {
     let mut changes = membership.watch_neighborhood();
     let mut written_addresses: BTreeMap<PeerId, PeerAddress> = BTreeMap::new();
@@ -72,8 +72,10 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
             let unwritten_count = neighbors
                 .filter(|peer| written_addresses.get(&peer.peer_id()) != Some(&peer.address))
                 .count();
+            let outdated_count =
+                written_addresses.len() + unwritten_count - current.neighbors.len();
             current.is_known
-                && (unwritten_count * 5 > current.neighbors.len()
+                && (unwritten_count.max(outdated_count) * 5 > current.neighbors.len()
                     || current.is_partition_suspected != was_partition_suspected)
         };
         let _ = timeout(MAX_WRITE_INTERVAL, changes.wait_for(differs_from_file)).await;

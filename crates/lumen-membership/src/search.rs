@@ -12,6 +12,7 @@ use rand::RngExt;
 use tokio::time::sleep;
 
 use super::message::{Entry, Query, Reply, Request, Response, Scope};
+use super::partition::Departure;
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
 use super::view::MAX_MEMBERS;
@@ -63,6 +64,8 @@ pub(super) struct Search<'a> {
     /// Also asks each peer that sends a request during the search.
     pub asks_requesters: bool,
     pub referrers: Vec<Referrer>,
+    /// Those that came with the answer to [`Scope::View`].
+    pub departures: Vec<Departure>,
 }
 
 impl<'a> Search<'a> {
@@ -91,6 +94,7 @@ impl<'a> Search<'a> {
             stops_at_neighbor: false,
             asks_requesters: false,
             referrers: Vec::new(),
+            departures: Vec::new(),
         }
     }
 
@@ -229,12 +233,17 @@ impl<'a> Search<'a> {
                     records,
                 });
             }
-            Reply::Found { range, entries } if !expects_holders => {
+            Reply::Found {
+                range,
+                entries,
+                departures,
+            } if !expects_holders => {
                 let is_valid = range.contains(self.query.target)
                     && entries.len() <= MAX_MEMBERS + 1
                     && entries
                         .iter()
                         .all(|entry| entry.signed.verify_record().is_ok());
+                self.departures = departures;
                 return is_valid.then_some(Answer {
                     responder_id,
                     range,

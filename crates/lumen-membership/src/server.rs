@@ -116,6 +116,9 @@ fn answer_query(state: &State, query: Query) -> Reply {
                 })
                 .map(|member| member.to_entry(state.now))
                 .collect(),
+            departures: (state.partition.iter_departures(state.now))
+                .filter(|departure| !excluded_range.contains(departure.position))
+                .collect(),
         },
     }
 }

@@ -12,7 +12,7 @@ use super::links::Links;
 use super::merge_detector::MergeDetector;
 use super::message::{Contact, Entry};
 use super::network_time::{ClockReading, NetworkTime};
-use super::partition::{LOSS_WINDOW, MachinePositions, PartitionDetector};
+use super::partition::{Departure, MAX_COMPARABLE_FILE_AGE, MachinePositions, PartitionDetector};
 use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{self, Route, RoutingTable};
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
@@ -45,7 +45,7 @@ pub(super) struct State {
     pub table: RoutingTable<PeerAddress>,
     pub contacts: Contacts,
     pub time: NetworkTime,
-    partition: PartitionDetector,
+    pub partition: PartitionDetector,
     merge: MergeDetector,
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
@@ -204,6 +204,9 @@ impl State {
             .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
         let mut missing = std::mem::take(&mut self.contacts.expected_machines);
         missing.retain(|_, position| self.view.known_range().contains(*position));
+        for departure in self.partition.iter_departures(self.now) {
+            missing.remove(&departure.machine);
+        }
         let expected_count = missing.len();
         for member in self.view.iter_online() {
             (self.partition).record_return(member.machine, member.position);
@@ -211,8 +214,7 @@ impl State {
         for machine in self.list_machines(self.view.iter_online()).into_keys() {
             missing.remove(&machine);
         }
-        // The contacts file can be one more window older than the end of the previous process.
-        let is_mass_loss = downtime <= 2 * LOSS_WINDOW
+        let is_mass_loss = downtime <= MAX_COMPARABLE_FILE_AGE
             && self
                 .partition
                 .record_losses(missing, expected_count, self.now);
@@ -346,6 +348,15 @@ impl State {
         if member.is_online() {
             (self.partition).record_return(member.machine, member.position);
             self.contacts.record_return(&member.signed.record.address);
+        } else if member.signed.has_departed
+            && (self.view.iter_online()).all(|other| other.machine != member.machine)
+        {
+            let departure = Departure {
+                machine: member.machine,
+                position: member.position,
+                age_seconds: 0,
+            };
+            self.partition.record_departure(departure, self.now);
         }
         if let Source::Peer(_) = source {
             self.links.queue_where_relevant(&member);

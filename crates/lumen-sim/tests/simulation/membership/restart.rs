@@ -201,3 +201,63 @@ fn firewalled_peer_dials_its_ticket_after_all_its_neighbors_have_left() {
         ring.wait_until_exact(Duration::from_secs(10)).await;
     });
 }
+
+async fn depart_peers(peers: &[MembershipPeer]) {
+    for peer in peers {
+        peer.membership.announce_departure().await;
+        peer.process.kill();
+    }
+}
+
+#[test]
+fn announced_departures_cause_no_suspicion_after_a_crash() {
+    // Whether the peer crashes before the departures, and the time from them to its restart.
+    for (has_crashed, delay_seconds) in [(false, 0), (false, 30), (true, 30), (true, 400)] {
+        run_test(async |simulation| {
+            let mut ring = create_ring(&simulation, 14).await;
+            if has_crashed {
+                ring.peers[1].process.kill();
+            }
+            depart_peers(&ring.peers[8..]).await;
+            sleep_seconds(delay_seconds).await;
+            // The peers that answer have themselves learned of the departures from others.
+            for index in (0..8).filter(|index| has_crashed && *index != 1) {
+                ring.restart_peer(index).await.wait_until_known().await;
+            }
+            ring.restart_peer(1).await.wait_until_known().await;
+            assert!(!ring.peers[..8].iter().any(is_partition_suspected));
+        });
+    }
+}
+
+#[test]
+fn announced_departures_cause_no_suspicion_after_a_crash_of_all_other_peers() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 7).await;
+        depart_peers(&ring.peers[2..]).await;
+        sleep_seconds(5).await;
+        ring.peers.iter().for_each(|peer| peer.process.kill());
+        for index in 0..2 {
+            ring.restart_peer(index).await;
+        }
+        ring.wait_until_exact(Duration::from_secs(30)).await;
+        assert!(!ring.peers[..2].iter().any(is_partition_suspected));
+    });
+}
+
+#[test]
+fn machines_that_departed_returned_and_failed_during_a_downtime_are_losses() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 14).await;
+        ring.peers[1].process.kill();
+        depart_peers(&ring.peers[8..]).await;
+        for index in 8..14 {
+            ring.restart_peer(index).await;
+        }
+        sleep_seconds(30).await;
+        ring.peers[8..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(60).await;
+        ring.restart_peer(1).await.wait_until_known().await;
+        assert!(is_partition_suspected(&ring.peers[1]));
+    });
+}
