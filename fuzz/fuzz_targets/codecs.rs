@@ -71,9 +71,11 @@ fn create_seeds() -> Vec<Vec<u8>> {
         secret: NetworkSecret([1; 32]),
         replication: 5,
         contacts: vec![PeerAddress {
-            peer_id: PeerId([2; 32]),
-            socket_addresses: vec!["127.0.0.1:1".parse().unwrap(), "[::1]:2".parse().unwrap()],
             relay_urls: vec!["https://relay.invalid".into()],
+            ..PeerAddress::new(
+                PeerId([2; 32]),
+                vec!["127.0.0.1:1".parse().unwrap(), "[::1]:2".parse().unwrap()],
+            )
         }],
         relay_urls: Vec::new(),
     }

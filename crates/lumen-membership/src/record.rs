@@ -128,9 +128,5 @@ pub(super) fn truncate_address(mut address: PeerAddress) -> PeerAddress {
 
 /// An address that reaches `peer_id` only over an open connection.
 pub fn create_connected_address(peer_id: PeerId) -> PeerAddress {
-    PeerAddress {
-        peer_id,
-        socket_addresses: Vec::new(),
-        relay_urls: Vec::new(),
-    }
+    PeerAddress::new(peer_id, Vec::new())
 }

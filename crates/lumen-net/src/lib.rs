@@ -4,6 +4,7 @@
 //! transport is deterministic, so it runs unchanged in the simulator. The wire format is specified
 //! in `docs/protocol/transport.md`.
 
+mod address;
 mod batch;
 mod connection_task;
 mod error;
@@ -23,6 +24,7 @@ mod stream_activity;
 mod ticket;
 mod transport;
 
+pub use address::{Introducer, PeerAddress, Reachability};
 pub use batch::{MAX_BATCH_BYTES, decode_batch, encode_batch};
 pub use error::NetError;
 pub use executor::{Executor, Job, Task};
@@ -33,7 +35,7 @@ pub use network::{Network, NetworkOptions};
 pub use stream::{Stream, TrafficMeter};
 pub use ticket::{Ticket, TicketError};
 pub use transport::{
-    ByteStream, Connection, Datagram, DatagramSocket, PeerAddress, StreamWriter, Traffic, Transport,
+    ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
 };
 
 #[cfg(feature = "iroh")]

@@ -9,18 +9,7 @@ use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{NetError, NetworkSecret};
-
-/// Everything needed to dial a peer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerAddress {
-    /// The key that the remote side must prove in the handshake.
-    pub peer_id: PeerId,
-    /// UDP addresses for a direct connection.
-    pub socket_addresses: Vec<SocketAddr>,
-    /// The relay through which the peer is reachable, then others that it is configured with.
-    pub relay_urls: Vec<String>,
-}
+use crate::{NetError, NetworkSecret, PeerAddress, Reachability};
 
 /// Transport bytes (UDP payload), handshakes included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +48,24 @@ impl StreamWriter for tokio::io::DuplexStream {}
 pub trait Transport: Send + Sync + 'static {
     /// The current address of this endpoint.
     fn get_local_address(&self) -> PeerAddress;
+    /// Waits until the address of this endpoint differs from `known_address`.
+    async fn wait_for_address_change(&self, known_address: &PeerAddress) {
+        if self.get_local_address() == *known_address {
+            std::future::pending().await
+        }
+    }
+    /// The measured reachability of this endpoint.
+    fn get_reachability(&self) -> Reachability {
+        Reachability::Unknown
+    }
+    /// Offers the public peers among `candidates` as introducers, the best first. The transport
+    /// also considers every public peer and every introducer that it is asked to contact.
+    fn offer_introducers(&self, _candidates: &[PeerAddress]) {}
+    /// The highest wire version other than the own one in which a holder of the network secret has
+    /// recently sent a packet.
+    fn get_incompatible_version(&self) -> Option<u8> {
+        None
+    }
     /// Dials a peer. The caller applies the timeout.
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError>;
     /// Waits for an established incoming connection; `None` after [`Transport::close`].

@@ -297,8 +297,7 @@ fn describe_address(endpoint: &Endpoint, relays: &RelayTable) -> PeerAddress {
     );
     socket_addresses.truncate(MAX_SOCKET_ADDRESSES);
     PeerAddress {
-        peer_id: lumen_core::PeerId(*address.id.as_bytes()),
-        socket_addresses,
         relay_urls: relays.get_advertised_urls(address.relay_urls().next()),
+        ..PeerAddress::new(lumen_core::PeerId(*address.id.as_bytes()), socket_addresses)
     }
 }

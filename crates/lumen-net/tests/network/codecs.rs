@@ -94,11 +94,10 @@ fn decompression_bomb_is_refused() {
 
 #[test]
 fn ticket_round_trips_and_detects_every_truncation_and_substitution() {
-    let contact = PeerAddress {
-        peer_id: PeerId([1; 32]),
-        socket_addresses: vec!["127.0.0.1:1".parse().unwrap(), "[::1]:2".parse().unwrap()],
-        relay_urls: Vec::new(),
-    };
+    let contact = PeerAddress::new(
+        PeerId([1; 32]),
+        vec!["127.0.0.1:1".parse().unwrap(), "[::1]:2".parse().unwrap()],
+    );
     let ticket = Ticket {
         secret: SECRET,
         replication: 12,

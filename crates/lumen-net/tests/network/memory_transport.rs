@@ -155,11 +155,7 @@ impl Transport for MemoryTransport {
     }
 
     fn get_local_address(&self) -> PeerAddress {
-        PeerAddress {
-            peer_id: self.peer_id,
-            socket_addresses: vec![self.socket_address],
-            relay_urls: Vec::new(),
-        }
+        PeerAddress::new(self.peer_id, vec![self.socket_address])
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

@@ -121,11 +121,7 @@ mod tests {
     fn each_address_needs_two_holders_from_the_other_ring_or_all_of_them() {
         let create_holder = |number: u8, length| {
             Arc::new(PeerRecord {
-                address: PeerAddress {
-                    peer_id: PeerId([number; 32]),
-                    socket_addresses: Vec::new(),
-                    relay_urls: Vec::new(),
-                },
+                address: PeerAddress::new(PeerId([number; 32]), Vec::new()),
                 machine_id: number.to_string().into(),
                 version: 1,
                 reach: length,

@@ -203,11 +203,7 @@ mod tests {
     fn plan_for_connections(connected_numbers: &[u8], is_push_enabled: bool) -> Vec<Forward> {
         let create_peer = |number: u8| {
             Arc::new(PeerRecord {
-                address: PeerAddress {
-                    peer_id: PeerId([number; 32]),
-                    socket_addresses: Vec::new(),
-                    relay_urls: Vec::new(),
-                },
+                address: PeerAddress::new(PeerId([number; 32]), Vec::new()),
                 machine_id: (number / 2).to_string().into(),
                 version: 1,
                 reach: 1 << 32,

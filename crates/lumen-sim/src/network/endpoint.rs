@@ -233,11 +233,7 @@ pub(crate) struct SimulatedTransport(pub Arc<Endpoint>);
 #[async_trait]
 impl Transport for SimulatedTransport {
     fn get_local_address(&self) -> PeerAddress {
-        PeerAddress {
-            peer_id: self.0.peer_id,
-            socket_addresses: vec![self.0.state.lock().address],
-            relay_urls: Vec::new(),
-        }
+        PeerAddress::new(self.0.peer_id, vec![self.0.state.lock().address])
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {

@@ -67,11 +67,7 @@ pub fn create_complete_slice() -> Slice {
 }
 
 pub fn get_address(peer: &SimulatedPeer) -> PeerAddress {
-    PeerAddress {
-        peer_id: peer.peer_id(),
-        socket_addresses: vec![peer.address()],
-        relay_urls: Vec::new(),
-    }
+    PeerAddress::new(peer.peer_id(), vec![peer.address()])
 }
 
 pub fn create_round_input(records: impl Iterator<Item = (IdPrefix, Timestamp)>) -> RoundInput {
