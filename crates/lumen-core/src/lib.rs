@@ -4,6 +4,7 @@ mod address;
 mod identifier;
 mod key;
 mod multiscalar;
+mod problem;
 mod record;
 mod record_stream;
 mod slice;
@@ -15,6 +16,7 @@ pub use identifier::{IdPrefix, ParseIdentifierError, PeerId, PublicKey, RecordId
 pub use key::{SecretKey, Signature};
 #[doc(hidden)]
 pub use multiscalar::is_small_order_sum;
+pub use problem::Problem;
 pub use record::{
     MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RECORD_VERSION, Record, RecordError,
 };

@@ -260,10 +260,7 @@ impl Membership {
 
     /// Serves one incoming stream of the membership service.
     pub async fn handle_stream(self: &Arc<Self>, mut stream: Stream) -> Result<(), NetError> {
-        let request = timeout(
-            REQUEST_TIMEOUT,
-            stream.receiver.receive_message(MAX_REQUEST_BYTES),
-        );
+        let request = timeout(REQUEST_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));
         let request = request.await.map_err(|_| NetError::Timeout)??;
         self.request_signal.notify_waiters();
         if matches!(request, message::Request::Heartbeat { .. }) && stream.has_connection() {

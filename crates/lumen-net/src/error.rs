@@ -20,6 +20,9 @@ pub enum NetError {
     /// A message is malformed or exceeds its limit.
     #[error("protocol violation: {0}")]
     Protocol(String),
+    /// One side does not know the service or the message, because it runs an earlier release.
+    #[error("the request is not supported by both releases")]
+    Unsupported,
     /// The local network is paused.
     #[error("network traffic is paused")]
     Paused,

@@ -15,7 +15,7 @@ use crate::header::{PROOF_BYTES, Proof};
 use crate::pooled_connection::StreamLease;
 use crate::rate_limit::Throttle;
 use crate::stream_activity::StreamActivity;
-use crate::{NetError, StreamWriter};
+use crate::{NetError, Stream, StreamWriter, decode_message, encode_message};
 
 /// The largest frame.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -28,6 +28,8 @@ const MAX_LENGTH_PREFIX_BYTES: usize = 4;
 const COALESCED_BYTES: usize = 4096;
 /// The first allocation for a frame, which then doubles as bytes arrive.
 const INITIAL_BUFFER_BYTES: usize = 16 << 10;
+/// The most consecutive messages of unknown kinds that a receiver skips.
+const MAX_SKIPPED_MESSAGES: usize = 16;
 
 fn get_activity(lease: &Option<Arc<StreamLease>>) -> Option<&Arc<StreamActivity>> {
     lease.as_ref()?.activity.as_ref()
@@ -114,9 +116,9 @@ impl FrameSender {
         Ok(())
     }
 
-    /// Sends `message` as one postcard frame.
+    /// Sends `message` as one frame.
     pub async fn send_message<T: Serialize + Sync>(&mut self, message: &T) -> Result<(), NetError> {
-        self.send_frame(&postcard::to_vec(message)?).await
+        self.send_frame(&encode_message(message)?).await
     }
 }
 
@@ -207,14 +209,22 @@ impl FrameReceiver {
         }
     }
 
-    /// Receives one postcard frame of at most `max_bytes`. Cancel-safe.
+    /// Receives one message of at most `max_bytes`, skipping variants of `T` that this build does
+    /// not know. Fails with `Unsupported` if the remote side refuses the request. Cancel-safe.
     pub async fn receive_message<T: DeserializeOwned>(
         &mut self,
         max_bytes: usize,
     ) -> Result<T, NetError> {
-        Ok(postcard::from_bytes_exact(
-            &self.receive_frame(max_bytes).await?,
-        )?)
+        for _ in 0..=MAX_SKIPPED_MESSAGES {
+            let frame = self.receive_frame(max_bytes).await?;
+            match decode_message(&frame) {
+                Err(NetError::Unsupported) if !frame.is_empty() => {}
+                result => return result,
+            }
+        }
+        Err(NetError::Protocol(format!(
+            "over {MAX_SKIPPED_MESSAGES} consecutive messages are of unknown kinds"
+        )))
     }
 
     pub(crate) fn get_activity(&self) -> Option<&Arc<StreamActivity>> {
@@ -243,5 +253,27 @@ impl FrameReceiver {
         self.uncharged_bytes +=
             await_progress(&self.lease, self.reader.read_buf(&mut destination)).await?;
         Ok(())
+    }
+}
+
+impl Stream {
+    /// Receives the first message of an incoming stream. If this build cannot decode it, the opener
+    /// gets `Unsupported` and the connection stays open.
+    pub async fn receive_request<T: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<T, NetError> {
+        let frame = self.receiver.receive_frame(max_bytes).await?;
+        let result = decode_message(&frame);
+        // An empty frame only establishes the connection, and its sender reads no response.
+        if result.is_err() && !frame.is_empty() {
+            self.refuse_request().await?;
+        }
+        result
+    }
+
+    /// Makes the opener's request fail with `Unsupported`.
+    pub async fn refuse_request(&mut self) -> Result<(), NetError> {
+        self.sender.send_frame(&[]).await
     }
 }

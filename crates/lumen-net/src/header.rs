@@ -74,10 +74,14 @@ pub enum Service {
     Write = 3,
     /// Record reads and listings.
     Read = 4,
+    /// A service of a later release, whose requests get [`Stream::refuse_request`](crate::Stream).
+    /// A new service takes this variant's code, and moves it to the end.
+    #[serde(other)]
+    Unknown,
 }
 
 impl Service {
-    /// Every service, indexed by its wire code.
+    /// Every known service, indexed by its wire code.
     pub(crate) const ALL: [Self; 5] = [
         Self::Membership,
         Self::Sync,
@@ -121,10 +125,10 @@ impl StreamHeader {
         }
         let kind = match flagged_code & !PROOF_FLAG {
             DRAIN_CODE => StreamKind::Drain,
-            code => match Service::ALL.get(usize::from(code)) {
-                Some(&service) => StreamKind::Service(service),
-                None => return Err(NetError::Protocol(format!("unknown service code {code}"))),
-            },
+            code => {
+                let service = Service::ALL.get(usize::from(code));
+                StreamKind::Service(*service.unwrap_or(&Service::Unknown))
+            }
         };
         let proof = match flagged_code & PROOF_FLAG {
             0 => None,

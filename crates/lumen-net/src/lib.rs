@@ -6,6 +6,7 @@
 
 mod address;
 mod batch;
+mod codec;
 mod connection_task;
 mod error;
 mod exchange;
@@ -26,6 +27,7 @@ mod transport;
 
 pub use address::{Introducer, PeerAddress, Reachability};
 pub use batch::{MAX_BATCH_BYTES, decode_batch, encode_batch};
+pub use codec::{Encoded, decode_message, encode_message};
 pub use error::NetError;
 pub use executor::{Executor, Job, Task};
 pub use fair_quota::{FairQuota, Reservation};

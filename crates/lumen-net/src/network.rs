@@ -15,7 +15,7 @@ use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
     Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream, Traffic,
-    Transport,
+    Transport, decode_message, encode_message,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,7 +102,7 @@ impl Network {
     ) -> Result<Response, NetError> {
         // Boxing keeps the futures of callers small while they are not in a request.
         let exchange = Box::pin(async {
-            let frame = postcard::to_vec(request)?;
+            let frame = encode_message(request)?;
             let mut receiver = self.state.send_on_stream(address, service, &frame).await?;
             receiver.receive_message(MAX_FRAME_BYTES).await
         });
@@ -165,12 +165,12 @@ impl Network {
         timeout: Duration,
         delivery: Delivery<'_>,
     ) -> Result<Response, NetError> {
-        let frame = postcard::to_vec(request)?;
+        let frame = encode_message(request)?;
         let exchange =
             self.state
                 .exchange_frames(address, service, &frame, expected_response_bytes, delivery);
         let response = tokio::time::timeout(timeout, Box::pin(exchange)).await??;
-        Ok(postcard::from_bytes_exact(&response)?)
+        decode_message(&response)
     }
 
     /// Sends a message that has no response and may be lost. Without a datagram path, or beyond
@@ -181,7 +181,7 @@ impl Network {
         service: Service,
         message: &Message,
     ) -> Result<(), NetError> {
-        let frame = postcard::to_vec(message)?;
+        let frame = encode_message(message)?;
         let sending = self.state.send_one_way_frame(address, service, &frame);
         timeout(NOTIFICATION_TIMEOUT, sending).await?
     }

@@ -26,7 +26,7 @@ fn get_guaranteed_share(service: Service) -> f64 {
     match service {
         Service::Write => 0.35,
         Service::Membership | Service::Read => 0.15,
-        Service::Sync | Service::Slice => 0.05,
+        Service::Sync | Service::Slice | Service::Unknown => 0.05,
     }
 }
 
@@ -153,7 +153,8 @@ pub(crate) struct Throttle(Option<(Arc<RateLimiter>, Service)>);
 
 impl Throttle {
     pub fn new(limiter: &Option<Arc<RateLimiter>>, service: Service) -> Self {
-        Self(limiter.clone().map(|limiter| (limiter, service)))
+        let limiter = limiter.clone().filter(|_| service != Service::Unknown);
+        Self(limiter.map(|limiter| (limiter, service)))
     }
 
     /// The most bytes to transfer for one call of [`Self::charge_bytes`].

@@ -20,8 +20,9 @@ pub mod writes;
 
 pub use config::{NetworkChoice, PeerConfig};
 pub use identity::Identity;
+pub use lumen_core::Problem;
 pub use lumen_membership::{self as membership, Clock, Environment};
 pub use peer::{Peer, PeerError};
-pub use status::{PeerStatus, Problem, REQUIRED_MACHINE_COUNT};
+pub use status::{PeerStatus, REQUIRED_MACHINE_COUNT};
 
 const _: () = assert!(REQUIRED_MACHINE_COUNT == membership::REQUIRED_MACHINE_COUNT);

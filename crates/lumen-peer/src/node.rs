@@ -51,7 +51,7 @@ pub(crate) async fn serve_streams(node: Arc<Node>) {
     }
 }
 
-async fn handle_stream(node: Arc<Node>, stream: Stream) {
+async fn handle_stream(node: Arc<Node>, mut stream: Stream) {
     let (remote_id, service) = (stream.remote_id, stream.service);
     if matches!(service, Service::Sync | Service::Read)
         && node.slice.is_provisional()
@@ -66,6 +66,7 @@ async fn handle_stream(node: Arc<Node>, stream: Stream) {
         Service::Slice => Box::pin(slice::handle_stream(&node, stream)).await,
         Service::Write => Box::pin(writes::handle_stream(&node, stream)).await,
         Service::Read => Box::pin(reads::handle_stream(&node, stream)).await,
+        Service::Unknown => Box::pin(stream.refuse_request()).await,
     };
     if let Err(error) = result {
         tracing::debug!(?remote_id, ?service, %error, "incoming stream failed");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, PublicKey};
+use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, Problem, PublicKey};
 use lumen_store::StoreStatistics;
 use serde::{Deserialize, Serialize};
 
@@ -57,16 +57,6 @@ pub struct PeerStatus {
     pub problems: Vec<Problem>,
 }
 
-/// A condition that needs the operator's attention.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct Problem {
-    /// A stable name for scripts.
-    pub code: String,
-    /// What is wrong and what to do.
-    pub message: String,
-}
-
 pub(crate) fn get_status(node: &Node) -> PeerStatus {
     let slice = node.slice.get_slice();
     let store = node.store.get_statistics();
@@ -105,12 +95,7 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
 
 fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
     let mut problems = Vec::new();
-    let mut report = |code: &str, message: String| {
-        problems.push(Problem {
-            code: code.into(),
-            message,
-        })
-    };
+    let mut report = |code: &str, message: String| problems.push(Problem::new(code, message));
     let neighborhood = node.membership.get_neighborhood();
     let machine_ids = neighborhood
         .neighbors

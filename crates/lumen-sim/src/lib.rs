@@ -21,6 +21,7 @@ mod clock;
 pub mod disk;
 mod executor;
 mod listing;
+pub mod mock_messages;
 mod mock_peer;
 mod network;
 mod peer;

@@ -58,7 +58,6 @@ async fn only_the_specified_header_is_accepted() {
             encode_header(mock_id, PeerId([3; 32])),
         ),
         ("unknown version", [&[2], &valid[1..]].concat()),
-        ("unknown service", [&[1, 0x90], &valid[2..]].concat()),
         ("valid", valid.clone()),
     ] {
         let connection = mock.connect(&address).await.unwrap();

@@ -4,6 +4,7 @@
 mod address_validation;
 mod authentication;
 mod codecs;
+mod evolution;
 mod exchanges;
 mod executor;
 mod framing;

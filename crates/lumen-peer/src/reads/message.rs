@@ -56,8 +56,10 @@ pub(super) enum Absence {
     HandoffPending,
 }
 
+/// Asks a holder for its records in a range of IDs.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct ScanRequest {
+#[allow(missing_docs)]
+pub struct ScanRequest {
     pub first_id: IdPrefix,
     /// Inclusive.
     pub last_id: IdPrefix,
@@ -72,20 +74,21 @@ pub(super) struct ScanRequest {
 }
 
 impl ScanRequest {
-    pub fn matches_timestamp(&self, timestamp: Timestamp) -> bool {
+    pub(super) fn matches_timestamp(&self, timestamp: Timestamp) -> bool {
         self.since.is_none_or(|since| timestamp >= since)
             && self.until.is_none_or(|until| timestamp < until)
     }
 
-    pub fn matches_record(&self, record: &Record) -> bool {
+    pub(super) fn matches_record(&self, record: &Record) -> bool {
         (self.first_id..=self.last_id).contains(&record.id().prefix())
             && self.matches_timestamp(record.timestamp())
             && self.author.is_none_or(|author| record.author() == author)
     }
 }
 
+/// Answers a [`ScanRequest`].
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct ScanResponse {
+pub struct ScanResponse {
     /// The scan covered the IDs from `first_id` to this one, inclusive.
     pub last_id: IdPrefix,
     /// The matching records as a batch; `None` if there are none or they match `known_digest`.

@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
 pub(crate) use self::listing::list_records;
+pub use self::message::{ScanRequest, ScanResponse};
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;

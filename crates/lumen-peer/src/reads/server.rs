@@ -20,7 +20,7 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<()
 }
 
 async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> {
-    let request: Request = stream.receiver.receive_message(MAX_REQUEST_BYTES).await?;
+    let request: Request = stream.receive_request(MAX_REQUEST_BYTES).await?;
     let Some(_reservation) = node.reads.response_budget.try_reserve_for_stream(
         stream.remote_id,
         request.get_max_response_bytes(),

@@ -6,16 +6,12 @@ use bytes::Bytes;
 use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// The first byte of every [`Request`].
-pub const PROTOCOL_VERSION: u8 = 4;
 /// The size limit of a [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// The initiator's first frame.
 #[derive(Serialize, Deserialize)]
 pub struct Request {
-    /// [`PROTOCOL_VERSION`].
-    pub version: u8,
     /// Determines what is left out and whether IDs are offered.
     pub purpose: Purpose,
     /// Whether this round repeats one whose final digests differed.
@@ -83,9 +79,6 @@ pub struct Acceptance {
 /// Why a responder declines a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// The request has another protocol version.
-    #[error("it does not support this protocol version")]
-    UnsupportedVersion,
     /// The responder serves its maximum number of rounds.
     #[error("it serves too many rounds")]
     Busy,

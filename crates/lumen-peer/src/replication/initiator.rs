@@ -9,7 +9,7 @@ use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter};
 use lumen_sync::{RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
-use super::frame::{Acceptance, Frame, PROTOCOL_VERSION, Purpose, Request, Response};
+use super::frame::{Acceptance, Frame, Purpose, Request, Response};
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_round_input};
 use super::{RoundOutcome, SyncError, SyncReport};
@@ -230,7 +230,6 @@ impl Initiator<'_> {
     fn create_request(&self, is_fallback: bool, message: Bytes) -> Request {
         self.node.replication.status.lock().discovery_bytes += message.len() as u64;
         Request {
-            version: PROTOCOL_VERSION,
             purpose: self.purpose,
             is_fallback,
             is_probe: false,

@@ -9,9 +9,7 @@ use lumen_sync::Round;
 use tokio::time::timeout;
 
 use super::SyncError;
-use super::frame::{
-    Acceptance, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Purpose, Refusal, Request, Response,
-};
+use super::frame::{Acceptance, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response};
 use super::monitor::RoundMonitor;
 use super::session::{Role, Session, create_round_input};
 use crate::node::Node;
@@ -26,24 +24,8 @@ pub(super) type ServedRounds = FairQuota<MAX_SERVED_ROUNDS_PER_PEER, MAX_SERVED_
 
 /// Serves one round.
 pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
-    let frame = timeout(
-        REQUEST_TIMEOUT,
-        stream.receiver.receive_frame(MAX_REQUEST_BYTES),
-    )
-    .await
-    .map_err(|_| NetError::Timeout)??;
-    match frame.first() {
-        None => return Ok(()),
-        Some(&PROTOCOL_VERSION) => {}
-        Some(_) => {
-            return stream
-                .sender
-                .send_message(&Response::Err(Refusal::UnsupportedVersion))
-                .await;
-        }
-    }
-    let request: Request = postcard::from_bytes(&frame)
-        .map_err(|error| NetError::Protocol(format!("malformed sync request: {error}")))?;
+    let request = stream.receive_request(MAX_REQUEST_BYTES);
+    let request: Request = timeout(REQUEST_TIMEOUT, request).await??;
     let permit = check_request(node, &request, &node.slice.get_slice()).and_then(|()| {
         node.replication
             .served_rounds

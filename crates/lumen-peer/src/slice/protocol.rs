@@ -132,10 +132,7 @@ async fn request_boolean(
 }
 
 pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
-    let request = tokio::time::timeout(
-        REQUEST_TIMEOUT,
-        stream.receiver.receive_message(MAX_REQUEST_BYTES),
-    );
+    let request = tokio::time::timeout(REQUEST_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));
     match request.await.map_err(|_| NetError::Timeout)?? {
         Request::Density => {
             let density = estimate_density(node, &node.slice.lock_state());

@@ -28,20 +28,24 @@ pub(super) const MAX_SHORT_BATCH_BYTES: usize = 2400;
 const ACKNOWLEDGEMENT_CONTEXT: &[u8] = b"lumen-acknowledgement-v1";
 
 /// Random, and new for each attempt, so that an old acknowledgement cannot be replayed.
-pub(super) type Nonce = [u8; 16];
+pub type Nonce = [u8; 16];
 
 /// The first frame of a stream. The second is the body, unless `targets` contains it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct RequestHeader {
+pub struct RequestHeader {
+    /// What the body is.
     pub kind: RequestKind,
+    /// The acknowledgements sign it.
     pub nonce: Nonce,
     /// The size of the body's records or IDs, before compression.
     pub content_bytes: usize,
+    /// Where the request goes next.
     pub targets: Targets,
 }
 
+/// What a request asks of its holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum RequestKind {
+pub enum RequestKind {
     /// The body is a record batch to store and acknowledge.
     Store,
     /// The body is a sequence of ID prefixes to acknowledge if already stored.
@@ -50,33 +54,43 @@ pub(super) enum RequestKind {
 
 /// The holders to which the receiver forwards the request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Targets {
+pub enum Targets {
     /// The receiver is the coordinator: every holder except the sender.
-    All { author_machine_id: Arc<str> },
+    All {
+        /// Its peers do not count as replicas.
+        author_machine_id: Arc<str>,
+    },
     /// The holders that the sender delegates to the receiver.
     Delegated(Vec<PeerId>),
     /// None. The request is a single frame and has at most one response, so it needs no stream.
     ReceiverOnly {
+        /// False for a push.
         needs_acknowledgement: bool,
+        /// The records or IDs.
         body: Bytes,
     },
     /// Like `All` in a single frame. The only response is a list of acknowledgements.
     AllCollected {
+        /// Its peers do not count as replicas.
         author_machine_id: Arc<str>,
+        /// The records or IDs.
         body: Bytes,
     },
 }
 
+/// A frame that the receiver of a request sends.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Response {
+pub enum Response {
     /// The receiver has capacity for the request. Without capacity it ends the stream instead.
     Accepted,
+    /// A holder has stored records of the request.
     Acknowledged(Acknowledgement),
 }
 
 /// A replica's statement that records are on its disk and in a reconciled part of its slice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Acknowledgement {
+pub struct Acknowledgement {
+    /// The signer.
     pub replica: Replica,
     /// One bit per record of the request. The signature covers the IDs, not these bits, so a
     /// forwarding peer can renumber them.

@@ -20,7 +20,7 @@ mod forwarding;
 mod forwarding_plan;
 mod grouping;
 mod late_coordinators;
-mod message;
+pub mod message;
 mod push_buffer;
 mod queue;
 mod recheck;

@@ -27,14 +27,14 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<()
         .unwrap_or(Err(NetError::Timeout))
 }
 
-async fn serve_request(node: &Node, stream: Stream) -> Result<(), NetError> {
+async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> {
+    let header: RequestHeader = stream.receive_request(MAX_HEADER_BYTES).await?;
     let Stream {
         remote_id,
         mut sender,
         mut receiver,
         ..
     } = stream;
-    let header: RequestHeader = receiver.receive_message(MAX_HEADER_BYTES).await?;
     check_limit("content_bytes", header.content_bytes, MAX_BATCH_BYTES)?;
     let Some(reservation) = node.writes.incoming_budget.try_reserve_for_stream(
         remote_id,

@@ -8,9 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, Record, Timestamp, VerifiedRecord};
 use lumen_net::{
-    FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream, encode_batch,
+    FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream, decode_message,
+    encode_batch,
 };
+use lumen_peer::reads::ScanRequest;
 use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
+use lumen_peer::writes::message::Targets;
+use lumen_sim::mock_messages::{
+    create_coordinator_targets, create_scan_response, create_store_request,
+};
 use lumen_sim::{MockPeer, Simulation, run_simulation};
 use lumen_sync::RoundInput;
 use parking_lot::Mutex;
@@ -142,7 +148,7 @@ impl MockHolder {
 
     async fn send_response(&self, mut stream: Stream) -> Result<(), NetError> {
         let request = stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
-        let purpose = postcard::from_bytes(&request).map(|request: Request| request.purpose);
+        let purpose = decode_message(&request).map(|request: Request| request.purpose);
         if (stream.service, purpose.ok()) == (Service::Sync, Some(Purpose::CatchUp)) {
             *self.catch_up_request_count.lock() += 1;
         }
@@ -155,17 +161,22 @@ impl MockHolder {
                     .send_message(&(0u8, self.invalid_record.bytes()))
                     .await
             }
-            (Behavior::EmptyBatches, Service::Read, [_, scan @ ..]) => {
-                let first_id = IdPrefix(*scan.first_chunk().unwrap());
-                sender.send_message(&(first_id, None::<Bytes>, false)).await
+            (Behavior::EmptyBatches, Service::Read, _) => {
+                let first_id = decode_scan_request(&request).first_id;
+                sender
+                    .send_message(&create_scan_response(first_id, None))
+                    .await
             }
             (_, Service::Read, _) => {
                 sender
-                    .send_message(&(read_last_id(&request), Some(self.create_batch()), false))
+                    .send_message(&create_scan_response(
+                        decode_scan_request(&request).last_id,
+                        Some(self.create_batch()),
+                    ))
                     .await
             }
             (_, Service::Sync, _) => {
-                let request: Request = postcard::from_bytes(&request)?;
+                let request: Request = decode_message(&request)?;
                 accept_round(sender, &request, self.round_input.clone()).await?;
                 self.continue_round(stream).await
             }
@@ -178,8 +189,9 @@ impl MockHolder {
     }
 
     async fn send_requests(self: Arc<Self>, address: PeerAddress) {
-        // The encodings of `Targets::All` in a write, and of `Targets::Delegated` in a push.
-        let targets = [(0u8, "mock"), (1, "")].into_iter().cycle();
+        let targets = [create_coordinator_targets(), Targets::Delegated(Vec::new())]
+            .into_iter()
+            .cycle();
         let purposes = [Purpose::Gossip, Purpose::Full, Purpose::Handoff]
             .into_iter()
             .cycle();
@@ -192,7 +204,7 @@ impl MockHolder {
             {
                 let _ = stream
                     .sender
-                    .send_message(&(0u8, [0u8; 16], 1u32 << 20, targets))
+                    .send_message(&create_store_request(1 << 20, targets))
                     .await;
                 if self.behavior != Behavior::Stall {
                     let _ = stream.sender.send_frame(&self.create_batch()).await;
@@ -241,9 +253,8 @@ impl MockHolder {
     }
 }
 
-fn read_last_id(scan_request: &[u8]) -> IdPrefix {
-    let (_, _, last_id): (u8, IdPrefix, IdPrefix) = postcard::from_bytes(scan_request).unwrap();
-    last_id
+fn decode_scan_request(request: &[u8]) -> ScanRequest {
+    decode_message::<(u8, ScanRequest)>(request).unwrap().1
 }
 
 fn check_behavior(behavior: Behavior) {

@@ -11,6 +11,21 @@ use tokio::time::sleep;
 use crate::support::{create_complete_slice, get_address};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
+#[derive(serde::Serialize)]
+struct SignedRecord {
+    record: PeerRecord,
+    has_departed: bool,
+    signature: lumen_core::Signature,
+}
+
+#[derive(serde::Serialize)]
+struct Entry {
+    signed: SignedRecord,
+    is_suspected: bool,
+    seconds_until_established: u8,
+    clock: i64,
+}
+
 #[test]
 fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
     run_simulation(1, async |simulation| {
@@ -29,10 +44,18 @@ fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
             };
             let message = postcard::to_vec(&(&record, has_departed)).unwrap();
             let signature = signing_key.sign_message(b"lumen-peer-record-v1", &message);
-            let push = (
-                3u8,
-                vec![(record, has_departed, signature, false, 0u8, 0i64)],
-            );
+            let signed = SignedRecord {
+                record,
+                has_departed,
+                signature,
+            };
+            let entry = Entry {
+                signed,
+                is_suspected: false,
+                seconds_until_established: 0,
+                clock: 0,
+            };
+            let push = (3u8, vec![entry]);
             let mut stream = mock
                 .network
                 .open_stream(&get_address(&peers[0]), Service::Membership)

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use lumen_core::IdPrefix;
 use lumen_net::{MAX_BATCH_BYTES, NetError, PeerAddress, Service};
 use lumen_peer::replication::frame::{Frame, Purpose};
+use lumen_sim::mock_messages::{create_coordinator_targets, create_store_request};
 use lumen_sim::{MockPeer, run_simulation};
 use tokio::time::sleep;
 
@@ -44,7 +45,10 @@ async fn occupy_write_memory(
     let mut stream = mock.network.open_stream(address, Service::Write).await?;
     stream
         .sender
-        .send_message(&(0u8, [0u8; 16], content_bytes, (0u8, "mock")))
+        .send_message(&create_store_request(
+            content_bytes,
+            create_coordinator_targets(),
+        ))
         .await?;
     discard_frames(&mut stream.receiver).await;
     Ok(())

@@ -4,7 +4,7 @@ use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp};
 use lumen_net::{
     FrameReceiver, FrameSender, MAX_FRAME_BYTES, NetError, PeerAddress, Service, Stream,
 };
-use lumen_peer::replication::frame::{Acceptance, PROTOCOL_VERSION, Purpose, Request, Response};
+use lumen_peer::replication::frame::{Acceptance, Purpose, Request, Response};
 use lumen_sim::{MockPeer, SimulatedPeer};
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 
@@ -50,7 +50,6 @@ pub async fn start_round(
         },
     );
     let request = Request {
-        version: PROTOCOL_VERSION,
         purpose,
         is_fallback: false,
         is_probe: false,

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_net::{Service, encode_batch};
+use lumen_sim::mock_messages::create_direct_request;
 use lumen_sim::{LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep, timeout_at};
-
-use crate::mock_holders::RECEIVER_ONLY_TAG;
 
 const SOURCE_COUNT: usize = 10;
 /// With 4 kB payloads, this many records occupy a home downlink for [`DOWNLINK_TIME`].
@@ -270,7 +269,7 @@ fn assert_complete_includes_unstored_push(impair_disk: fn(&SimulatedPeer)) {
             impair_disk(&fixture.returning);
             let address = peer.create_ticket().contacts.remove(0);
             let body = encode_batch([&*fixture.missing[0]]);
-            let request = (0u8, [0u8; 16], 1000u64, (RECEIVER_ONLY_TAG, true, body));
+            let request = create_direct_request(body, true);
             let send_pushes = async {
                 for _ in 0..40 {
                     let result = network.send_notification(&address, Service::Write, &request);

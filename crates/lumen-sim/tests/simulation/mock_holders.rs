@@ -1,5 +1,5 @@
 //! Writes and reads among mock holders that forge responses or stall, and mock clients that send
-//! invalid requests. Tuples stand for the documented messages, whose encoding they share.
+//! invalid requests.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -8,14 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_core::{IdPrefix, Record, RecordId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Network, Service, Stream, decode_batch, encode_batch};
+use lumen_peer::writes::message::{Acknowledgement, RequestHeader, Response, Targets};
+use lumen_sim::mock_messages::{
+    create_coordinator_targets, create_direct_request, create_scan_response, create_store_request,
+};
 use lumen_sim::{MockPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation};
 use tokio::time::sleep;
 
 use crate::reads::{UNKNOWN_ID, get_sorted_ids};
 use crate::writes::assert_writes_stay_pending;
-
-/// The encoding of `Targets::ReceiverOnly`.
-pub const RECEIVER_ONLY_TAG: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Behavior {
@@ -59,31 +60,31 @@ async fn forge_acknowledgements(
     own_key: SecretKey,
     request_index: usize,
 ) -> Result<(), NetError> {
-    let header = stream.receiver.receive_frame(MAX_FRAME_BYTES).await?;
-    let records = match postcard::from_bytes::<(u8, [u8; 16], usize, u8, bool, &[u8])>(&header) {
-        Ok((.., RECEIVER_ONLY_TAG, _, body)) => decode_batch(body)?,
+    let header = stream
+        .receive_request::<RequestHeader>(MAX_FRAME_BYTES)
+        .await?;
+    let records = match &header.targets {
+        Targets::ReceiverOnly { body, .. } => decode_batch(body)?,
         _ => {
-            stream.sender.send_message(&0u8).await?;
+            stream.sender.send_message(&Response::Accepted).await?;
             decode_batch(&stream.receiver.receive_frame(MAX_FRAME_BYTES).await?)?
         }
     };
     let (nonce, id) = (
-        &header[1..17],
+        &header.nonce,
         RecordId::from_record_bytes(&records[0]).prefix(),
     );
     let invented_key = SecretKey::from_bytes([1; 32]);
     let forgeries = [
         (&invented_key, "mock", nonce),
         (&own_key, "fake", nonce),
-        (&own_key, "mock", &[0; 16][..]),
+        (&own_key, "mock", &[0; 16]),
     ];
     for (key, machine_id, nonce) in forgeries.into_iter().cycle().skip(request_index).take(3) {
-        let digest =
-            blake3::hash(&[nonce, &4u64.to_be_bytes(), machine_id.as_bytes(), &id.0].concat());
-        let signature = key.sign_message(b"lumen-acknowledgement-v1", digest.as_bytes());
+        let forgery = Acknowledgement::sign(key, machine_id.into(), nonce, &[id], &[0]);
         stream
             .sender
-            .send_message(&(1u8, key.peer_id(), machine_id, vec![1u8], signature))
+            .send_message(&Response::Acknowledged(forgery))
             .await?;
     }
     Ok(())
@@ -107,7 +108,7 @@ async fn forge_read_response(mut stream: Stream, key: SecretKey) -> Result<(), N
     let batch = encode_batch([&create_forged_record(&key)]);
     stream
         .sender
-        .send_message(&(IdPrefix([0xff; 16]), Some(batch), false))
+        .send_message(&create_scan_response(IdPrefix([0xff; 16]), Some(batch)))
         .await
 }
 
@@ -165,16 +166,19 @@ fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
         let peers = simulation.add_peers(4).await;
         let (network, _) = start_mock_holder(&simulation, Behavior::Forge).await;
         let address = peers[1].peer().create_ticket().contacts.remove(0);
-        let open_request = async |content_bytes: u64| {
+        let open_request = async |content_bytes: usize| {
             let mut stream = network.open_stream(&address, Service::Write).await.unwrap();
             stream
                 .sender
-                .send_message(&(0u8, [0u8; 16], content_bytes, 0u8, "mock"))
+                .send_message(&create_store_request(
+                    content_bytes,
+                    create_coordinator_targets(),
+                ))
                 .await
                 .unwrap();
             stream
         };
-        let count_responses = async |content_bytes: u64, body: Bytes| {
+        let count_responses = async |content_bytes: usize, body: Bytes| {
             let mut stream = open_request(content_bytes).await;
             let _ = stream.sender.send_frame(&body).await;
             let mut response_count = 0;
@@ -186,7 +190,7 @@ fn invalid_and_stalled_write_requests_store_nothing_and_block_nobody() {
         let key = simulation.create_key();
         let valid = encode_batch([&*simulation.create_records(1, 100)[0]]);
         let future = VerifiedRecord::sign(&key, Timestamp::MAX, b"").unwrap();
-        assert_eq!(count_responses(u64::MAX, valid.clone()).await, 0);
+        assert_eq!(count_responses(usize::MAX, valid.clone()).await, 0);
         assert_eq!(count_responses(10, valid.clone()).await, 1);
         for body in [
             encode_batch([&create_forged_record(&key)]),
@@ -224,8 +228,7 @@ fn single_frame_writes_store_no_forged_or_future_record() {
         for (needs_acknowledgement, valid) in [true, false].into_iter().zip(&valid) {
             for record in [&create_forged_record(&key), &*future, &**valid] {
                 let body = encode_batch([record]);
-                let targets = (RECEIVER_ONLY_TAG, needs_acknowledgement, body);
-                let request = (0u8, [0u8; 16], 1000u64, targets);
+                let request = create_direct_request(body, needs_acknowledgement);
                 let result = network.send_notification(&address, Service::Write, &request);
                 result.await.unwrap();
             }

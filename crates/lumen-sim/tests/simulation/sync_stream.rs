@@ -8,9 +8,7 @@ use lumen_core::{AddressRange, Record, Timestamp, VerifiedRecord};
 use lumen_net::{
     MAX_FRAME_BYTES, Network, NetworkOptions, PeerAddress, Service, Stream, encode_batch,
 };
-use lumen_peer::replication::frame::{
-    Batch, Frame, PROTOCOL_VERSION, Purpose, Refusal, Request, Response,
-};
+use lumen_peer::replication::frame::{Batch, Frame, Purpose, Refusal, Request, Response};
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use tokio::time::{Instant, sleep};
 
@@ -46,7 +44,6 @@ impl MockInitiator {
             .await
             .unwrap();
         let request = Request {
-            version: PROTOCOL_VERSION,
             purpose: Purpose::Handoff,
             is_fallback: false,
             is_probe: false,
