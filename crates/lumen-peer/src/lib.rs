@@ -10,6 +10,7 @@ mod identity;
 mod ingest;
 mod node;
 mod peer;
+pub mod placement;
 mod ranges;
 pub mod reads;
 pub mod replication;

@@ -14,12 +14,12 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::HANDOFF_MACHINE_COUNT;
 use super::chunk_table::SliceVersion;
 use super::resizing::resize_now;
 use super::ring_map::RingMap;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
+use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::{RoundKind, run_round};
 
 const HANDOFF_INTERVAL: Duration = Duration::from_secs(20);

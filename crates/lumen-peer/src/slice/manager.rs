@@ -16,9 +16,9 @@ use super::holder_set::{HolderHistory, HolderSet, RecentHolders};
 use super::merge_progress::{MergeLevel, MergeProgress};
 use super::observations::{HolderObservations, ObservationTimes};
 use super::ring_map::RingMap;
-use super::sizing::{Sizer, round_outward};
 use crate::Environment;
 use crate::membership::Membership;
+use crate::placement::{Sizer, align_outward, compute_chunk_length, round_outward};
 use crate::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
 use crate::replication::{RoundKind, RoundOutcome};
 
@@ -85,9 +85,9 @@ pub(super) struct SliceState {
     /// Empty until the slice is first sized.
     pub range: AddressRange,
     pub is_sized: bool,
-    pub reach: u64,
-    /// When the reach last fell, or was first advertised in this epoch.
-    pub reach_reduced_at: Instant,
+    pub max_slice_length: u64,
+    /// When `max_slice_length` last fell, or was first advertised in this epoch.
+    pub max_length_reduced_at: Instant,
     pub chunks: ChunkTable,
     pub is_leaving: bool,
     /// Growth waits for deletions of handed-off records, or it could count those as present.
@@ -209,8 +209,8 @@ impl SliceManager {
             persisted,
             range: AddressRange::EMPTY,
             is_sized: false,
-            reach: 0,
-            reach_reduced_at: Instant::now(),
+            max_slice_length: 0,
+            max_length_reduced_at: Instant::now(),
             chunks: ChunkTable::default(),
             is_leaving: false,
             running_deletion_count: 0,
@@ -462,11 +462,9 @@ impl SliceManager {
         }
         if !stale_ranges.is_empty() {
             // Resetting whole chunks keeps the advertised slice small under scattered damage.
-            let chunk_length = super::sizing::compute_chunk_length(state.persisted.length);
+            let chunk_length = compute_chunk_length(state.persisted.length);
             for range in stale_ranges {
-                state
-                    .chunks
-                    .reset_range(super::sizing::align_outward(range, chunk_length));
+                state.chunks.reset_range(align_outward(range, chunk_length));
             }
             self.publish_slice(&state);
         }
@@ -528,10 +526,11 @@ impl SliceManager {
         }
     }
 
-    /// Advertises the slice and reach, and returns whether the slice changed.
+    /// Advertises the slice and `max_slice_length`, and returns whether the slice changed.
     pub(super) fn publish_slice(&self, state: &SliceState) -> bool {
         let slice = state.chunks.build_slice(state.range);
-        self.membership.advertise_slice(slice.clone(), state.reach);
+        self.membership
+            .advertise_slice(slice.clone(), state.max_slice_length);
         self.slice
             .send_if_modified(|published| std::mem::replace(published, slice) != *published)
     }

@@ -14,7 +14,6 @@ mod provisional;
 mod recovery;
 mod resizing;
 mod ring_map;
-pub mod sizing;
 
 use std::sync::Arc;
 
@@ -27,9 +26,6 @@ pub(crate) use protocol::handle_stream;
 pub(crate) use provisional::verify_provisional_store;
 
 use crate::node::Node;
-
-/// The other machines that must be complete before a range is withdrawn or a replica is deleted.
-const HANDOFF_MACHINE_COUNT: usize = 4;
 
 pub(crate) fn start_tasks(node: &Arc<Node>) {
     node.executor()

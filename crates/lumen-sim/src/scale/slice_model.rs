@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 use lumen_peer::NetworkChoice;
-use lumen_peer::slice::sizing::{
+use lumen_peer::placement::{
     MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor, compute_grace_period,
     compute_repair_length, compute_repair_threshold, compute_required_length, round_outward,
 };
@@ -87,7 +87,7 @@ impl ModelPeer {
                 length: self.length,
                 required_length,
                 repair_length,
-                reach: RING_LENGTH,
+                max_slice_length: RING_LENGTH,
                 grace_period,
                 is_syncing: false,
             });
@@ -207,7 +207,7 @@ fn resize_slices(peers: &mut [ModelPeer]) -> u64 {
         let compute_length = |machine_count: u8| {
             let successors = (1..=usize::from(machine_count)).map(|rank| Successor {
                 distance: positions[(index + rank) % positions.len()].wrapping_sub(position),
-                reach: RING_LENGTH,
+                max_slice_length: RING_LENGTH,
                 machine: rank,
             });
             compute_required_length(successors, machine_count, RING_LENGTH)

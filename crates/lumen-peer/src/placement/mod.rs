@@ -1,0 +1,21 @@
+//! The length of a peer's slice, as a function of snapshots. This module performs no I/O.
+//!
+//! [`Snapshot::compute_target`] gives the length that the slice should have, and
+//! [`Snapshot::compute_next_length`] how near to it the slice may move now. docs/repair.md states
+//! the invariants.
+
+mod lengths;
+mod sizer;
+mod snapshot;
+
+pub(crate) use lengths::align_outward;
+pub use lengths::{
+    MIN_WRITABLE_MACHINE_COUNT, Successor, compute_chunk_length, compute_grace_period,
+    compute_max_slice_length, compute_repair_length, compute_repair_threshold,
+    compute_required_length, round_outward,
+};
+pub use sizer::{Sizer, SizingInput};
+pub use snapshot::{Snapshot, Target};
+
+/// The other machines that must be complete before a range is withdrawn or a replica is deleted.
+pub const HANDOFF_MACHINE_COUNT: usize = 4;

@@ -1,0 +1,213 @@
+//! When a slice grows and shrinks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lumen_core::RING_LENGTH;
+use serde::{Deserialize, Serialize};
+
+use super::compute_chunk_length;
+
+/// While a joining peer still learns its neighborhood, it takes any required length at once.
+const JOIN_PERIOD: Duration = Duration::from_secs(10);
+/// Each step costs a catch-up pass and two advertisements, whatever its length.
+const GROWTH_STEP_CHUNK_COUNT: u64 = 4;
+const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(2);
+/// The required length is remembered as one maximum per hour: 24 whole hours and the current one.
+const HISTORY_BUCKET_DURATION: Duration = Duration::from_hours(1);
+const HISTORY_BUCKET_COUNT: usize = 25;
+/// A slice longer than this multiple of its required length shrinks at once. Churn and the day and
+/// night cycle often vary the required length by a factor of 3; see journal/slice-hysteresis.md.
+const MAX_LENGTH_FACTOR: u64 = 5;
+/// The same in a peer's first hour, so that the slices of a new network follow its growth.
+const INITIAL_MAX_LENGTH_FACTOR: u64 = 3;
+
+/// What a [`Sizer`] needs to know at one instant.
+#[derive(Clone, Copy, Debug)]
+pub struct SizingInput {
+    /// The online time since the previous input.
+    pub elapsed: Duration,
+    /// The present length, before rounding.
+    pub length: u64,
+    /// The result of [`compute_required_length`](super::compute_required_length).
+    pub required_length: u64,
+    /// The result of [`compute_repair_length`](super::compute_repair_length), at most `required_length`. Only a joining peer's
+    /// slice grows beyond it.
+    pub repair_length: u64,
+    /// The result of [`compute_max_slice_length`](super::compute_max_slice_length).
+    pub max_slice_length: u64,
+    /// The result of [`compute_grace_period`](super::compute_grace_period).
+    pub grace_period: Duration,
+    /// Whether a chunk is still `syncing`, which delays further growth.
+    pub is_syncing: bool,
+}
+
+/// The hysteresis between the required and the actual length. Its timers count online time and
+/// are persisted. The default is a joining peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sizer {
+    age: Duration,
+    bucket_age: Duration,
+    /// The greatest required length of each recent hour, newest first.
+    hourly_maximums: VecDeque<u64>,
+    shortfall_duration: Option<Duration>,
+    /// False in a value loaded from disk until its first update.
+    #[serde(skip)]
+    is_running: bool,
+    /// The age before which the slice does not grow by another step.
+    #[serde(skip)]
+    next_step_age: Duration,
+}
+
+impl Sizer {
+    /// Whether a deserialized value has only lengths and durations that a running peer can produce.
+    pub(crate) fn is_within_limits(&self) -> bool {
+        u32::try_from(self.age.as_secs()).is_ok()
+            && self.bucket_age < HISTORY_BUCKET_DURATION
+            && self.shortfall_duration <= Some(self.age)
+            && self
+                .hourly_maximums
+                .iter()
+                .all(|length| *length <= RING_LENGTH)
+    }
+
+    /// Advances the timers and returns the length that the slice should have now.
+    pub fn compute_target_length(&mut self, input: SizingInput) -> u64 {
+        let SizingInput {
+            elapsed,
+            length,
+            required_length,
+            repair_length,
+            max_slice_length,
+            grace_period,
+            is_syncing,
+        } = input;
+        let is_restart = !std::mem::replace(&mut self.is_running, true);
+        let daily_maximum = self.record_required_length(elapsed, required_length);
+        self.age += elapsed;
+        if required_length <= length {
+            self.shortfall_duration = None;
+            let max_factor = if self.age < HISTORY_BUCKET_DURATION {
+                INITIAL_MAX_LENGTH_FACTOR
+            } else {
+                MAX_LENGTH_FACTOR
+            };
+            let retained_length = if length > max_factor * required_length {
+                required_length * 3 / 2
+            } else {
+                daily_maximum.map_or(length, |maximum| maximum * 3 / 2)
+            };
+            return length.min(retained_length).min(max_slice_length);
+        }
+        // A peer that has left the network has length 0, and joins it anew.
+        if self.age <= JOIN_PERIOD || length == 0 {
+            return required_length;
+        }
+        if repair_length <= length {
+            self.shortfall_duration = None;
+            return length;
+        }
+        if is_restart {
+            // Departures during the downtime have outlasted the grace period. The factor bounds
+            // the growth of returning peers that at first see only each other.
+            return repair_length.min(2 * length);
+        }
+        let shortfall_duration = self
+            .shortfall_duration
+            .map_or(Duration::ZERO, |duration| duration + elapsed);
+        self.shortfall_duration = Some(shortfall_duration);
+        if shortfall_duration < grace_period || is_syncing || self.age < self.next_step_age {
+            return length;
+        }
+        self.next_step_age = self.age + GROWTH_STEP_INTERVAL;
+        repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * compute_chunk_length(length))
+    }
+
+    /// Returns the greatest required length of the last 24 hours, once they are all recorded.
+    fn record_required_length(&mut self, elapsed: Duration, required_length: u64) -> Option<u64> {
+        self.bucket_age += elapsed;
+        while self.hourly_maximums.is_empty() || self.bucket_age >= HISTORY_BUCKET_DURATION {
+            self.bucket_age = self.bucket_age.saturating_sub(HISTORY_BUCKET_DURATION);
+            self.hourly_maximums.push_front(required_length);
+            self.hourly_maximums.truncate(HISTORY_BUCKET_COUNT);
+        }
+        self.hourly_maximums[0] = self.hourly_maximums[0].max(required_length);
+        let maximum = self.hourly_maximums.iter().copied().max();
+        maximum.filter(|_| self.hourly_maximums.len() == HISTORY_BUCKET_COUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::placement::lengths::SHORT_GRACE_PERIOD;
+
+    fn create_input(elapsed_seconds: u64, length: u64, required_length: u64) -> SizingInput {
+        SizingInput {
+            elapsed: Duration::from_secs(elapsed_seconds),
+            length,
+            required_length,
+            repair_length: required_length,
+            max_slice_length: RING_LENGTH,
+            grace_period: SHORT_GRACE_PERIOD,
+            is_syncing: false,
+        }
+    }
+
+    fn update(sizer: &mut Sizer, elapsed_seconds: u64, length: u64, required_length: u64) -> u64 {
+        sizer.compute_target_length(create_input(elapsed_seconds, length, required_length))
+    }
+
+    #[test]
+    fn only_a_joining_slice_grows_beyond_its_repair_length() {
+        let create_input = |elapsed_seconds, length, repair_length| SizingInput {
+            repair_length,
+            ..create_input(elapsed_seconds, length, 2000)
+        };
+        let mut sizer = Sizer::default();
+        assert_eq!(sizer.compute_target_length(create_input(0, 0, 0)), 2000);
+        assert_eq!(
+            sizer.compute_target_length(create_input(60, 1000, 1200)),
+            1000
+        );
+        assert_eq!(
+            sizer.compute_target_length(create_input(3600, 1000, 0)),
+            1000
+        );
+        assert_eq!(
+            sizer.compute_target_length(create_input(60, 1000, 1200)),
+            1000
+        );
+        assert_eq!(
+            sizer.compute_target_length(create_input(30, 1000, 1200)),
+            1200
+        );
+        sizer.is_running = false;
+        assert_eq!(
+            sizer.compute_target_length(create_input(0, 1200, 1300)),
+            1300
+        );
+    }
+
+    #[test]
+    fn slice_grows_in_steps_after_the_grace_period() {
+        let mut sizer = Sizer::default();
+        assert_eq!(update(&mut sizer, 0, 0, 1024), 1024);
+        assert_eq!(update(&mut sizer, 60, 1024, 4096), 1024);
+        assert_eq!(update(&mut sizer, 29, 1024, 4096), 1024);
+        assert_eq!(update(&mut sizer, 1, 1024, 4096), 1536);
+        assert_eq!(update(&mut sizer, 1, 1536, 4096), 1536);
+        assert_eq!(update(&mut sizer, 1, 1536, 4096), 2048);
+    }
+
+    #[test]
+    fn slice_shrinks_after_a_day_or_at_once_beyond_its_maximum_factor() {
+        let mut sizer = Sizer::default();
+        assert_eq!(update(&mut sizer, 0, 3000, 1000), 3000);
+        assert_eq!(update(&mut sizer, 24 * 3600 - 1, 3000, 1000), 3000);
+        assert_eq!(update(&mut sizer, 1, 3000, 1000), 1500);
+        assert_eq!(update(&mut sizer.clone(), 0, 1500, 300), 1500);
+        assert_eq!(update(&mut sizer, 0, 1500, 298), 447);
+        assert_eq!(update(&mut Sizer::default(), 0, 3001, 1000), 1500);
+    }
+}

@@ -1,0 +1,233 @@
+//! Applies the length rules to one view of the neighborhood.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
+
+use super::{
+    HANDOFF_MACHINE_COUNT, MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor,
+    compute_chunk_length, compute_grace_period, compute_repair_length, compute_repair_threshold,
+    compute_required_length, round_outward,
+};
+use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
+use crate::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
+
+static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
+
+/// A peer and its neighborhood at one instant.
+#[derive(Clone, Copy)]
+pub struct Snapshot<'a> {
+    /// The peer's position.
+    pub position: Address,
+    /// The peer's machine.
+    pub machine_id: &'a str,
+    /// The network's replication parameter.
+    pub replication: u8,
+    /// A neighborhood that is known.
+    pub neighborhood: &'a Neighborhood,
+    /// Whether the peer's link or processor is saturated.
+    pub is_saturated: bool,
+    /// The present slice.
+    pub slice: &'a Slice,
+    /// The present length, before rounding.
+    pub length: u64,
+    /// The result of [`compute_max_slice_length`](super::compute_max_slice_length).
+    pub max_slice_length: u64,
+}
+
+/// The result of [`Snapshot::compute_target`].
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    /// The length that the slice should have now.
+    pub length: u64,
+    /// The length to which it grows once the grace period has passed.
+    pub repair_length: u64,
+}
+
+impl Snapshot<'_> {
+    /// Advances `sizer` by the online time `elapsed` since the previous call.
+    pub fn compute_target(&self, sizer: &mut Sizer, elapsed: Duration) -> Target {
+        let Self {
+            position,
+            neighborhood,
+            length,
+            max_slice_length,
+            ..
+        } = *self;
+        let affordable_length = length.min(max_slice_length);
+        let mut required_length = self.compute_length(self.replication, &NO_PEERS);
+        if required_length == self.get_known_length() {
+            // The true value lies beyond the known range, which is no reason to shrink.
+            required_length = required_length.max(affordable_length);
+        }
+        // The nearest machines cover an address whoever else does, because withdrawals need them.
+        // Writes that lack a quorum do not wait for suspicions to expire.
+        let quorum_length = self.compute_length(
+            MIN_WRITABLE_MACHINE_COUNT as u8,
+            self.get_credible_suspicions(),
+        );
+        let threshold = compute_repair_threshold(self.replication);
+        let repairable_range =
+            AddressRange::new(position, self.compute_length(threshold, &NO_PEERS));
+        let machine_counts = self.count_machines_outside_slice(repairable_range);
+        let repair_length =
+            compute_repair_length(position, machine_counts, threshold).max(quorum_length);
+        let min_machine_count = self
+            .count_machines_outside_slice(round_outward(position, repair_length))
+            .map(|(_, machine_count)| machine_count)
+            .min();
+        let mut target_length = sizer.compute_target_length(SizingInput {
+            elapsed,
+            length,
+            required_length: required_length.max(quorum_length),
+            repair_length,
+            max_slice_length,
+            grace_period: compute_grace_period(
+                position,
+                min_machine_count.unwrap_or(usize::MAX),
+                neighborhood.is_partition_suspected,
+            ),
+            is_syncing: self.slice.get_lowest_state(self.slice.range())
+                == Some(ChunkState::Syncing),
+        });
+        // Holders that joined during a partition do not suspect it. Without this peer among them,
+        // they would confirm the absence of the other side's records.
+        if neighborhood.is_partition_suspected && neighborhood.merged_rings.is_empty() {
+            target_length = target_length.max(affordable_length);
+        }
+        Target {
+            length: target_length,
+            repair_length,
+        }
+    }
+
+    /// Moves from the present length to `target_length`. A slice shrinks chunk by chunk, and stops
+    /// at the first range that `can_withdraw` rejects.
+    pub fn compute_next_length(
+        &self,
+        target_length: u64,
+        can_withdraw: impl Fn(AddressRange) -> bool,
+    ) -> u64 {
+        // A view of the maximum size never extends to the holders beyond it, so waiting for them
+        // would keep the slice forever. Handoff still deletes nothing before they have confirmed it.
+        let successor_count = (self.neighborhood.neighbors.iter())
+            .map(|peer| u64::from(peer.position().wrapping_sub(self.position)))
+            .filter(|&distance| distance < self.get_known_length())
+            .count();
+        let observable_range = if successor_count >= MAX_REQUIRED_PEERS {
+            self.neighborhood.known_range
+        } else {
+            AddressRange::FULL
+        };
+        let mut length = self.length.max(target_length);
+        while length > target_length {
+            let shorter_length = target_length.max(length - compute_chunk_length(length));
+            let mut released = round_outward(self.position, length)
+                .subtract(round_outward(self.position, shorter_length))
+                .flat_map(|range| range.intersect(observable_range));
+            if !released.all(&can_withdraw) {
+                break;
+            }
+            length = shorter_length;
+        }
+        length
+    }
+
+    /// Whether [`HANDOFF_MACHINE_COUNT`] other machines with a stronger obligation are complete at
+    /// each address of `range`. Peers that shrink at the same time thus never count each other.
+    pub fn is_held_by_others(&self, range: AddressRange) -> bool {
+        // The distance from a peer to an address that its quota can cover. A lower value obliges more.
+        let compute_rank = |position: Address, max_slice_length: u64, address: Address| {
+            if get_max_range(position, max_slice_length).contains(address) {
+                u64::from(address.wrapping_sub(position))
+            } else {
+                u64::MAX
+            }
+        };
+        let complete_ranges =
+            (self.iter_other_peers()).flat_map(|peer| iter_complete_ranges(peer.slice.chunks()));
+        (split_at_boundaries(range, complete_ranges).iter()).all(|part| {
+            let address = part.start();
+            let own_rank = compute_rank(self.position, self.max_slice_length, address);
+            let holders = self.iter_other_peers().filter(|peer| {
+                peer.slice.get_state_at(address) == Some(ChunkState::Complete)
+                    && compute_rank(peer.position(), peer.reach, address) < own_rank
+            });
+            BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT
+        })
+    }
+
+    /// The neighbors on other machines.
+    fn iter_other_peers(&self) -> impl Iterator<Item = &PeerRecord> {
+        let neighbors = self.neighborhood.neighbors.iter().map(|peer| &**peer);
+        neighbors.filter(|peer| *peer.machine_id != *self.machine_id)
+    }
+
+    fn get_known_length(&self) -> u64 {
+        match self.neighborhood.known_range {
+            AddressRange::FULL => RING_LENGTH,
+            range => range.end().wrapping_sub(self.position).into(),
+        }
+    }
+
+    /// The required length for `machine_count` machines, without the peers of `excluded_ids`.
+    fn compute_length(&self, machine_count: u8, excluded_ids: &BTreeSet<PeerId>) -> u64 {
+        let successors = (self.iter_other_peers())
+            .filter(|peer| !excluded_ids.contains(&peer.peer_id()))
+            .map(|peer| Successor {
+                distance: peer.position().wrapping_sub(self.position),
+                max_slice_length: peer.reach,
+                machine: &*peer.machine_id,
+            });
+        let max_length = self.max_slice_length.min(self.get_known_length());
+        compute_required_length(successors, machine_count, max_length)
+    }
+
+    /// The suspected neighbors, unless overload or another ring's tombstones may be the cause.
+    fn get_credible_suspicions(&self) -> &BTreeSet<PeerId> {
+        let neighborhood = self.neighborhood;
+        let may_be_merging =
+            neighborhood.is_partition_suspected || !neighborhood.merged_rings.is_empty();
+        if may_be_merging || self.is_saturated {
+            &NO_PEERS
+        } else {
+            &neighborhood.suspected_ids
+        }
+    }
+
+    fn count_machines_outside_slice(
+        &self,
+        range: AddressRange,
+    ) -> impl Iterator<Item = (AddressRange, usize)> {
+        (range.subtract(self.slice.range())).flat_map(|part| self.count_machines(part))
+    }
+
+    /// Splits `range` into parts, each with the number of machines on which an unsuspected neighbor
+    /// acknowledges writes within its `max_slice_length`.
+    fn count_machines(&self, range: AddressRange) -> Vec<(AddressRange, usize)> {
+        let mut held_ranges = Vec::new();
+        for peer in &self.neighborhood.neighbors {
+            if self.get_credible_suspicions().contains(&peer.peer_id()) {
+                continue;
+            }
+            let max_range = get_max_range(peer.position(), peer.reach);
+            let parts = iter_acknowledging_ranges(peer.slice.chunks())
+                .flat_map(|held| held.intersect(max_range))
+                .filter(|held| held.overlaps(range));
+            held_ranges.extend(parts.map(|held| (held, &peer.machine_id)));
+        }
+        let count_machines = |part: AddressRange| {
+            let holders = held_ranges.iter().filter(|(held, _)| held.overlaps(part));
+            let machine_ids = BTreeSet::from_iter(holders.map(|(_, machine_id)| machine_id));
+            (part, machine_ids.len())
+        };
+        let parts = split_at_boundaries(range, held_ranges.iter().map(|(held, _)| *held));
+        parts.into_iter().map(count_machines).collect()
+    }
+}
+
+/// The longest slice that the quota of a peer at `position` allows.
+fn get_max_range(position: Address, max_slice_length: u64) -> AddressRange {
+    round_outward(position, max_slice_length.min(RING_LENGTH))
+}
