@@ -1,12 +1,13 @@
 """The client against real peers, and against a server that returns wrong records."""
 
+import pickle
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from conftest import run_lumen, start_cluster
 
-from lumen_client import AuthorKey, Client, IncompleteListingError, LumenError
+from lumen_client import AddressRange, AuthorKey, Client, IncompleteListingError, LumenError, Record
 
 
 def test_saved_record_is_readable_through_other_peers(writer, reader, data_directories):
@@ -76,3 +77,29 @@ def test_wrong_record_from_a_server_is_refused(suffix, expected_code):
         client = Client(f"127.0.0.1:{server.server_port}", "token")
         with client, pytest.raises(LumenError, match=expected_code):
             client.read_record("0" * 64)
+
+
+@pytest.mark.parametrize("name", ["author", "since_us", "until_us"])
+def test_empty_filter_is_refused(reader, name):
+    with pytest.raises(LumenError, match=f"invalid_request.*{name}"):
+        list(reader.list_records(**{name: ""}))
+
+
+@pytest.mark.parametrize(
+    "error", [LumenError("disk_full", "no space"), IncompleteListingError([AddressRange(1, 2)])]
+)
+def test_error_survives_pickling(error):
+    copy = pickle.loads(pickle.dumps(error))
+    assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+def test_argument_of_another_type_is_named():
+    key = AuthorKey.generate()
+    with pytest.raises(TypeError, match=r"payload must be bytes, not str.*encode\(\)"):
+        key.sign_record("heron")
+    with pytest.raises(TypeError, match="timestamp_us must be an integer"):
+        key.sign_record(b"heron", 1.5)
+    with pytest.raises(TypeError, match="seed must be bytes"):
+        AuthorKey(key.seed.hex())
+    with pytest.raises(TypeError, match="encoded must be bytes"):
+        Record("heron")

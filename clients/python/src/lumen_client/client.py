@@ -121,6 +121,11 @@ class Client:
 
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """
+        # The API takes an empty parameter as absent, which would list more than was requested.
+        if author is not None:
+            _check_hex_digits("author", author)
+        if "" in (str(since_us), str(until_us)):
+            raise LumenError("invalid_request", "since_us and until_us must be integers or None")
         parameters = {
             "since_us": since_us,
             "until_us": until_us,
@@ -140,8 +145,7 @@ class Client:
             raise IncompleteListingError(uncovered_ranges)
 
     def _get_by_id(self, path: str, record_id: str) -> httpx.Response | None:
-        if not re.fullmatch("[0-9a-fA-F]{64}", record_id):
-            raise LumenError("invalid_request", f"record_id {record_id!r} is not 64 hex digits")
+        _check_hex_digits("record_id", record_id)
         try:
             return self._send_request("GET", f"{path}/{record_id.lower()}")
         except LumenError as error:
@@ -176,6 +180,11 @@ class Client:
         except (ValueError, KeyError, TypeError):
             api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")
         raise api_error
+
+
+def _check_hex_digits(name: str, value: object) -> None:
+    if not isinstance(value, str) or not re.fullmatch("[0-9a-fA-F]{64}", value):
+        raise LumenError("invalid_request", f"{name} {value!r} is not a str of 64 hex digits")
 
 
 def _read_locked_file(path: Path) -> str | None:

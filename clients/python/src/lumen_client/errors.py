@@ -1,6 +1,6 @@
 """The exceptions of this package."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 
 class LumenError(Exception):
@@ -12,6 +12,10 @@ class LumenError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+        self.message = message
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.code, self.message), vars(self)
 
 
 class AddressRange(NamedTuple):
@@ -27,3 +31,6 @@ class IncompleteListingError(LumenError):
     def __init__(self, uncovered_ranges: list[AddressRange]) -> None:
         super().__init__("unavailable", f"too few holders answered for {uncovered_ranges}")
         self.uncovered_ranges = uncovered_ranges
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.uncovered_ranges,), vars(self)

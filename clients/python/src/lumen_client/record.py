@@ -28,6 +28,7 @@ class Record:
     encoded: bytes
 
     def __post_init__(self) -> None:
+        _check_bytes("encoded", self.encoded, "create a record with AuthorKey.sign_record")
         payload_bytes = len(self.encoded) - HEADER.size - SIGNATURE_BYTES
         if payload_bytes < 0:
             raise LumenError("malformed_record", f"the record has only {len(self.encoded)} bytes")
@@ -69,6 +70,7 @@ class AuthorKey:
     """An Ed25519 signing key, made from a secret `seed` of 32 bytes."""
 
     def __init__(self, seed: bytes) -> None:
+        _check_bytes("seed", seed, "decode hexadecimal text with bytes.fromhex(seed)")
         self._key = SigningKey(seed)
 
     @classmethod
@@ -88,8 +90,12 @@ class AuthorKey:
 
     def sign_record(self, payload: bytes, timestamp_us: int | None = None) -> Record:
         """Signs `payload`. `timestamp_us` defaults to the local clock."""
+        _check_bytes("payload", payload, "encode text with payload.encode()")
         if timestamp_us is None:
             timestamp_us = time.time_ns() // 1000
+        if not hasattr(timestamp_us, "__index__"):
+            kind = type(timestamp_us).__name__
+            raise TypeError(f"timestamp_us must be an integer of microseconds, not {kind}")
         if not -(2**63) <= timestamp_us < 2**63:
             raise LumenError("malformed_record", f"timestamp_us {timestamp_us} exceeds 64 bits")
         content = HEADER.pack(RECORD_VERSION, bytes(self._key.verify_key), timestamp_us) + payload
@@ -99,6 +105,13 @@ class AuthorKey:
         record = object.__new__(Record)
         object.__setattr__(record, "encoded", content + signature)
         return record
+
+
+def _check_bytes(name: str, value: object, advice: str) -> None:
+    try:
+        memoryview(value)  # type: ignore[arg-type]
+    except TypeError:
+        raise TypeError(f"{name} must be bytes, not {type(value).__name__}: {advice}") from None
 
 
 def _check_payload_size(payload_bytes: int) -> None:
