@@ -68,7 +68,8 @@ pub(super) async fn refuse_other_sites(request: Request, next: Next) -> Result<R
     let host = headers
         .get(header::HOST)
         .and_then(|host| Authority::try_from(host.as_bytes()).ok())
-        .filter(is_independent_of_dns)
+        // A scraper names its target, and the token alone protects the metrics.
+        .filter(|host| is_independent_of_dns(host) || request.uri().path() == "/metrics")
         .ok_or(ApiError::Forbidden(
             "the Host header must be an IP address or localhost",
         ))?;

@@ -3,18 +3,16 @@
 use axum::http::header;
 use axum::response::IntoResponse;
 use lumen_core::{ChunkState, RING_LENGTH};
-use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::registry::Registry;
 
 use super::SharedState;
 
-const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Unlike OpenMetrics, this format is read by every Prometheus tool.
+const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-/// Get metrics in the OpenMetrics text format.
+/// Get metrics in the Prometheus text format.
 #[utoipa::path(
     get, path = "/metrics",
-    responses((status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text")),
+    responses((status = 200, description = "The metrics", body = String, content_type = "text/plain")),
 )]
 pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
     let status = state.peer.get_status();
@@ -37,6 +35,7 @@ pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
         ("paused", "1 while network traffic is paused", f64::from(status.is_paused)),
         ("problems", "Conditions that need the operator's attention", status.problems.len() as f64),
         ("sync_active_sources", "Sources of the current catch-up", sync.active_source_count as f64),
+        ("sync_remaining_records", "Estimated records that catch-up has yet to fetch", sync.remaining_record_count as f64),
     ];
     #[rustfmt::skip]
     let counters = [
@@ -51,15 +50,16 @@ pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
         ("sync_discovery_bytes", "Reconciliation message bytes", sync.discovery_bytes),
         ("sync_transfer_bytes", "Record batch bytes", sync.transfer_bytes),
     ];
-    let mut registry = Registry::with_prefix("lumen");
+    let mut text = String::new();
     for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value));
+        text += &format_metric(name, "gauge", help, value);
     }
     for (name, help, value) in counters {
-        registry.register(name, help, ConstCounter::new(value));
+        text += &format_metric(&format!("{name}_total"), "counter", help, value);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, MEDIA_TYPE)], text)
+}
+
+fn format_metric(name: &str, kind: &str, help: &str, value: impl std::fmt::Display) -> String {
+    format!("# HELP lumen_{name} {help}.\n# TYPE lumen_{name} {kind}\nlumen_{name} {value}\n")
 }
