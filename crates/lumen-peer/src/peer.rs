@@ -207,7 +207,9 @@ impl Peer {
 
     /// The records that sync has fetched so far, counted by address and time.
     pub fn get_region_progress(&self) -> replication::RegionProgress {
-        self.node.replication.get_region_progress()
+        let slice_range = self.node.slice.get_slice().range();
+        let now = self.node.membership.get_network_time();
+        self.node.replication.get_region_progress(slice_range, now)
     }
 
     /// Reports changes of the slice. Call no other method while holding a borrow of the receiver.

@@ -126,8 +126,8 @@ impl Replication {
         self.status.lock().clone()
     }
 
-    pub fn get_region_progress(&self) -> RegionProgress {
-        self.region_counts.lock().get_progress()
+    pub fn get_region_progress(&self, slice_range: AddressRange, now: Timestamp) -> RegionProgress {
+        self.region_counts.lock().get_progress(slice_range, now)
     }
 
     /// Whether gossip, in either role, may cover an own chunk without repeating catch-up's work.

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use lumen_core::{Address, AddressRange, IdPrefix, Timestamp};
+use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The slice is shown as at most this many address segments, plus one if it is unaligned.
 const ADDRESS_SEGMENT_COUNT: u64 = 32;
 const TIME_SEGMENT_COUNT: usize = 21;
-/// The age at which the newest time segment ends. Each later limit is twice the previous one.
-const FIRST_AGE_LIMIT_SECONDS: u64 = 512;
+/// The finest alignment of a time boundary is 2^28 µs, about 4.5 minutes.
+const TIME_QUANTUM_BITS: u32 = 28;
 
 /// Totals of all rounds since the process started, in both roles.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct ReplicationStatus {
     pub transfer_bytes: u64,
     /// The sources from which catch-up is now fetching.
     pub active_source_count: u64,
-    /// The records that those sources have announced and not yet sent.
+    /// An estimate of the records that catch-up has yet to fetch; 0 until a source has sent any.
     pub remaining_record_count: u64,
 }
 
@@ -42,14 +42,35 @@ impl ReplicationStatus {
     }
 }
 
-/// The new records that rounds have fetched since the process started, by address and time.
+/// Extrapolates from the `received_count` and `announced_count` records of `known_length` addresses
+/// to the `total_length` addresses of a catch-up. IDs are hashes, so records are spread evenly.
+pub(super) fn estimate_remaining_records(
+    received_count: u64,
+    announced_count: u64,
+    known_length: u64,
+    total_length: u64,
+) -> u64 {
+    let density = (received_count + announced_count) as f64 / known_length.max(1) as f64;
+    announced_count + (density * total_length.saturating_sub(known_length) as f64) as u64
+}
+
+/// The new records that rounds have fetched, by address and time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RegionProgress {
-    /// The exclusive upper limit of each time segment, as the age of a record's timestamp when it
-    /// was received. One more segment holds everything older.
-    pub age_limits_seconds: Vec<u64>,
-    /// The address segments that received any record, in address order.
+    /// When the counts began, unless that was the start of the process.
+    pub restarted_at: Option<Timestamp>,
+    /// The earliest timestamp of each time segment, newest first. One more segment holds everything older.
+    pub time_boundaries: Vec<Timestamp>,
+    /// The aligned address segments that overlap the slice, clockwise.
     pub segments: Vec<SegmentProgress>,
+}
+
+impl RegionProgress {
+    /// The index of the time segment that contains `timestamp`.
+    pub fn get_time_index(&self, timestamp: Timestamp) -> usize {
+        self.time_boundaries
+            .partition_point(|&boundary| timestamp < boundary)
+    }
 }
 
 /// One address segment of [`RegionProgress`].
@@ -62,76 +83,174 @@ pub struct SegmentProgress {
 }
 
 /// The counts behind [`RegionProgress`].
+///
+/// Time boundary `k` is a multiple of 2^k quanta, between 2^k and 2^(k+1) quanta ago. A record is
+/// counted in an aligned interval that no present or future boundary divides, so its count moves
+/// to an older time segment exactly when the record does.
 #[derive(Default)]
 pub(super) struct RegionCounts {
-    segment_length: u64,
-    counts_by_start: BTreeMap<Address, [u32; TIME_SEGMENT_COUNT]>,
+    slice_range: Option<AddressRange>,
+    current_quantum: i64,
+    restarted_at: Option<Timestamp>,
+    /// By the first address of a segment and the first quantum of an interval.
+    counts: BTreeMap<(Address, i64), u32>,
 }
 
 impl RegionCounts {
-    /// Counts `records`. The counts restart when `slice_range` needs another segment length.
     pub fn add_records(
         &mut self,
         records: impl Iterator<Item = (IdPrefix, Timestamp)>,
         slice_range: AddressRange,
         now: Timestamp,
     ) {
-        let segment_length = slice_range
-            .length()
-            .div_ceil(ADDRESS_SEGMENT_COUNT)
-            .next_power_of_two();
-        if std::mem::replace(&mut self.segment_length, segment_length) != segment_length {
-            self.counts_by_start.clear();
-        }
-        self.counts_by_start
-            .retain(|start, _| slice_range.overlaps(AddressRange::new(*start, segment_length)));
+        self.merge_counts(slice_range, now);
         for (id, timestamp) in records.filter(|(id, _)| slice_range.contains(id.address())) {
-            let start = id.address() & !(segment_length as u32 - 1);
-            let age = now.saturating_duration_since(timestamp).as_secs() / FIRST_AGE_LIMIT_SECONDS;
-            let time_index = age
-                .checked_ilog2()
-                .map_or(0, |exponent| exponent as usize + 1);
-            let count = &mut self.counts_by_start.entry(start).or_default()
-                [time_index.min(TIME_SEGMENT_COUNT - 1)];
-            *count = count.saturating_add(1);
+            self.add_count(slice_range, id.address(), get_quantum(timestamp), 1);
         }
     }
 
-    pub fn get_progress(&self) -> RegionProgress {
-        let segments = self
-            .counts_by_start
-            .iter()
-            .map(|(start, counts)| SegmentProgress {
-                range: AddressRange::new(*start, self.segment_length),
-                record_counts: counts.to_vec(),
-            });
-        RegionProgress {
-            age_limits_seconds: (0..TIME_SEGMENT_COUNT - 1)
-                .map(|index| FIRST_AGE_LIMIT_SECONDS << index)
+    pub fn get_progress(&mut self, slice_range: AddressRange, now: Timestamp) -> RegionProgress {
+        self.merge_counts(slice_range, now);
+        let mut progress = RegionProgress {
+            restarted_at: self.restarted_at,
+            time_boundaries: (0..TIME_SEGMENT_COUNT as u32 - 1)
+                .map(|level| {
+                    let quantum = ((self.current_quantum >> level) - 1) << level;
+                    Timestamp(quantum << TIME_QUANTUM_BITS)
+                })
                 .collect(),
-            segments: segments.collect(),
+            segments: Vec::new(),
+        };
+        for range in list_address_segments(slice_range) {
+            let mut record_counts = vec![0u32; TIME_SEGMENT_COUNT];
+            let keys = (range.start(), i64::MIN)..=(range.start(), i64::MAX);
+            for (&(_, quantum), &count) in self.counts.range(keys) {
+                let index = progress.get_time_index(Timestamp(quantum << TIME_QUANTUM_BITS));
+                record_counts[index] = record_counts[index].saturating_add(count);
+            }
+            progress.segments.push(SegmentProgress {
+                range,
+                record_counts,
+            });
+        }
+        progress
+    }
+
+    /// Coarsens the counts for a later time or a larger slice. They restart when the slice loses an
+    /// address, because a count cannot be divided.
+    fn merge_counts(&mut self, slice_range: AddressRange, now: Timestamp) {
+        let previous_range = self.slice_range.replace(slice_range);
+        let previous_quantum = std::mem::replace(&mut self.current_quantum, get_quantum(now));
+        if (previous_range, previous_quantum) == (self.slice_range, self.current_quantum) {
+            return;
+        }
+        let counts = std::mem::take(&mut self.counts);
+        if !counts.is_empty()
+            && previous_range.is_some_and(|range| !slice_range.contains_range(range))
+        {
+            self.restarted_at = Some(now);
+            return;
+        }
+        for ((address, quantum), count) in counts {
+            self.add_count(slice_range, address, quantum, count);
         }
     }
+
+    fn add_count(&mut self, slice_range: AddressRange, address: Address, quantum: i64, count: u32) {
+        let start = address & !(get_segment_length(slice_range) - 1) as Address;
+        let level = (self.current_quantum - quantum).max(1).ilog2();
+        let key = (start, quantum >> level << level);
+        let total = self.counts.entry(key).or_default();
+        *total = total.saturating_add(count);
+    }
+}
+
+/// Timestamps before the year -50,000 share one quantum, which keeps aligned ones within `i64`.
+fn get_quantum(timestamp: Timestamp) -> i64 {
+    timestamp.0.max(i64::MIN / 4) >> TIME_QUANTUM_BITS
+}
+
+fn get_segment_length(slice_range: AddressRange) -> u64 {
+    let length = slice_range.length().div_ceil(ADDRESS_SEGMENT_COUNT);
+    length.next_power_of_two()
+}
+
+fn list_address_segments(slice_range: AddressRange) -> impl Iterator<Item = AddressRange> {
+    let length = get_segment_length(slice_range);
+    let first_start = u64::from(slice_range.start()) / length * length;
+    (0..(ADDRESS_SEGMENT_COUNT + 1).min(RING_LENGTH / length))
+        .map(move |index| AddressRange::new((first_start + index * length) as Address, length))
+        .filter(move |segment| segment.overlaps(slice_range))
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
+    fn sum_counts(progress: &RegionProgress) -> u32 {
+        let segments = progress.segments.iter();
+        segments.flat_map(|segment| &segment.record_counts).sum()
+    }
+
     #[test]
-    fn records_are_counted_by_address_and_age() {
-        let timestamps = [
-            Timestamp::MAX,
-            Timestamp(-511_000_000),
-            Timestamp(-512_000_000),
-            Timestamp::MIN,
-        ];
-        let records = timestamps.map(|timestamp| (IdPrefix([0xff; 16]), timestamp));
+    fn counts_age_with_their_records() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let mut counts = RegionCounts::default();
-        counts.add_records(records.into_iter(), AddressRange::FULL, Timestamp(0));
-        let segment = &counts.get_progress().segments[0];
-        assert_eq!(segment.range, AddressRange::new(0xf800_0000, 1 << 27));
-        assert_eq!(segment.record_counts[..3], [2, 1, 0]);
-        assert_eq!(segment.record_counts.last(), Some(&1));
+        let mut now = Timestamp(1_800_000_000_000_000);
+        let id = IdPrefix([0xff; 16]);
+        let mut timestamps = vec![Timestamp::MIN];
+        counts.add_records([(id, Timestamp::MIN)].into_iter(), AddressRange::FULL, now);
+        for step in 0..400 {
+            let age_us = rng.random_range(0..1 << (26 + step % 26)) - 300_000_000;
+            let timestamp = Timestamp(now.0 - age_us);
+            timestamps.push(timestamp);
+            counts.add_records([(id, timestamp)].into_iter(), AddressRange::FULL, now);
+            now.0 += rng.random_range(0..1 << (24 + step / 20));
+            let progress = counts.get_progress(AddressRange::FULL, now);
+            let mut expected = vec![0; TIME_SEGMENT_COUNT];
+            for &timestamp in &timestamps {
+                expected[progress.get_time_index(timestamp)] += 1;
+            }
+            assert_eq!(progress.segments[31].record_counts, expected, "step {step}");
+        }
+        assert!(counts.counts.len() < 100, "{}", counts.counts.len());
+    }
+
+    #[test]
+    fn counts_survive_growth_and_restart_when_the_slice_shrinks() {
+        let mut counts = RegionCounts::default();
+        let (small_range, now) = (AddressRange::new(0xf300_0000, 1 << 29), Timestamp(7));
+        let records = (0..=u8::MAX).map(|byte| (IdPrefix([byte; 16]), now));
+        counts.add_records(records, small_range, now);
+        for (range, expected) in [
+            (small_range, (32, None)),
+            (AddressRange::FULL, (32, None)),
+            (small_range, (0, Some(now))),
+        ] {
+            let progress = counts.get_progress(range, now);
+            assert_eq!((sum_counts(&progress), progress.restarted_at), expected);
+        }
+    }
+
+    #[test]
+    fn segments_cover_each_address_of_the_slice_once() {
+        for range in [
+            AddressRange::EMPTY,
+            AddressRange::FULL,
+            AddressRange::new(0xf300_0000, 1 << 31),
+            AddressRange::new(0x1300_0000, RING_LENGTH - (1 << 24)),
+        ] {
+            let parts = list_address_segments(range).flat_map(|segment| segment.intersect(range));
+            assert_eq!(parts.map(|part| part.length()).sum::<u64>(), range.length());
+        }
+    }
+
+    #[test]
+    fn estimate_includes_the_addresses_without_a_round() {
+        assert_eq!(estimate_remaining_records(0, 0, 0, 16), 0);
+        assert_eq!(estimate_remaining_records(150, 50, 2, 16), 1450);
+        assert_eq!(estimate_remaining_records(1550, 50, 16, 16), 50);
     }
 }

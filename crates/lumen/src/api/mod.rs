@@ -47,8 +47,8 @@ pub(crate) struct ApiState {
     token: String,
     page_sessions: page_sessions::PageSessions,
     uploads: uploads::UploadSlot,
-    /// Limits the scans for region maps to one compute thread.
-    region_scan_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Limits the index scans for the web page to one thread.
+    index_scan_lock: Arc<tokio::sync::Mutex<()>>,
     /// Cancelled to end the process.
     shutdown: CancellationToken,
     request_permits: Semaphore,
@@ -133,7 +133,7 @@ pub(crate) fn build_router(
         token,
         page_sessions: Default::default(),
         uploads: Default::default(),
-        region_scan_lock: Default::default(),
+        index_scan_lock: Default::default(),
         shutdown,
         request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
         body_byte_permits: Semaphore::new(MAX_BUFFERED_BODY_BYTES),

@@ -27,6 +27,7 @@ use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
+use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{RoundOutcome, SyncError};
 use crate::slice::SliceVersion;
 
@@ -417,11 +418,28 @@ impl Transfer<'_> {
     }
 
     fn publish_status(&self) {
-        let remaining_counts = self
-            .running
-            .iter()
-            .map(|unit| u64::from(unit.monitor.get_progress().remaining_count));
-        let remaining_record_count = remaining_counts.sum();
+        let (mut received_count, mut announced_count, mut known_length) = (0, 0, 0);
+        for unit in &self.finished {
+            received_count += unit.outcome.report.records_received;
+            known_length += unit.range.length();
+        }
+        for unit in &self.running {
+            let progress = unit.monitor.get_progress();
+            received_count += progress.records_received;
+            announced_count += u64::from(progress.remaining_count);
+            known_length += unit.range.length() * progress.records_received.min(1);
+        }
+        let incomplete = get_incomplete_ranges(&self.node.slice.get_slice());
+        let total_length = incomplete.iter().map(|range| range.length()).sum();
+        let remaining_record_count = match self.running.is_empty() {
+            true => 0,
+            false => estimate_remaining_records(
+                received_count,
+                announced_count,
+                known_length,
+                total_length,
+            ),
+        };
         let mut status = self.node.replication.status.lock();
         status.active_source_count = self.count_active_sources() as u64;
         status.remaining_record_count = remaining_record_count;
