@@ -5,8 +5,10 @@ mod identifier;
 mod key;
 mod multiscalar;
 mod problem;
+pub mod ranges;
 mod record;
 mod record_stream;
+mod ring_map;
 mod slice;
 mod timestamp;
 mod verification;
@@ -21,6 +23,7 @@ pub use record::{
     MAX_PAYLOAD_BYTES, MAX_RECORD_BYTES, MIN_RECORD_BYTES, RECORD_VERSION, Record, RecordError,
 };
 pub use record_stream::{RecordStreamError, append_to_record_stream, split_record_stream};
+pub use ring_map::RingMap;
 pub use slice::{Chunk, ChunkState, Slice};
 pub use timestamp::{MAX_FUTURE_OFFSET, Timestamp};
 pub use verification::{VerifiedRecord, verify_batch};

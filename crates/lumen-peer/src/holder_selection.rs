@@ -9,7 +9,7 @@ use lumen_net::NetError;
 use rand::seq::SliceRandom;
 
 use crate::membership::{Holders, PeerRecord};
-use crate::node::Node;
+use crate::services::Services;
 
 /// The hedge delay for a peer that must be dialed: 5 round trips of a home link.
 const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(400);
@@ -18,37 +18,37 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 
 /// The holders other than this peer: connected ones first, then those that recently sent a
 /// datagram, otherwise in random order.
-pub(crate) fn rank_holders(node: &Node, holders: &Holders) -> Vec<Arc<PeerRecord>> {
-    let own_id = node.identity.peer_key.peer_id();
+pub(crate) fn rank_holders(services: &Services, holders: &Holders) -> Vec<Arc<PeerRecord>> {
+    let own_id = services.identity.peer_key.peer_id();
     let mut ranked = holders.peers.clone();
     ranked.retain(|peer| peer.peer_id() != own_id);
-    node.environment.with_rng(|rng| ranked.shuffle(rng));
-    let connected = BTreeSet::from_iter(node.network.get_connected_peers());
+    services.environment.with_rng(|rng| ranked.shuffle(rng));
+    let connected = BTreeSet::from_iter(services.network.get_connected_peers());
     ranked.sort_by_cached_key(|peer| {
         (
             !connected.contains(&peer.peer_id()),
-            !node.network.is_recent_peer(&peer.peer_id()),
+            !services.network.is_recent_peer(&peer.peer_id()),
         )
     });
     ranked
 }
 
 /// How long to wait for a peer's first response before also asking another.
-pub(crate) fn get_hedge_delay(node: &Node, peer_id: PeerId) -> Duration {
-    let round_trip_time = node.network.get_round_trip_time(&peer_id);
+pub(crate) fn get_hedge_delay(services: &Services, peer_id: PeerId) -> Duration {
+    let round_trip_time = services.network.get_round_trip_time(&peer_id);
     round_trip_time.map_or(DIAL_HEDGE_DELAY, |time| 2 * time + HEDGE_MARGIN)
-        + get_saturation_margin(node)
+        + get_saturation_margin(services)
 }
 
 /// Added to hedge delays, because a hedge that saturation causes adds to the saturation.
-pub(crate) fn get_saturation_margin(node: &Node) -> Duration {
-    5 * node.network.get_queuing_delay()
+pub(crate) fn get_saturation_margin(services: &Services) -> Duration {
+    5 * services.network.get_queuing_delay()
 }
 
 /// Logs a failed request, and tells membership if the peer may be offline.
-pub(crate) fn report_failure(node: &Node, peer_id: PeerId, error: &NetError) {
+pub(crate) fn report_failure(services: &Services, peer_id: PeerId, error: &NetError) {
     tracing::debug!(?peer_id, %error, "request to a holder failed");
     if matches!(error, NetError::Unreachable(_) | NetError::Timeout) {
-        node.membership.report_unreachable(peer_id);
+        services.membership.report_unreachable(peer_id);
     }
 }

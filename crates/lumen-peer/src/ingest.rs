@@ -1,6 +1,7 @@
 //! The one path by which records enter the store: decode, verify, admit, append, index.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,15 +10,14 @@ use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch}
 use lumen_store::{Origin, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use crate::node::Node;
+use crate::services::{Services, deref_to_services};
+use crate::slice::SliceManager;
 
 /// Arrivals up to this age are proposed for exclusion from a round.
 const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
-/// How long after the start admission waits for the neighbors' clocks.
-const FIRST_NEIGHBORHOOD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Up to this many records are verified without a switch to a compute thread.
 const MAX_INLINE_RECORD_COUNT: usize = 4;
 /// Smaller batch equations cost more per record.
@@ -51,30 +51,15 @@ struct Arrival {
     wall_time: Timestamp,
 }
 
-/// The state of the ingest path.
-pub(crate) struct Ingest {
-    started_at: Instant,
-    /// New records from clients and pushes, oldest first.
-    arrivals: Mutex<VecDeque<Arrival>>,
-    /// Signals a new replica that was signed with this peer's author key.
-    pub author_replica_signal: Notify,
-}
+/// New records from clients and pushes, oldest first.
+#[derive(Default)]
+pub(crate) struct Arrivals(Mutex<VecDeque<Arrival>>);
 
-impl Default for Ingest {
-    fn default() -> Self {
-        Self {
-            started_at: Instant::now(),
-            arrivals: Mutex::default(),
-            author_replica_signal: Notify::new(),
-        }
-    }
-}
-
-impl Ingest {
+impl Arrivals {
     /// The arrivals within `max_age` that may still be in flight to other holders. A record is listed
     /// before it is indexed, so call this after taking the index snapshot.
     pub fn get_recent_arrivals(&self, max_age: Duration, wall_time: Timestamp) -> Vec<IdPrefix> {
-        let mut arrivals = self.arrivals.lock();
+        let mut arrivals = self.0.lock();
         let now = Instant::now();
         remove_expired_arrivals(&mut arrivals, now);
         let min_wall_time = wall_time.saturating_sub(max_age.min(MAX_ARRIVAL_AGE));
@@ -87,7 +72,7 @@ impl Ingest {
     }
 
     fn add_arrivals(&self, ids: Vec<IdPrefix>, wall_time: Timestamp) {
-        let mut arrivals = self.arrivals.lock();
+        let mut arrivals = self.0.lock();
         let now = Instant::now();
         arrivals.extend(ids.into_iter().take(MAX_ARRIVAL_COUNT).map(|id| Arrival {
             id,
@@ -108,93 +93,114 @@ fn remove_expired_arrivals(arrivals: &mut VecDeque<Arrival>, now: Instant) {
     }
 }
 
-/// Waits, during the first seconds of the process only, until the neighborhood is known. Before
-/// that, network time is the own clock, which may be wrong, and look-ups fail.
-pub(crate) async fn wait_for_first_neighborhood(node: &Node) {
-    let deadline = node.ingest.started_at + FIRST_NEIGHBORHOOD_TIMEOUT;
-    if Instant::now() < deadline {
-        let mut neighborhood = node.membership.watch_neighborhood();
-        let _ = timeout_at(deadline, neighborhood.wait_for(|current| current.is_known)).await;
-    }
-}
-
 /// Decodes and verifies `records`, on all cores if they are many. Returns one result per input.
 pub(crate) async fn verify_records(
-    node: &Node,
+    services: &Services,
     records: Vec<Bytes>,
 ) -> Vec<Result<VerifiedRecord, RecordError>> {
     if records.len() <= MAX_INLINE_RECORD_COUNT {
         return verify_batch(records);
     }
     let job_count = (records.len() / MIN_JOB_RECORD_COUNT)
-        .min(node.executor().compute_thread_count())
+        .min(services.executor().compute_thread_count())
         .max(records.len().div_ceil(MAX_JOB_RECORD_COUNT));
     let job_record_count = records.len().div_ceil(job_count);
     let mut records = records.into_iter();
     let jobs = (0..job_count).map(|_| {
         let part: Vec<Bytes> = records.by_ref().take(job_record_count).collect();
-        node.executor().run_compute_job(move || verify_batch(part))
+        services
+            .executor()
+            .run_compute_job(move || verify_batch(part))
     });
     join_all(jobs).await.into_iter().flatten().collect()
 }
 
-/// Admits, appends and indexes verified records. Returns one result per input, in order; each `Ok`
-/// record is durable. The slice is not checked: a replica outside it is pending handoff.
-pub(crate) async fn admit_records(
-    node: &Node,
-    verified: Vec<Result<VerifiedRecord, RecordError>>,
-    source: IngestSource,
-) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
-    // A round is already bounded by the other side's admission limit, and catch-up must not wait.
-    if source != IngestSource::Sync {
-        wait_for_first_neighborhood(node).await;
-    }
-    // A holder's refusal is retried, but a client's is final.
-    if source == IngestSource::Client {
-        node.membership.wait_for_network_time().await;
-    }
-    let admission_limit = node.membership.get_admission_limit();
-    let admit = |record: VerifiedRecord| record.check_admission(admission_limit).map(|()| record);
-    let results: Vec<_> = verified
-        .into_iter()
-        .map(|result| result.and_then(admit))
-        .collect();
-    let admitted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
-    let mut new_flags = append_records(node, admitted, source).await?.into_iter();
-    let mut add_flag = |record| IngestedRecord {
-        record,
-        is_new: new_flags.next() == Some(true),
-    };
-    let results = Vec::from_iter(results.into_iter().map(|result| result.map(&mut add_flag)));
-    let author = node.identity.author_key.public_key();
-    let is_new_author_record =
-        |ingested: &IngestedRecord| ingested.is_new && ingested.record.author() == author;
-    if source != IngestSource::Client && results.iter().flatten().any(is_new_author_record) {
-        node.ingest.author_replica_signal.notify_one();
-    }
-    Ok(results)
+/// The state of the ingest path.
+pub(crate) struct Ingest {
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
+    pub arrivals: Arrivals,
+    /// Signals a new replica that was signed with this peer's author key.
+    pub author_replica_signal: Notify,
 }
 
-async fn append_records(
-    node: &Node,
-    records: Vec<VerifiedRecord>,
-    source: IngestSource,
-) -> Result<Vec<bool>, StoreError> {
-    if records.is_empty() {
-        return Ok(Vec::new());
+deref_to_services!(Ingest);
+
+impl Ingest {
+    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
+        Self {
+            services,
+            slice,
+            arrivals: Arrivals::default(),
+            author_replica_signal: Notify::new(),
+        }
     }
-    if source != IngestSource::Sync {
-        let ids = records.iter().map(|record| record.id().prefix());
-        let new_ids = ids.filter(|id| !node.store.contains_record(id));
-        node.ingest
-            .add_arrivals(new_ids.collect(), node.environment.clock.get_time());
+
+    /// Admits, appends and indexes verified records. Returns one result per input, in order; each `Ok`
+    /// record is durable. The slice is not checked: a replica outside it is pending handoff.
+    pub async fn admit_records(
+        &self,
+        verified: Vec<Result<VerifiedRecord, RecordError>>,
+        source: IngestSource,
+    ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
+        // A round is already bounded by the other side's admission limit, and catch-up must not wait.
+        if source != IngestSource::Sync {
+            self.wait_for_first_neighborhood().await;
+        }
+        // A holder's refusal is retried, but a client's is final.
+        if source == IngestSource::Client {
+            self.membership.wait_for_network_time().await;
+        }
+        let admission_limit = self.membership.get_admission_limit();
+        let admit =
+            |record: VerifiedRecord| record.check_admission(admission_limit).map(|()| record);
+        let results: Vec<_> = verified
+            .into_iter()
+            .map(|result| result.and_then(admit))
+            .collect();
+        let admitted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
+        let mut new_flags = self.append_records(admitted, source).await?.into_iter();
+        let mut add_flag = |record| IngestedRecord {
+            record,
+            is_new: new_flags.next() == Some(true),
+        };
+        let results = Vec::from_iter(results.into_iter().map(|result| result.map(&mut add_flag)));
+        let author = self.identity.author_key.public_key();
+        let is_new_author_record =
+            |ingested: &IngestedRecord| ingested.is_new && ingested.record.author() == author;
+        if source != IngestSource::Client && results.iter().flatten().any(is_new_author_record) {
+            self.author_replica_signal.notify_one();
+        }
+        Ok(results)
     }
-    let origin = match source {
-        IngestSource::Client => Origin::Own,
-        IngestSource::Push | IngestSource::Sync => Origin::Replica,
-    };
-    node.run_store_job(move |store| store.append_records(&records, origin))
-        .await
+
+    async fn append_records(
+        &self,
+        records: Vec<VerifiedRecord>,
+        source: IngestSource,
+    ) -> Result<Vec<bool>, StoreError> {
+        if records.is_empty() {
+            return Ok(Vec::new());
+        }
+        if source != IngestSource::Sync {
+            let ids = records.iter().map(|record| record.id().prefix());
+            let new_ids = ids.filter(|id| !self.store.contains_record(id));
+            self.arrivals
+                .add_arrivals(new_ids.collect(), self.environment.clock.get_time());
+        }
+        let origin = match source {
+            IngestSource::Client => Origin::Own,
+            IngestSource::Push | IngestSource::Sync => Origin::Replica,
+        };
+        let addresses = Vec::from_iter(records.iter().map(|record| record.address()));
+        let result = self
+            .run_store_job(move |store| store.append_records(&records, origin))
+            .await;
+        if result.is_err() && origin == Origin::Replica {
+            self.slice.report_unstored_records(addresses);
+        }
+        result
+    }
 }
 
 #[cfg(test)]
@@ -209,36 +215,36 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn arrivals_are_classified_by_age() {
-        let ingest = Ingest::default();
+        let recent = Arrivals::default();
         for (number, seconds) in [(0, 1), (1, 2), (2, 1)] {
-            ingest.add_arrivals(vec![create_id(number)], WALL_TIME);
+            recent.add_arrivals(vec![create_id(number)], WALL_TIME);
             tokio::time::advance(Duration::from_secs(seconds)).await;
         }
-        let arrivals = ingest.get_recent_arrivals(Duration::MAX, WALL_TIME);
+        let arrivals = recent.get_recent_arrivals(Duration::MAX, WALL_TIME);
         assert_eq!(arrivals, [create_id(1), create_id(2)]);
-        let arrivals = ingest.get_recent_arrivals(Duration::from_secs(2), WALL_TIME);
+        let arrivals = recent.get_recent_arrivals(Duration::from_secs(2), WALL_TIME);
         assert_eq!(arrivals, [create_id(2)]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn arrivals_age_while_the_monotonic_clock_is_stopped() {
-        let ingest = Ingest::default();
-        ingest.add_arrivals(vec![create_id(0)], WALL_TIME);
+        let recent = Arrivals::default();
+        recent.add_arrivals(vec![create_id(0)], WALL_TIME);
         for (suspend_seconds, max_age_seconds, expected_count) in [(1, 1, 1), (2, 1, 0), (4, 60, 0)]
         {
             let wall_time = WALL_TIME.saturating_add(Duration::from_secs(suspend_seconds));
             let arrivals =
-                ingest.get_recent_arrivals(Duration::from_secs(max_age_seconds), wall_time);
+                recent.get_recent_arrivals(Duration::from_secs(max_age_seconds), wall_time);
             assert_eq!(arrivals.len(), expected_count);
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn arrival_count_is_bounded() {
-        let ingest = Ingest::default();
-        ingest.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect(), WALL_TIME);
-        ingest.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)], WALL_TIME);
-        let proposed = ingest.get_recent_arrivals(Duration::MAX, WALL_TIME);
+        let recent = Arrivals::default();
+        recent.add_arrivals((0..MAX_ARRIVAL_COUNT).map(create_id).collect(), WALL_TIME);
+        recent.add_arrivals(vec![create_id(MAX_ARRIVAL_COUNT)], WALL_TIME);
+        let proposed = recent.get_recent_arrivals(Duration::MAX, WALL_TIME);
         assert_eq!(proposed.len(), MAX_ARRIVAL_COUNT);
         assert_eq!(proposed[0], create_id(1));
     }

@@ -2,46 +2,26 @@
 
 use std::sync::Arc;
 
-use lumen_net::{Executor, Network, Service, Stream};
-use lumen_store::Store;
+use lumen_net::{Service, Stream};
 
 use crate::ingest::Ingest;
-use crate::membership::Membership;
 use crate::reads::Reads;
 use crate::replication::Replication;
+use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 use crate::writes::Writes;
-use crate::{Environment, Identity, PeerConfig, reads, replication, slice, writes};
+use crate::{reads, replication, slice, writes};
 
 pub(crate) struct Node {
-    pub config: PeerConfig,
-    pub environment: Arc<Environment>,
-    pub identity: Identity,
-    pub store: Arc<Store>,
-    pub network: Arc<Network>,
-    pub membership: Arc<Membership>,
-    pub slice: SliceManager,
-    pub ingest: Ingest,
-    pub replication: Replication,
+    pub services: Arc<Services>,
+    pub slice: Arc<SliceManager>,
+    pub ingest: Arc<Ingest>,
+    pub replication: Arc<Replication>,
     pub writes: Writes,
     pub reads: Reads,
 }
 
-impl Node {
-    pub fn executor(&self) -> &Arc<dyn Executor> {
-        &self.environment.executor
-    }
-
-    /// Runs a blocking store operation as a disk job.
-    pub fn run_store_job<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce(&Store) -> T + Send + 'static,
-    {
-        let store = self.store.clone();
-        self.executor().run_disk_job(move || job(&store))
-    }
-}
+deref_to_services!(Node);
 
 /// Serves incoming streams until the network closes. The network bounds their number.
 pub(crate) async fn serve_streams(node: Arc<Node>) {
@@ -62,7 +42,7 @@ async fn handle_stream(node: Arc<Node>, mut stream: Stream) {
     }
     let result = match service {
         Service::Membership => Box::pin(node.membership.handle_stream(stream)).await,
-        Service::Sync => Box::pin(replication::handle_stream(&node, stream)).await,
+        Service::Sync => Box::pin(replication::handle_stream(&node.replication, stream)).await,
         Service::Slice => Box::pin(slice::handle_stream(&node, stream)).await,
         Service::Write => Box::pin(writes::handle_stream(&node, stream)).await,
         Service::Read => Box::pin(reads::handle_stream(&node, stream)).await,

@@ -10,10 +10,12 @@ use lumen_store::{ScrubReport, Store, StoreError};
 use tokio::sync::watch;
 
 use crate::identity::NetworkParameters;
+use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
 use crate::node::{self, Node};
 use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
-use crate::replication::{self, SyncError, SyncReport};
+use crate::replication::{self, Replication, SyncError, SyncReport};
+use crate::services::Services;
 use crate::slice::{self, LeaveProgress, SliceManager};
 use crate::writes::{self, WriteError, WriteResult};
 use crate::{
@@ -115,21 +117,28 @@ impl Peer {
             slice.found_network(&environment).await?;
             write_parameters().await?;
         }
-        let node = Arc::new(Node {
+        let services = Arc::new(Services {
             config,
             environment,
             identity,
             store,
             network,
             membership,
+            started_at: tokio::time::Instant::now(),
+        });
+        let slice = Arc::new(slice);
+        let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
+        let replication = Replication::new(services.clone(), slice.clone(), ingest.clone());
+        let node = Arc::new(Node {
+            services,
             slice,
-            ingest: Default::default(),
-            replication: Default::default(),
+            ingest,
+            replication: Arc::new(replication),
             writes: Default::default(),
             reads: Default::default(),
         });
         slice::start_tasks(&node);
-        replication::start_tasks(&node);
+        replication::start_tasks(&node.replication);
         writes::start_tasks(&node);
         executor.spawn_detached(store_maintenance::run_maintenance_loop(node.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(node.clone()));
@@ -186,7 +195,7 @@ impl Peer {
 
     /// Runs one round that leaves nothing out, with `peer_id` or else a random neighbor.
     pub async fn sync_with_peer(&self, peer_id: Option<PeerId>) -> Result<SyncReport, SyncError> {
-        replication::sync_with_peer(&self.node, peer_id).await
+        replication::sync_with_peer(&self.node.replication, peer_id).await
     }
 
     /// Verifies the whole store now. Damaged records are fetched again in the background.

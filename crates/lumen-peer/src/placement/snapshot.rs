@@ -11,7 +11,7 @@ use super::{
     compute_required_length, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
-use crate::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
+use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
 
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 

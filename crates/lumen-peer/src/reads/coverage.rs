@@ -8,7 +8,6 @@ use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
 
 use super::CoverageRange;
 use super::scan::{get_inclusive_range, get_last_address};
-use crate::ingest::wait_for_first_neighborhood;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
 
@@ -19,7 +18,7 @@ const MIN_SKIPPED_LENGTH: u64 = RING_LENGTH / 1024;
 
 /// Returns adjacent ranges from address 0 to the end of the ring.
 pub(crate) async fn measure_coverage(node: &Arc<Node>) -> Vec<CoverageRange> {
-    wait_for_first_neighborhood(node).await;
+    node.wait_for_first_neighborhood().await;
     let length = RING_LENGTH / SEGMENT_COUNT;
     let walks = (0..SEGMENT_COUNT).map(|index| {
         walk_segment(

@@ -11,7 +11,6 @@ use super::listing_step::run_step;
 use super::message::ScanRequest;
 use super::scan::{get_inclusive_range, get_last_id};
 use super::{ListQuery, ReadError, RecordPage};
-use crate::ingest::wait_for_first_neighborhood;
 use crate::node::Node;
 
 /// A page takes no further step once it has this many bytes or has taken this long.
@@ -29,7 +28,7 @@ pub(crate) async fn list_records(
         .listing_permits
         .try_acquire()
         .map_err(|_| ReadError::Overloaded)?;
-    wait_for_first_neighborhood(node).await;
+    node.wait_for_first_neighborhood().await;
     let started_at = Instant::now();
     let last_id = get_last_id(query.last_address);
     let mut page = RecordPage {

@@ -18,7 +18,6 @@ use super::is_future_record;
 use super::message::{Absence, GetResponse, Request, send_request};
 use super::server::read_local_record;
 use crate::holder_selection::{get_saturation_margin, rank_holders, report_failure};
-use crate::ingest::wait_for_first_neighborhood;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
 
@@ -47,7 +46,7 @@ pub(crate) async fn read_record(node: &Arc<Node>, id: RecordId) -> Result<Record
         if let Some(Ok(record)) = read_local_record(node, id).await {
             return Ok(record);
         }
-        wait_for_first_neighborhood(node).await;
+        node.wait_for_first_neighborhood().await;
         let mut result = ask_holders(node, id).await;
         for _ in 0..MAX_SATURATED_RETRY_COUNT {
             if result == Err(ReadError::Unavailable) && node.network.is_saturated() {

@@ -11,8 +11,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{RoundKind, run_background_round};
 use crate::membership::PeerRecord;
-use crate::node::Node;
-use crate::ranges::{clip_chunks, merge_ranges, subtract_ranges};
+use crate::replication::Replication;
+use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 
 /// The interval between cycles grows from the minimum, to which a repaired record resets it.
 const MIN_CYCLE_INTERVAL: Duration = Duration::from_secs(4);
@@ -24,25 +24,25 @@ const MAX_ROUNDS_PER_CYCLE: usize = 16;
 /// They keep the holders mixing even if the open connections form separate groups.
 const UNRESTRICTED_CHOICE_PROBABILITY: f64 = 0.125;
 
-pub(super) async fn run_gossip_loop(node: Arc<Node>) {
+pub(super) async fn run_gossip_loop(replication: Arc<Replication>) {
     let mut interval = MIN_CYCLE_INTERVAL;
     loop {
-        let jitter = node
+        let jitter = replication
             .environment
             .with_rng(|rng| rng.random_range(INTERVAL_JITTER));
         // Other holders may lack the same record, so a repair starts the next cycle early.
         let wait_for_repair = async {
-            node.replication.repair_signal.notified().await;
+            replication.repair_signal.notified().await;
             sleep(MIN_CYCLE_INTERVAL.mul_f64(jitter)).await;
-            if node.network.is_saturated() {
+            if replication.network.is_saturated() {
                 std::future::pending().await
             }
         };
         let has_received = timeout(interval.mul_f64(jitter), wait_for_repair)
             .await
             .is_ok();
-        let has_sent = run_cycle(&node).await;
-        interval = if node.network.is_saturated() {
+        let has_sent = run_cycle(&replication).await;
+        interval = if replication.network.is_saturated() {
             MAX_CYCLE_INTERVAL
         } else if has_sent {
             MIN_CYCLE_INTERVAL
@@ -55,15 +55,15 @@ pub(super) async fn run_gossip_loop(node: Arc<Node>) {
 }
 
 /// Compares every chunk with a holder, one round at a time. Returns whether a holder lacked a record.
-async fn run_cycle(node: &Arc<Node>) -> bool {
+async fn run_cycle(replication: &Arc<Replication>) -> bool {
     let mut compared_ranges = Vec::new();
     let mut failed_peers = Vec::new();
     let mut has_sent = false;
     for _ in 0..MAX_ROUNDS_PER_CYCLE {
-        let Some((peer, range)) = choose_round(node, &compared_ranges, &failed_peers) else {
+        let Some((peer, range)) = choose_round(replication, &compared_ranges, &failed_peers) else {
             break;
         };
-        let outcome = run_background_round(node, &peer, range, RoundKind::Gossip).await;
+        let outcome = run_background_round(replication, &peer, range, RoundKind::Gossip).await;
         match outcome.filter(|outcome| !outcome.remote_chunks.is_empty()) {
             Some(outcome) => {
                 has_sent |= outcome.report.records_sent > 0;
@@ -85,22 +85,22 @@ async fn run_cycle(node: &Arc<Node>) -> bool {
 /// Draws a holder of an address that the cycle has not compared yet. The round covers their whole
 /// overlap, which costs no more than a part of it.
 fn choose_round(
-    node: &Node,
+    replication: &Replication,
     compared_ranges: &[AddressRange],
     failed_peers: &[PeerId],
 ) -> Option<(Arc<PeerRecord>, AddressRange)> {
-    let slice = node.slice.get_slice();
+    let slice = replication.slice.get_slice();
     let own_chunks = slice
         .chunks()
         .iter()
-        .filter(|chunk| node.replication.allows_gossip(chunk));
+        .filter(|chunk| replication.allows_gossip(chunk));
     let own_ranges = merge_ranges(own_chunks.map(|chunk| chunk.range));
     let remaining = subtract_ranges(own_ranges.clone(), compared_ranges.iter().copied());
     if remaining.is_empty() {
         return None;
     }
     let mut candidates = Vec::new();
-    for peer in &node.membership.get_neighborhood().neighbors {
+    for peer in &replication.membership.get_neighborhood().neighbors {
         for chunk in clip_chunks(peer.slice.chunks(), &own_ranges) {
             if chunk.state > ChunkState::Syncing
                 && !failed_peers.contains(&peer.peer_id())
@@ -110,11 +110,12 @@ fn choose_round(
             }
         }
     }
-    let connected_peers = node.network.get_connected_peers();
+    let connected_peers = replication.network.get_connected_peers();
     let needs_no_dial = |(peer, _): &(Arc<PeerRecord>, _)| {
-        connected_peers.contains(&peer.peer_id()) || node.network.has_datagram_path(&peer.address)
+        connected_peers.contains(&peer.peer_id())
+            || replication.network.has_datagram_path(&peer.address)
     };
-    node.environment.with_rng(|rng| {
+    replication.environment.with_rng(|rng| {
         if candidates.iter().any(needs_no_dial) && !rng.random_bool(UNRESTRICTED_CHOICE_PROBABILITY)
         {
             candidates.retain(needs_no_dial);

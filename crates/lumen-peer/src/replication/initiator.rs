@@ -14,8 +14,8 @@ use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_round_input};
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
-use crate::node::Node;
-use crate::ranges::{clip_chunks, merge_ranges};
+use crate::replication::Replication;
+use lumen_core::ranges::{clip_chunks, merge_ranges};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
@@ -25,7 +25,7 @@ type RemoteState = (Vec<Chunk>, Vec<(AddressRange, Timestamp)>, Timestamp);
 
 /// The parameters of a round that this peer starts.
 pub(super) struct Initiator<'a> {
-    pub node: &'a Arc<Node>,
+    pub replication: &'a Arc<Replication>,
     pub peer: &'a PeerRecord,
     pub range: AddressRange,
     pub purpose: Purpose,
@@ -59,7 +59,7 @@ impl Initiator<'_> {
     /// arrives. On a stalled link, the retransmissions of a handshake alone can exceed 16 kB.
     pub async fn probe_before_dialing(&self) -> Result<RoundOutcome, SyncError> {
         let (round, request) = self.create_probe(Vec::new()).await;
-        let (response, traffic): (Result<Response, _>, _) = (self.node.network)
+        let (response, traffic): (Result<Response, _>, _) = (self.replication.network)
             .send_datagram_request(
                 &self.peer.address,
                 Service::Sync,
@@ -102,7 +102,7 @@ impl Initiator<'_> {
     ) -> Result<Option<RoundOutcome>, SyncError> {
         let (round, request) = self.create_probe(omitted_ids).await;
         self.monitor.start_waiting();
-        let response: Response = (self.node.network)
+        let response: Response = (self.replication.network)
             .send_short_request(
                 &self.peer.address,
                 Service::Sync,
@@ -137,11 +137,7 @@ impl Initiator<'_> {
         &self,
         result: Result<RoundOutcome, SyncError>,
     ) -> Result<RoundOutcome, SyncError> {
-        self.node
-            .replication
-            .status
-            .lock()
-            .count_round(result.is_err());
+        self.replication.status.lock().count_round(result.is_err());
         if let Err(error) = &result {
             let peer_id = self.peer.peer_id();
             tracing::debug!(?peer_id, range = ?self.range, purpose = ?self.purpose, %error, "round failed");
@@ -149,7 +145,7 @@ impl Initiator<'_> {
                 error,
                 SyncError::Net(NetError::Timeout | NetError::Unreachable(_))
             ) {
-                self.node.membership.report_unreachable(peer_id);
+                self.replication.membership.report_unreachable(peer_id);
             }
         }
         result
@@ -203,7 +199,7 @@ impl Initiator<'_> {
 
     async fn open_stream(&self) -> Result<Stream, NetError> {
         self.monitor.start_waiting();
-        self.node
+        self.replication
             .network
             .open_stream(&self.peer.address, Service::Sync)
             .await
@@ -214,13 +210,13 @@ impl Initiator<'_> {
         &self,
         initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
     ) -> (Round, Bytes) {
-        let input = create_round_input(self.node, self.range, self.purpose);
+        let input = create_round_input(self.replication, self.range, self.purpose);
         let options = RoundOptions {
-            salt: self.node.environment.with_rng(|rng| rng.random()),
+            salt: self.replication.environment.with_rng(|rng| rng.random()),
             excludes_recent_arrivals: self.purpose.get_max_arrival_age().is_some(),
         };
         let (round, message) = self
-            .node
+            .replication
             .executor()
             .run_compute_job(move || initiate(input, options))
             .await;
@@ -228,7 +224,7 @@ impl Initiator<'_> {
     }
 
     fn create_request(&self, is_fallback: bool, message: Bytes) -> Request {
-        self.node.replication.status.lock().discovery_bytes += message.len() as u64;
+        self.replication.status.lock().discovery_bytes += message.len() as u64;
         Request {
             purpose: self.purpose,
             is_fallback,
@@ -242,7 +238,7 @@ impl Initiator<'_> {
     fn create_session(&self, request: &Request, round: Option<Round>) -> Arc<Session> {
         let accepted_ranges = Vec::from_iter(round.is_some().then_some(self.range));
         Session::new(
-            self.node,
+            self.replication,
             Role::Initiator,
             request,
             accepted_ranges,

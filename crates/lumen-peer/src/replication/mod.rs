@@ -29,7 +29,9 @@ use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::Notify;
 
-use crate::node::Node;
+use crate::ingest::Ingest;
+use crate::services::{Services, deref_to_services};
+use crate::slice::SliceManager;
 
 /// Why a round failed. The records that it had received stay stored.
 #[derive(Debug, thiserror::Error)]
@@ -110,8 +112,10 @@ pub(crate) enum RoundKind {
 }
 
 /// The state that all rounds of one peer share.
-#[derive(Default)]
 pub(crate) struct Replication {
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
+    ingest: Arc<Ingest>,
     status: Mutex<ReplicationStatus>,
     region_counts: Mutex<statistics::RegionCounts>,
     resources: session::SharedResources,
@@ -121,7 +125,23 @@ pub(crate) struct Replication {
     repair_signal: Notify,
 }
 
+deref_to_services!(Replication);
+
 impl Replication {
+    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>, ingest: Arc<Ingest>) -> Self {
+        Self {
+            services,
+            slice,
+            ingest,
+            status: Mutex::default(),
+            region_counts: Mutex::default(),
+            resources: Default::default(),
+            served_rounds: Default::default(),
+            is_catching_up: AtomicBool::default(),
+            repair_signal: Notify::new(),
+        }
+    }
+
     pub fn get_status(&self) -> ReplicationStatus {
         self.status.lock().clone()
     }
@@ -142,9 +162,11 @@ impl Replication {
 
 /// Starts catch-up, which reconciles every chunk below `Complete` with holders that advertise it
 /// as complete, and gossip, which compares every chunk with a random holder at least once a minute.
-pub(crate) fn start_tasks(node: &Arc<Node>) {
-    node.executor()
-        .spawn_detached(catch_up::run_catch_up_loop(node.clone()));
-    node.executor()
-        .spawn_detached(gossip::run_gossip_loop(node.clone()));
+pub(crate) fn start_tasks(replication: &Arc<Replication>) {
+    replication
+        .executor()
+        .spawn_detached(catch_up::run_catch_up_loop(replication.clone()));
+    replication
+        .executor()
+        .spawn_detached(gossip::run_gossip_loop(replication.clone()));
 }

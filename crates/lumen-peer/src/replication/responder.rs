@@ -12,7 +12,7 @@ use super::SyncError;
 use super::frame::{Acceptance, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response};
 use super::monitor::RoundMonitor;
 use super::session::{Role, Session, create_round_input};
-use crate::node::Node;
+use crate::replication::Replication;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SERVED_ROUNDS: usize = 64;
@@ -23,15 +23,19 @@ pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;
 pub(super) type ServedRounds = FairQuota<MAX_SERVED_ROUNDS_PER_PEER, MAX_SERVED_ROUNDS>;
 
 /// Serves one round.
-pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Result<(), NetError> {
+pub(crate) async fn handle_stream(
+    replication: &Arc<Replication>,
+    mut stream: Stream,
+) -> Result<(), NetError> {
     let request = stream.receive_request(MAX_REQUEST_BYTES);
     let request: Request = timeout(REQUEST_TIMEOUT, request).await??;
-    let permit = check_request(node, &request, &node.slice.get_slice()).and_then(|()| {
-        node.replication
-            .served_rounds
-            .try_reserve(stream.remote_id, 1, Some(&stream.receiver))
-            .ok_or(Refusal::Busy)
-    });
+    let permit =
+        check_request(replication, &request, &replication.slice.get_slice()).and_then(|()| {
+            replication
+                .served_rounds
+                .try_reserve(stream.remote_id, 1, Some(&stream.receiver))
+                .ok_or(Refusal::Busy)
+        });
     let _permit = match permit {
         Ok(permit) => permit,
         Err(refusal) => return stream.sender.send_message(&Response::Err(refusal)).await,
@@ -40,17 +44,21 @@ pub(crate) async fn handle_stream(node: &Arc<Node>, mut stream: Stream) -> Resul
     monitor.set_meter(stream.meter.clone());
     let result = tokio::select! {
         biased;
-        result = serve_round(node, &mut stream, request, &monitor) => result,
+        result = serve_round(replication, &mut stream, request, &monitor) => result,
         () = monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
     };
-    node.replication.status.lock().count_round(result.is_err());
+    replication.status.lock().count_round(result.is_err());
     if let Err(error) = result {
         tracing::debug!(peer_id = ?stream.remote_id, %error, "served round failed");
     }
     Ok(())
 }
 
-fn check_request(node: &Node, request: &Request, slice: &Slice) -> Result<(), Refusal> {
+fn check_request(
+    replication: &Replication,
+    request: &Request,
+    slice: &Slice,
+) -> Result<(), Refusal> {
     let is_ready = match request.purpose {
         Purpose::Full | Purpose::Handoff | Purpose::CrossCheck { .. } => true,
         Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),
@@ -58,23 +66,23 @@ fn check_request(node: &Node, request: &Request, slice: &Slice) -> Result<(), Re
             .chunks()
             .iter()
             .filter(|chunk| chunk.range.overlaps(request.range))
-            .all(|chunk| node.replication.allows_gossip(chunk)),
+            .all(|chunk| replication.allows_gossip(chunk)),
     };
     is_ready.then_some(()).ok_or(Refusal::NotReady)
 }
 
 async fn serve_round(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     stream: &mut Stream,
     request: Request,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
-    let version = node.slice.get_version();
-    let slice_range = node.slice.get_slice().range();
-    let ranges_without_history = node.slice.get_ranges_without_history(request.range);
+    let version = replication.slice.get_version();
+    let slice_range = replication.slice.get_slice().range();
+    let ranges_without_history = replication.slice.get_ranges_without_history(request.range);
     let is_handoff = request.purpose == Purpose::Handoff;
     let round = (!is_handoff).then(|| {
-        let mut input = create_round_input(node, slice_range, request.purpose);
+        let mut input = create_round_input(replication, slice_range, request.purpose);
         // This side only sends in a cross-check, so the initiator alone bounds the round. After a
         // restart, the own slice can be empty and network time can be a slow own clock.
         if matches!(request.purpose, Purpose::CrossCheck { .. }) {
@@ -83,7 +91,14 @@ async fn serve_round(
         Round::respond(input)
     });
     let ranges = request.range.intersect(slice_range).collect();
-    let session = Session::new(node, Role::Responder, &request, ranges, round, monitor);
+    let session = Session::new(
+        replication,
+        Role::Responder,
+        &request,
+        ranges,
+        round,
+        monitor,
+    );
     let mut message = None;
     if !is_handoff {
         let mut step = session.handle_message(request.message).await?;

@@ -12,7 +12,7 @@ use super::initiator::Initiator;
 use super::monitor::RoundMonitor;
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
-use crate::node::Node;
+use crate::replication::Replication;
 
 /// A background round is canceled after this long without a frame, plus
 /// [`STALL_QUEUING_DELAY_FACTOR`] queuing delays.
@@ -33,23 +33,31 @@ enum Probe {
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
 /// success to `SliceManager::record_round`.
 pub(crate) async fn run_round(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     peer: &PeerRecord,
     range: AddressRange,
     kind: RoundKind,
 ) -> Result<RoundOutcome, SyncError> {
-    run_monitored_round(node, peer, range, kind, &RoundMonitor::new(), Probe::None).await
+    run_monitored_round(
+        replication,
+        peer,
+        range,
+        kind,
+        &RoundMonitor::new(),
+        Probe::None,
+    )
+    .await
 }
 
 /// Like a `Full` [`run_round`], with a probe first, so that agreement needs no connection.
 pub(crate) async fn run_probed_round(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     peer: &PeerRecord,
     range: AddressRange,
 ) -> Result<RoundOutcome, SyncError> {
     let monitor = RoundMonitor::new();
     run_monitored_round(
-        node,
+        replication,
         peer,
         range,
         RoundKind::Full,
@@ -62,7 +70,7 @@ pub(crate) async fn run_probed_round(
 /// Like [`run_round`], with short timeouts, for callers that can turn to another holder. A probe
 /// comes first, so that agreement needs no connection.
 pub(crate) async fn run_background_round(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     peer: &PeerRecord,
     range: AddressRange,
     kind: RoundKind,
@@ -72,13 +80,13 @@ pub(crate) async fn run_background_round(
         RoundKind::Handoff(_) => Probe::None,
         _ => Probe::Exchange,
     };
-    let stall_timeout =
-        BACKGROUND_STALL_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay();
+    let stall_timeout = BACKGROUND_STALL_TIMEOUT
+        + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
     tokio::select! {
         biased;
-        result = run_monitored_round(node, peer, range, kind, &monitor, probe) => result.ok(),
+        result = run_monitored_round(replication, peer, range, kind, &monitor, probe) => result.ok(),
         () = monitor.wait_for_stall(stall_timeout) => {
-            node.membership.report_unreachable(peer.peer_id());
+            replication.membership.report_unreachable(peer.peer_id());
             None
         }
         () = sleep(MAX_BACKGROUND_ROUND_DURATION) => None,
@@ -86,27 +94,27 @@ pub(crate) async fn run_background_round(
 }
 
 async fn run_monitored_round(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     peer: &PeerRecord,
     range: AddressRange,
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
     probe: Probe,
 ) -> Result<RoundOutcome, SyncError> {
-    let version = node.slice.get_version();
+    let version = replication.slice.get_version();
     let (purpose, handoff_snapshot) = match &kind {
         RoundKind::Gossip => (Purpose::Gossip, None),
         RoundKind::Full => (Purpose::Full, None),
         RoundKind::Handoff(snapshot) => (Purpose::Handoff, Some(snapshot)),
     };
     let initiator = Initiator {
-        node,
+        replication,
         peer,
         range,
         purpose,
         monitor,
     };
-    let has_path = node.network.has_datagram_path(&peer.address);
+    let has_path = replication.network.has_datagram_path(&peer.address);
     let outcome = match probe {
         Probe::Datagrams if has_path => Box::pin(initiator.probe_before_dialing()).await?,
         Probe::Exchange if has_path => match initiator.probe_agreement(Vec::new()).await? {
@@ -115,38 +123,40 @@ async fn run_monitored_round(
         },
         _ => initiator.run_round(handoff_snapshot).await?,
     };
-    node.slice
+    replication
+        .slice
         .record_round(version, peer.peer_id(), &kind, &outcome);
     Ok(outcome)
 }
 
 /// Runs a `Full` round over the slice with `peer_id`, or else a random overlapping neighbor.
 pub(crate) async fn sync_with_peer(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     peer_id: Option<PeerId>,
 ) -> Result<SyncReport, SyncError> {
-    let range = node.slice.get_slice().range();
+    let range = replication.slice.get_slice().range();
     let peer = match peer_id {
-        Some(peer_id) if peer_id == node.identity.peer_key.peer_id() => None,
-        Some(peer_id) => node.membership.find_peer(peer_id).await,
+        Some(peer_id) if peer_id == replication.identity.peer_key.peer_id() => None,
+        Some(peer_id) => replication.membership.find_peer(peer_id).await,
         None => {
-            let neighborhood = node.membership.get_neighborhood();
+            let neighborhood = replication.membership.get_neighborhood();
             let overlapping = neighborhood
                 .neighbors
                 .iter()
                 .filter(|peer| peer.slice.range().overlaps(range));
-            node.environment
+            replication
+                .environment
                 .with_rng(|rng| overlapping.choose(rng))
                 .cloned()
         }
     };
     let peer = peer.ok_or(SyncError::UnknownPeer)?;
-    let probe = if node.network.is_connected(&peer.peer_id()) {
+    let probe = if replication.network.is_connected(&peer.peer_id()) {
         Probe::None
     } else {
         Probe::Datagrams
     };
     let monitor = RoundMonitor::new();
-    let round = run_monitored_round(node, &peer, range, RoundKind::Full, &monitor, probe);
+    let round = run_monitored_round(replication, &peer, range, RoundKind::Full, &monitor, probe);
     Ok(round.await?.report)
 }

@@ -17,9 +17,9 @@ use tokio::time::{Instant, sleep};
 use super::announcements::ANNOUNCEMENT_LIFETIME;
 use super::handoff::is_deliverable_replica;
 use super::protocol::{announce_pending_range, request_handoff_state};
-use super::ring_map::RingMap;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
+use lumen_core::RingMap;
 
 /// How often the holders are looked up again and every announcement is repeated.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(ANNOUNCEMENT_LIFETIME.as_secs() / 3);

@@ -3,7 +3,7 @@
 use lumen_core::{Address, AddressRange, Chunk, ChunkState, Slice};
 use tokio::time::Instant;
 
-use super::ring_map::RingMap;
+use lumen_core::RingMap;
 
 /// A point in the history of the slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

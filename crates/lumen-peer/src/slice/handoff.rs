@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::chunk_table::SliceVersion;
 use super::resizing::resize_now;
-use super::ring_map::RingMap;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::{RoundKind, run_round};
+use lumen_core::RingMap;
 
 const HANDOFF_INTERVAL: Duration = Duration::from_secs(20);
 /// Lets a withdrawal reach the neighbors, and coalesces slice changes, before a pass starts.
@@ -145,7 +145,14 @@ async fn collect_confirmations(
         }
         let mut snapshot = RegionIndex::default();
         snapshot.insert_batch(&offered);
-        let Ok(outcome) = run_round(node, &peer, range, RoundKind::Handoff(snapshot)).await else {
+        let Ok(outcome) = run_round(
+            &node.replication,
+            &peer,
+            range,
+            RoundKind::Handoff(snapshot),
+        )
+        .await
+        else {
             continue;
         };
         let counted = outcome.remote_chunks.iter().filter(|chunk| {

@@ -8,9 +8,9 @@ use lumen_core::{Address, AddressRange, PeerId, Slice, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::ring_map::RingMap;
 use crate::membership::{Neighborhood, PeerRecord};
-use crate::ranges::iter_complete_ranges;
+use lumen_core::RingMap;
+use lumen_core::ranges::iter_complete_ranges;
 
 /// How long a departed holder stays in the set, so that a network that shuts down peer by peer
 /// does not end with a set of one.

@@ -15,12 +15,12 @@ use super::chunk_table::{ChunkTable, SliceVersion};
 use super::holder_set::{HolderHistory, HolderSet, RecentHolders};
 use super::merge_progress::{MergeLevel, MergeProgress};
 use super::observations::{HolderObservations, ObservationTimes};
-use super::ring_map::RingMap;
 use crate::Environment;
 use crate::membership::Membership;
 use crate::placement::{Sizer, align_outward, compute_chunk_length, round_outward};
-use crate::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
 use crate::replication::{RoundKind, RoundOutcome};
+use lumen_core::RingMap;
+use lumen_core::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
 
 const STATE_FILE: &str = "slice";
 const FORMAT_VERSION: u16 = 2;
@@ -422,6 +422,16 @@ impl SliceManager {
             self.verification_request.notify_one();
         }
         is_pending
+    }
+
+    /// Reports that the store lacks records at `addresses` because it had no room or failed.
+    pub fn report_unstored_records(&self, addresses: impl IntoIterator<Item = Address>) {
+        let mut state = self.lock_state();
+        let chunk_length = compute_chunk_length(state.persisted.length);
+        for address in addresses {
+            let range = align_outward(AddressRange::new(address, 1), chunk_length);
+            state.reconciled_at.remove(range);
+        }
     }
 
     /// Returns the chunks in which the store lost records to `syncing`.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use lumen_core::{AddressRange, Chunk, PeerId};
 use tokio::time::Instant;
 
-use super::ring_map::RingMap;
 use crate::membership::{Neighborhood, PeerRecord};
-use crate::ranges::{iter_acknowledging_ranges, split_at_boundaries, subtract_ranges};
+use lumen_core::RingMap;
+use lumen_core::ranges::{iter_acknowledging_ranges, split_at_boundaries, subtract_ranges};
 
 /// The holders from the other ring with which each address is reconciled. The second one covers
 /// for a holder that missed a push, or that was only suspected wrongly.

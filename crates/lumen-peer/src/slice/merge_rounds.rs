@@ -12,8 +12,8 @@ use tokio::time::sleep;
 use super::merge_progress::MergeLevel;
 use crate::membership::PeerRecord;
 use crate::node::Node;
-use crate::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 use crate::replication::{RoundKind, run_background_round};
+use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 
 /// The pause before a pass. It doubles while rounds fail.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(4);
@@ -91,7 +91,7 @@ async fn run_merge_round(
         MergeLevel::Uploaded => RoundKind::Handoff(node.store.get_index()),
         MergeLevel::Reconciled => RoundKind::Full,
     };
-    run_background_round(node, peer, range, kind).await;
+    run_background_round(&node.replication, peer, range, kind).await;
     let neighborhood = node.membership.get_neighborhood();
     let due = (node.slice.lock_state().merge_progress).list_due_rounds(&neighborhood, range, level);
     due.iter()

@@ -13,7 +13,6 @@ mod protocol;
 mod provisional;
 mod recovery;
 mod resizing;
-mod ring_map;
 
 use std::sync::Arc;
 

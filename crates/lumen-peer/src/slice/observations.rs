@@ -8,10 +8,10 @@ use lumen_core::{AddressRange, Timestamp};
 use lumen_store::StoreError;
 use tokio::time::Instant;
 
-use super::ring_map::RingMap;
 use crate::Environment;
 use crate::membership::Neighborhood;
-use crate::ranges::iter_complete_ranges;
+use lumen_core::RingMap;
+use lumen_core::ranges::iter_complete_ranges;
 
 const STATE_FILE: &str = "holder-observations";
 const FORMAT_VERSION: u16 = 1;

@@ -14,10 +14,10 @@ use super::observations::ObservationTimes;
 use super::protocol::request_history;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
-use crate::ranges::{
+use crate::replication::run_probed_round;
+use lumen_core::ranges::{
     iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries, subtract_ranges,
 };
-use crate::replication::run_probed_round;
 
 /// How often an incomplete slice is checked for ranges without a complete holder.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -324,7 +324,9 @@ async fn reconcile_with_holder(
         round_ranges = vec![slice.range()];
     }
     for range in round_ranges {
-        let outcome = run_probed_round(node, peer, range).await.ok()?;
+        let outcome = run_probed_round(&node.replication, peer, range)
+            .await
+            .ok()?;
         node.slice.get_reconciliation_time(version, &outcome)?;
         reconciled_ranges.extend(outcome.remote_chunks.iter().map(|chunk| chunk.range));
     }

@@ -16,7 +16,7 @@ use super::protocol::request_density;
 use crate::membership::Neighborhood;
 use crate::node::Node;
 use crate::placement::{Snapshot, compute_max_slice_length, round_outward};
-use crate::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
+use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 
 /// Coalesces bursts of neighborhood changes.
 const MIN_RESIZE_INTERVAL: Duration = Duration::from_secs(1);

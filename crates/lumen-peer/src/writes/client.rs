@@ -12,7 +12,7 @@ use super::message::{
     Nonce, RequestHeader, RequestKind, Response, Targets,
 };
 use crate::membership::PeerRecord;
-use crate::node::Node;
+use crate::services::Services;
 
 /// An acknowledgement of a short batch fits in this size.
 const SHORT_RESPONSE_BYTES: usize = 256;
@@ -22,7 +22,7 @@ const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Sends `body` to `peer` alone, and returns its unverified acknowledgement.
 pub(super) async fn request_acknowledgement(
-    node: &Node,
+    services: &Services,
     peer: &PeerRecord,
     nonce: Nonce,
     body: Body,
@@ -31,7 +31,7 @@ pub(super) async fn request_acknowledgement(
         needs_acknowledgement: true,
         body,
     });
-    let response = node.network.send_short_request(
+    let response = services.network.send_short_request(
         &peer.address,
         Service::Write,
         &request,
@@ -48,16 +48,16 @@ pub(super) async fn request_acknowledgement(
 
 /// The `ids`, at most 2,000, that `holder` declines to acknowledge.
 pub(crate) async fn list_absent_records(
-    node: &Node,
+    services: &Services,
     holder: &PeerRecord,
     ids: &[IdPrefix],
 ) -> Result<Vec<IdPrefix>, NetError> {
     let mut indices = Vec::from_iter(0..ids.len());
     let body = Batch::from_ids(ids.to_vec())
-        .encode_body(node, &indices)
+        .encode_body(services, &indices)
         .await;
-    let nonce = node.environment.with_rng(|rng| rng.random());
-    match request_acknowledgement(node, holder, nonce, body).await {
+    let nonce = services.environment.with_rng(|rng| rng.random());
+    match request_acknowledgement(services, holder, nonce, body).await {
         // The transport authenticates `holder`, so its signature would prove nothing more.
         Ok(acknowledgement) => {
             let stored_indices = acknowledgement.select_indices(&indices);
@@ -71,16 +71,16 @@ pub(crate) async fn list_absent_records(
 
 /// Sends `body` to `coordinator` in a single frame, and returns the unverified acknowledgements.
 pub(super) async fn request_all_acknowledgements(
-    node: &Node,
+    services: &Services,
     coordinator: &PeerRecord,
     nonce: Nonce,
     body: Body,
 ) -> Result<Vec<Acknowledgement>, NetError> {
     let request = body.into_single_frame(nonce, |body| Targets::AllCollected {
-        author_machine_id: node.config.machine_id.clone(),
+        author_machine_id: services.config.machine_id.clone(),
         body,
     });
-    let response = node.network.send_short_request(
+    let response = services.network.send_short_request(
         &coordinator.address,
         Service::Write,
         &request,
@@ -93,7 +93,11 @@ pub(super) async fn request_all_acknowledgements(
 }
 
 /// Sends `body` to `peer` alone, without a response or a retransmission. A check is not sent.
-pub(super) async fn push_body(node: &Node, peer: &PeerRecord, body: Body) -> Result<(), NetError> {
+pub(super) async fn push_body(
+    services: &Services,
+    peer: &PeerRecord,
+    body: Body,
+) -> Result<(), NetError> {
     if body.kind == RequestKind::Check {
         return Ok(());
     }
@@ -101,7 +105,7 @@ pub(super) async fn push_body(node: &Node, peer: &PeerRecord, body: Body) -> Res
         needs_acknowledgement: false,
         body,
     });
-    (node.network)
+    (services.network)
         .send_notification(&peer.address, Service::Write, &request)
         .await
 }
@@ -109,7 +113,7 @@ pub(super) async fn push_body(node: &Node, peer: &PeerRecord, body: Body) -> Res
 /// Sends one request and passes on its responses until the stream ends. The caller applies the
 /// timeout.
 pub(super) async fn send_request(
-    node: &Node,
+    services: &Services,
     peer: &PeerRecord,
     nonce: Nonce,
     targets: Targets,
@@ -138,7 +142,7 @@ pub(super) async fn send_request(
         mut sender,
         mut receiver,
         ..
-    } = node
+    } = services
         .network
         .open_stream(&peer.address, Service::Write)
         .await?;

@@ -10,7 +10,7 @@ use lumen_net::encode_batch;
 use lumen_store::Replica;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Node;
+use crate::services::Services;
 
 /// The most records or IDs in one request.
 pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
@@ -224,16 +224,16 @@ impl Batch {
     /// Encodes each selection of indices. Most holders cover the same records and share one.
     pub async fn encode_bodies<'a>(
         &self,
-        node: &Node,
+        services: &Services,
         selections: BTreeSet<&'a [usize]>,
     ) -> BTreeMap<&'a [usize], Body> {
-        let encodings = (selections.iter()).map(|indices| self.encode_body(node, indices));
+        let encodings = (selections.iter()).map(|indices| self.encode_body(services, indices));
         let bodies = join_all(encodings).await;
         selections.into_iter().zip(bodies).collect()
     }
 
     /// Encodes the records or IDs at `indices`.
-    pub async fn encode_body(&self, node: &Node, indices: &[usize]) -> Body {
+    pub async fn encode_body(&self, services: &Services, indices: &[usize]) -> Body {
         let Some(records) = &self.records else {
             let frame: Bytes = indices
                 .iter()
@@ -253,7 +253,8 @@ impl Batch {
         let frame = if content_bytes <= MAX_INLINE_BODY_BYTES {
             encode_batch(&selected)
         } else {
-            node.executor()
+            services
+                .executor()
                 .run_compute_job(move || encode_batch(&selected))
                 .await
         };

@@ -17,7 +17,7 @@ use super::message::{
     Acknowledgement, Batch, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES, MAX_REQUEST_RECORD_COUNT,
     Nonce, RequestHeader, RequestKind, Response, Targets,
 };
-use crate::ingest::{IngestSource, admit_records, verify_records};
+use crate::ingest::{IngestSource, verify_records};
 use crate::node::Node;
 
 /// Serves one request of the write service.
@@ -177,7 +177,7 @@ async fn store_records(node: &Node, records: Vec<VerifiedRecord>) -> Vec<usize> 
         .filter(|(_, record)| range.contains(record.address()))
         .map(|(index, record)| (index, Ok(record)))
         .unzip();
-    match admit_records(node, covered, IngestSource::Push).await {
+    match node.ingest.admit_records(covered, IngestSource::Push).await {
         Ok(results) => indices
             .into_iter()
             .zip(results)

@@ -12,8 +12,8 @@ use lumen_sync::IndexEntry;
 
 use crate::membership::{Holders, PeerRecord};
 use crate::node::Node;
-use crate::ranges::iter_acknowledging_ranges;
 use crate::replication::{RoundKind, RoundOutcome, run_background_round};
+use lumen_core::ranges::iter_acknowledging_ranges;
 
 const MAX_CONCURRENT_ROUND_COUNT: usize = 4;
 
@@ -33,7 +33,12 @@ impl SliceCopies {
         for peer in peers.iter().cloned() {
             if iter_acknowledging_ranges(peer.slice.chunks()).any(|chunk| chunk.overlaps(range)) {
                 rounds.push(async move {
-                    let round = Box::pin(run_background_round(node, &peer, range, RoundKind::Full));
+                    let round = Box::pin(run_background_round(
+                        &node.replication,
+                        &peer,
+                        range,
+                        RoundKind::Full,
+                    ));
                     round.await.map(|outcome| (peer.clone(), outcome))
                 });
             }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use super::grouping::OutgoingRecord;
 use super::queue::{SendQueue, WaiterKey};
 use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, Writes};
-use crate::ingest::{IngestSource, admit_records, verify_records, wait_for_first_neighborhood};
+use crate::ingest::{IngestSource, verify_records};
 use crate::node::Node;
 
 /// Charged against [`MAX_SUBMITTED_BYTES`] for each request and each record, besides their bytes.
@@ -30,7 +30,7 @@ pub(crate) async fn write_payload(
     timestamp: Option<Timestamp>,
     timeout: Duration,
 ) -> Result<WriteResult, WriteError> {
-    wait_for_first_neighborhood(node).await;
+    node.wait_for_first_neighborhood().await;
     node.membership.wait_for_network_time().await;
     let timestamp = timestamp.unwrap_or_else(|| node.membership.get_network_time());
     match VerifiedRecord::sign(&node.identity.author_key, timestamp, &payload) {
@@ -74,7 +74,10 @@ pub(crate) async fn write_records(
         &node.writes,
         verified.iter().map(|result| result.as_ref().ok()),
     );
-    let ingested = admit_records(node, verified, IngestSource::Client).await?;
+    let ingested = node
+        .ingest
+        .admit_records(verified, IngestSource::Client)
+        .await?;
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
     let duplicates = ingested
         .iter()

@@ -22,13 +22,13 @@ use super::sources::{MAX_SOURCE_COUNT, Sources, connect_peer, get_median_round_t
 use super::transfer::FinishedUnit;
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::PeerRecord;
-use crate::node::Node;
-use crate::ranges::{merge_ranges, subtract_ranges};
+use crate::replication::Replication;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
 use crate::replication::{Refusal, SyncError};
 use crate::writes::list_absent_records;
+use lumen_core::ranges::{merge_ranges, subtract_ranges};
 
 /// With two round trips, how long a stalled holder is awaited if it is redundant.
 const REDUNDANT_HOLDER_MARGIN: Duration = Duration::from_millis(50);
@@ -59,17 +59,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Fetches the records in `units` that any reachable holder stored before `started_at`. Returns
 /// whether the last listing of the neighborhood had no unchecked holder.
 pub(super) async fn cross_check_ranges(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     sources: &mut Sources,
     units: &[FinishedUnit],
     started_at: Instant,
 ) -> Result<bool, StoreError> {
     let ranges = &merge_ranges(units.iter().map(|unit| unit.range));
     // Records beyond the own admission limit are left out of every round.
-    node.membership.wait_for_network_time().await;
+    replication.membership.wait_for_network_time().await;
     let known_sources = sources.find_sources(ranges);
     let cross_check = CrossCheck {
-        node,
+        replication,
         units,
         started_at,
         round_trip_time: get_median_round_trip_time(&known_sources),
@@ -78,7 +78,7 @@ pub(super) async fn cross_check_ranges(
     let mut checked_ranges = BTreeMap::new();
     // Holders can appear meanwhile, as in a ring merge.
     for _ in 0..MAX_LISTING_COUNT {
-        let checks = list_new_checks(node, ranges, &mut checked_ranges);
+        let checks = list_new_checks(replication, ranges, &mut checked_ranges);
         if checks.is_empty() {
             tracing::debug!(counts = ?*cross_check.counts.borrow(), "cross-check finished");
             return Ok(true);
@@ -92,12 +92,12 @@ pub(super) async fn cross_check_ranges(
 /// Lists the neighbors that advertise a part of `ranges` outside their entry in `checked_ranges`,
 /// once per range to check, and updates those entries.
 fn list_new_checks(
-    node: &Node,
+    replication: &Replication,
     ranges: &[AddressRange],
     checked_ranges: &mut BTreeMap<PeerId, AddressRange>,
 ) -> Vec<(Arc<PeerRecord>, AddressRange)> {
     let mut checks = Vec::new();
-    for holder in &node.membership.get_neighborhood().neighbors {
+    for holder in &replication.membership.get_neighborhood().neighbors {
         let slice_range = holder.slice.range();
         let checked_range = checked_ranges.get(&holder.peer_id()).copied();
         let unchecked = subtract_ranges(ranges.to_vec(), checked_range);
@@ -120,7 +120,7 @@ enum RoundEnd {
 }
 
 struct CrossCheck<'a> {
-    node: &'a Arc<Node>,
+    replication: &'a Arc<Replication>,
     units: &'a [FinishedUnit],
     started_at: Instant,
     round_trip_time: Duration,
@@ -169,8 +169,9 @@ impl CrossCheck<'_> {
             let mut ids = Vec::from_iter(self.counts.borrow().found_ids.iter().copied());
             ids.retain(|id| unit.range.contains(id.address()));
             if (1..=MAX_POLLED_ID_COUNT).contains(&ids.len())
-                && !self.node.network.is_saturated()
-                && let Ok(absent_ids) = list_absent_records(self.node, &unit.source, &ids).await
+                && !self.replication.network.is_saturated()
+                && let Ok(absent_ids) =
+                    list_absent_records(self.replication, &unit.source, &ids).await
             {
                 ids.retain(|id| !absent_ids.contains(id));
                 (self.counts).send_modify(|counts| counts.found_ids.retain(|id| !ids.contains(id)));
@@ -191,7 +192,7 @@ impl CrossCheck<'_> {
         range: AddressRange,
         dial_started_at: Option<Instant>,
     ) -> Result<Verdict, StoreError> {
-        let network = &self.node.network;
+        let network = &self.replication.network;
         // A probe without these records avoids discovering them again with every holder.
         let other_units =
             (self.units.iter()).filter(|unit| unit.source.peer_id() != holder.peer_id());
@@ -219,7 +220,7 @@ impl CrossCheck<'_> {
         };
         let round = async {
             let hedge_delay =
-                2 * self.round_trip_time + PROBE_MARGIN + get_saturation_margin(self.node);
+                2 * self.round_trip_time + PROBE_MARGIN + get_saturation_margin(self.replication);
             let _ = timeout(hedge_delay, probe_failure.notified()).await;
             self.reconcile_with_holder(holder, range, dial_started_at)
                 .await
@@ -243,7 +244,7 @@ impl CrossCheck<'_> {
         while failure_count < MAX_ATTEMPT_COUNT {
             let dial = tokio::select! {
                 biased;
-                result = connect_peer(&self.node.network, holder) => result,
+                result = connect_peer(&self.replication.network, holder) => result,
                 () = self.wait_for_counts(CheckCounts::are_running_checks_redundant) => break,
                 () = self.wait_for_dial_timeout(dial_started_at.take().unwrap_or_else(Instant::now)) => Err(NetError::Timeout),
             };
@@ -257,7 +258,7 @@ impl CrossCheck<'_> {
                     // A change of the own address can silence all connections at once. Under
                     // saturation a dial is costly, so the connection gets a second round first.
                     Ok(RoundEnd::Stalled(duration)) => {
-                        let network = &self.node.network;
+                        let network = &self.replication.network;
                         if has_stalled || !network.is_saturated() {
                             network.close_stalled_connections(&holder.peer_id(), duration);
                             has_redialed = true;
@@ -288,7 +289,7 @@ impl CrossCheck<'_> {
     ) -> Initiator<'a> {
         let max_arrival_age = self.started_at.elapsed();
         Initiator {
-            node: self.node,
+            replication: self.replication,
             peer,
             range,
             purpose: Purpose::CrossCheck { max_arrival_age },
@@ -316,7 +317,7 @@ impl CrossCheck<'_> {
                     .await;
             }
         };
-        let network = &self.node.network;
+        let network = &self.replication.network;
         let round_trip_time = network
             .get_round_trip_time(&peer.peer_id())
             .unwrap_or_default();
@@ -347,7 +348,7 @@ impl CrossCheck<'_> {
     async fn wait_for_dial_timeout(&self, dial_started_at: Instant) {
         sleep_until(dial_started_at + self.get_dial_timeout()).await;
         self.wait_for_counts(CheckCounts::can_abandon_dials).await;
-        if self.node.network.is_saturated() {
+        if self.replication.network.is_saturated() {
             std::future::pending().await
         }
     }
@@ -356,7 +357,7 @@ impl CrossCheck<'_> {
     /// `stall_timeout`, or if the other holders have been reconciled for long.
     async fn wait_for_unproductive_holder(&self, monitor: &RoundMonitor, stall_timeout: Duration) {
         let count_new_records = || {
-            let status = self.node.replication.get_status();
+            let status = self.replication.get_status();
             status.records_received - status.duplicate_records_received
         };
         let lack_of_records = async {

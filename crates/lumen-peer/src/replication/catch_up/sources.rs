@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Neighborhood, PeerRecord};
-use crate::node::Node;
-use crate::ranges::{clip_chunks, iter_complete_ranges, split_at_boundaries};
+use crate::replication::Replication;
+use lumen_core::ranges::{clip_chunks, iter_complete_ranges, split_at_boundaries};
 
 /// No holder is dialed while this many are connected or being dialed.
 pub(super) const MAX_SOURCE_COUNT: usize = 64;
@@ -85,7 +85,7 @@ struct History {
 }
 
 pub(super) struct Sources {
-    node: Arc<Node>,
+    replication: Arc<Replication>,
     epoch: u64,
     histories: BTreeMap<PeerId, History>,
     dials: FuturesUnordered<Task<(PeerId, Result<(), NetError>)>>,
@@ -95,22 +95,22 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn new(node: Arc<Node>) -> Self {
+    pub fn new(replication: Arc<Replication>) -> Self {
         Self {
             epoch: 0,
             histories: BTreeMap::new(),
             dials: FuturesUnordered::new(),
-            slice_changes: node.slice.watch_slice(),
-            neighborhood_changes: node.membership.watch_neighborhood(),
+            slice_changes: replication.slice.watch_slice(),
+            neighborhood_changes: replication.membership.watch_neighborhood(),
             listed_at: Instant::now(),
-            node,
+            replication,
         }
     }
 
     /// Lists the sources for `ranges`, and dials more if too few are usable. Work goes only to
     /// connected sources, so a dead neighbor costs no more than its dial.
     pub fn find_sources(&mut self, ranges: &[AddressRange]) -> Vec<Source> {
-        let neighborhood = self.node.membership.get_neighborhood();
+        let neighborhood = self.replication.membership.get_neighborhood();
         if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
             || ranges.is_empty()
         {
@@ -142,7 +142,7 @@ impl Sources {
                 penalty: history.failure_count + history.preemption_count,
             };
             match (
-                self.node.network.get_round_trip_time(&peer_id),
+                self.replication.network.get_round_trip_time(&peer_id),
                 history.dial_started_at,
             ) {
                 (Some(round_trip_time), _) => {
@@ -157,7 +157,9 @@ impl Sources {
                 (None, None) => {}
             }
         }
-        self.node.environment.with_rng(|rng| undialed.shuffle(rng));
+        self.replication
+            .environment
+            .with_rng(|rng| undialed.shuffle(rng));
         undialed.sort_by_key(|source| source.penalty);
         let hedge_delay = self.get_hedge_delay();
         for source in undialed {
@@ -175,7 +177,7 @@ impl Sources {
     }
 
     fn get_hedge_delay(&self) -> Duration {
-        DIAL_HEDGE_DELAY + get_saturation_margin(&self.node)
+        DIAL_HEDGE_DELAY + get_saturation_margin(&self.replication)
     }
 
     fn start_dial(&mut self, peer: Arc<PeerRecord>) {
@@ -183,9 +185,9 @@ impl Sources {
             .entry(peer.peer_id())
             .or_default()
             .dial_started_at = Some(Instant::now());
-        let network = self.node.network.clone();
+        let network = self.replication.network.clone();
         self.dials.push(
-            self.node
+            self.replication
                 .executor()
                 .spawn_task(async move { (peer.peer_id(), connect_peer(&network, &peer).await) }),
         );
@@ -235,7 +237,7 @@ impl Sources {
                     self.record_failure(peer_id);
                 }
                 if let Err(NetError::Timeout | NetError::Unreachable(_)) = result {
-                    self.node.membership.report_unreachable(peer_id);
+                    self.replication.membership.report_unreachable(peer_id);
                 }
             }
             Ok(()) = self.slice_changes.changed() => {}

@@ -21,8 +21,7 @@ use super::PROGRESS_CHECK_INTERVAL;
 use super::sources::{Link, Source, Sources, get_median_round_trip_time};
 use super::work_units::UnitBoundaries;
 use crate::membership::PeerRecord;
-use crate::node::Node;
-use crate::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
+use crate::replication::Replication;
 use crate::replication::frame::Purpose;
 use crate::replication::initiator::Initiator;
 use crate::replication::monitor::RoundMonitor;
@@ -30,6 +29,7 @@ use crate::replication::responder::MAX_SERVED_ROUNDS_PER_PEER;
 use crate::replication::statistics::estimate_remaining_records;
 use crate::replication::{RoundOutcome, SyncError};
 use crate::slice::SliceVersion;
+use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
 
 const MAX_ROUND_COUNT: u64 = 32;
 /// A download limit is shared by no more rounds than can each get this much.
@@ -83,7 +83,7 @@ struct RunningUnit {
 type RoundResult = Result<Result<RoundOutcome, SyncError>, Aborted>;
 
 struct Transfer<'a> {
-    node: &'a Arc<Node>,
+    replication: &'a Arc<Replication>,
     sources: &'a mut Sources,
     boundaries: UnitBoundaries,
     running: Vec<RunningUnit>,
@@ -99,11 +99,11 @@ struct Transfer<'a> {
 
 /// Runs rounds until every incomplete range is reconciled or has no usable source.
 pub(super) async fn transfer_ranges(
-    node: &Arc<Node>,
+    replication: &Arc<Replication>,
     sources: &mut Sources,
 ) -> Result<Vec<FinishedUnit>, StoreError> {
     let mut transfer = Transfer {
-        node,
+        replication,
         sources,
         boundaries: UnitBoundaries::default(),
         running: Vec::new(),
@@ -111,7 +111,7 @@ pub(super) async fn transfer_ranges(
         finished: Vec::new(),
         longest_unit_duration: Duration::ZERO,
         slow_sources: BTreeSet::new(),
-        bytes_received: node.network.transport().get_traffic().bytes_received,
+        bytes_received: replication.network.transport().get_traffic().bytes_received,
         throttled_until: Instant::now(),
     };
     let result = transfer.run_rounds().await;
@@ -123,7 +123,7 @@ pub(super) async fn transfer_ranges(
 impl Transfer<'_> {
     async fn run_rounds(&mut self) -> Result<(), StoreError> {
         loop {
-            let slice = self.node.slice.get_slice();
+            let slice = self.replication.slice.get_slice();
             let incomplete = get_incomplete_ranges(&slice);
             for unit in &self.running {
                 if !slice.range().contains_range(unit.range) {
@@ -171,7 +171,7 @@ impl Transfer<'_> {
         let max_dial_wait = 2 * get_median_round_trip_time(sources) + DIAL_WAIT_MARGIN;
         let mut is_waiting_for_dial = false;
         let download_limit = self
-            .node
+            .replication
             .config
             .limits
             .download_bytes_per_second
@@ -213,16 +213,19 @@ impl Transfer<'_> {
     }
 
     fn start_round(&mut self, range: AddressRange, source: &Source) {
-        self.node
-            .replication
+        self.replication
             .is_catching_up
             .store(true, Ordering::Relaxed);
-        let (node, peer, monitor) = (self.node.clone(), source.peer.clone(), RoundMonitor::new());
+        let (replication, peer, monitor) = (
+            self.replication.clone(),
+            source.peer.clone(),
+            RoundMonitor::new(),
+        );
         let (abort_handle, registration) = AbortHandle::new_pair();
         tracing::trace!(?range, peer_id = ?peer.peer_id(), "starting a work unit");
         self.running.push(RunningUnit {
             range,
-            version: node.slice.get_version(),
+            version: replication.slice.get_version(),
             source: peer.clone(),
             monitor: monitor.clone(),
             abort_handle,
@@ -230,9 +233,9 @@ impl Transfer<'_> {
             started_at: Instant::now(),
         });
         self.rounds
-            .push(self.node.executor().spawn_task(async move {
+            .push(self.replication.executor().spawn_task(async move {
                 let initiator = Initiator {
-                    node: &node,
+                    replication: &replication,
                     peer: &peer,
                     range,
                     purpose: Purpose::CatchUp,
@@ -246,10 +249,15 @@ impl Transfer<'_> {
 
     /// Whether the download limit is the bottleneck. Every source then looks slow or stalled.
     fn check_throttling(&mut self) -> bool {
-        let Some(limit) = self.node.config.limits.download_bytes_per_second else {
+        let Some(limit) = self.replication.config.limits.download_bytes_per_second else {
             return false;
         };
-        let bytes_received = self.node.network.transport().get_traffic().bytes_received;
+        let bytes_received = self
+            .replication
+            .network
+            .transport()
+            .get_traffic()
+            .bytes_received;
         let new_bytes = bytes_received
             .saturating_sub(std::mem::replace(&mut self.bytes_received, bytes_received));
         let now = Instant::now();
@@ -262,7 +270,7 @@ impl Transfer<'_> {
     /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
     fn preempt_units(&mut self, sources: &[Source]) {
         let round_trip_time =
-            get_median_round_trip_time(sources) + self.node.network.get_queuing_delay();
+            get_median_round_trip_time(sources) + self.replication.network.get_queuing_delay();
         let restart_time = 4 * round_trip_time + RESTART_MARGIN;
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
         let straggler_age = (self.finished.len() >= 3 * self.running.len())
@@ -429,7 +437,7 @@ impl Transfer<'_> {
             announced_count += u64::from(progress.remaining_count);
             known_length += unit.range.length() * progress.records_received.min(1);
         }
-        let incomplete = get_incomplete_ranges(&self.node.slice.get_slice());
+        let incomplete = get_incomplete_ranges(&self.replication.slice.get_slice());
         let total_length = incomplete.iter().map(|range| range.length()).sum();
         let remaining_record_count = match self.running.is_empty() {
             true => 0,
@@ -440,7 +448,7 @@ impl Transfer<'_> {
                 total_length,
             ),
         };
-        let mut status = self.node.replication.status.lock();
+        let mut status = self.replication.status.lock();
         status.active_source_count = self.count_active_sources() as u64;
         status.remaining_record_count = remaining_record_count;
     }

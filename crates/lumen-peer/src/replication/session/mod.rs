@@ -23,9 +23,9 @@ use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
 use super::SyncError;
 use super::frame::{Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
-use crate::node::Node;
-use crate::ranges::clip_chunks;
+use crate::replication::Replication;
 use crate::slice::SliceVersion;
+use lumen_core::ranges::clip_chunks;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
 const MAX_INGEST_BYTES: usize = 8 << 20;
@@ -57,16 +57,23 @@ impl Default for SharedResources {
 }
 
 /// Takes the snapshot on which a round runs.
-pub(super) fn create_round_input(node: &Node, range: AddressRange, purpose: Purpose) -> RoundInput {
-    let index = node.store.get_index();
-    let wall_time = node.environment.clock.get_time();
-    let recent_arrivals = purpose
-        .get_max_arrival_age()
-        .map(|max_age| node.ingest.get_recent_arrivals(max_age, wall_time));
+pub(super) fn create_round_input(
+    replication: &Replication,
+    range: AddressRange,
+    purpose: Purpose,
+) -> RoundInput {
+    let index = replication.store.get_index();
+    let wall_time = replication.environment.clock.get_time();
+    let recent_arrivals = purpose.get_max_arrival_age().map(|max_age| {
+        replication
+            .ingest
+            .arrivals
+            .get_recent_arrivals(max_age, wall_time)
+    });
     RoundInput {
         index,
         range,
-        admission_limit: node.membership.get_admission_limit(),
+        admission_limit: replication.membership.get_admission_limit(),
         recent_arrivals: recent_arrivals.unwrap_or_default(),
     }
 }
@@ -87,7 +94,7 @@ enum Withheld {
 
 /// One side of one sync stream.
 pub(super) struct Session {
-    node: Arc<Node>,
+    replication: Arc<Replication>,
     purpose: Purpose,
     withheld: Option<Withheld>,
     /// Records and offers outside these ranges are refused.
@@ -110,7 +117,7 @@ pub(super) struct SessionEnd {
 
 impl Session {
     pub fn new(
-        node: &Arc<Node>,
+        replication: &Arc<Replication>,
         role: Role,
         request: &Request,
         ranges: Vec<AddressRange>,
@@ -118,7 +125,7 @@ impl Session {
         monitor: &Arc<RoundMonitor>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            node: node.clone(),
+            replication: replication.clone(),
             purpose: request.purpose,
             withheld: match request.purpose {
                 Purpose::Gossip if !request.is_fallback => Some(Withheld::PendingWrites),
@@ -187,7 +194,7 @@ impl Session {
                 .sort_unstable_by_key(|entry| entry.location);
             Ok::<_, SyncError>(step)
         };
-        let step = self.node.executor().run_compute_job(job).await?;
+        let step = self.replication.executor().run_compute_job(job).await?;
         self.count_discovery_bytes(received_bytes + step.message.as_ref().map_or(0, Vec::len));
         Ok(step)
     }
@@ -213,7 +220,7 @@ impl Session {
         withheld: Withheld,
     ) -> Result<Vec<IndexEntry>, SyncError> {
         let mut round = self.get_round()?.clone().lock_owned().await;
-        let store = self.node.store.clone();
+        let store = self.replication.store.clone();
         let job = move || {
             let (pending, others): (Vec<_>, _) = entries
                 .into_iter()
@@ -221,7 +228,7 @@ impl Session {
             round.withhold_records(&pending);
             others
         };
-        Ok(self.node.executor().run_compute_job(job).await)
+        Ok(self.replication.executor().run_compute_job(job).await)
     }
 
     pub async fn with_round<T>(&self, read: impl FnOnce(&Round) -> T) -> Result<T, SyncError> {
@@ -233,7 +240,10 @@ impl Session {
     }
 
     pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
-        clip_chunks(&self.node.slice.get_chunks_since(version), &self.ranges)
+        clip_chunks(
+            &self.replication.slice.get_chunks_since(version),
+            &self.ranges,
+        )
     }
 
     fn get_round(&self) -> Result<&Arc<AsyncMutex<Round>>, SyncError> {
@@ -246,7 +256,7 @@ impl Session {
     async fn add_stored_records(&self, records: Vec<(IdPrefix, Timestamp)>) {
         if let Some(round) = self.round.clone().filter(|_| !records.is_empty()) {
             let mut round = round.lock_owned().await;
-            self.node
+            self.replication
                 .executor()
                 .run_compute_job(move || round.handle_received_records(&records))
                 .await;
@@ -274,11 +284,11 @@ impl Session {
     }
 
     fn count_discovery_bytes(&self, byte_count: usize) {
-        self.node.replication.status.lock().discovery_bytes += byte_count as u64;
+        self.replication.status.lock().discovery_bytes += byte_count as u64;
         self.monitor.extend_deadline(byte_count);
     }
 
     fn resources(&self) -> &SharedResources {
-        &self.node.replication.resources
+        &self.replication.resources
     }
 }

@@ -99,8 +99,9 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
         }
         // A handoff has no digest that would reveal a record that another session failed to fetch.
         if session.purpose != Purpose::Handoff && deferred_ids.len() < MAX_CLAIM_COUNT {
-            let foreign_ids =
-                owner.claim_ids(&missing_ids, |id| session.node.store.contains_record(id));
+            let foreign_ids = owner.claim_ids(&missing_ids, |id| {
+                session.replication.store.contains_record(id)
+            });
             missing_ids.retain(|id| !foreign_ids.contains(id));
             deferred_ids.extend(foreign_ids);
         }
@@ -122,7 +123,7 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
 /// Moves the IDs that the store holds from `ids` into the session's final digest.
 async fn remove_stored_ids(session: &Session, ids: &mut BTreeSet<IdPrefix>) {
     let mut stored = Vec::new();
-    let index = session.node.store.get_index();
+    let index = session.replication.store.get_index();
     ids.retain(|id| {
         index
             .get(id)

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Session;
 use super::send_queue::MAX_OFFER_ID_COUNT;
-use crate::ingest::{IngestSource, IngestedRecord, admit_records};
+use crate::ingest::{IngestSource, IngestedRecord};
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame, Purpose, Summary};
 
@@ -116,7 +116,7 @@ async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
         .expect("the semaphore is never closed");
     let ingest_guard = session.monitor.start_ingest().await;
     let task_session = session.clone();
-    session.node.executor().spawn_detached(async move {
+    session.replication.executor().spawn_detached(async move {
         if let Err(error) = ingest_batch(&task_session, batch, permit).await {
             task_session.ingest_error.lock().get_or_insert(error);
         }
@@ -130,14 +130,17 @@ async fn ingest_batch(
     batch: Batch,
     mut permit: OwnedSemaphorePermit,
 ) -> Result<(), SyncError> {
-    let node = &session.node;
-    node.replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
+    let replication = &session.replication;
+    replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
     let job_session = session.clone();
-    let verified = node
+    let verified = replication
         .executor()
         .run_compute_job(move || decode_and_verify(&job_session, &batch))
         .await?;
-    let results = admit_records(node, verified, IngestSource::Sync).await?;
+    let results = replication
+        .ingest
+        .admit_records(verified, IngestSource::Sync)
+        .await?;
     count_records(session, &results.iter().flatten().collect::<Vec<_>>());
     let stored = results
         .into_iter()
@@ -173,7 +176,7 @@ fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {
 }
 
 fn count_records(session: &Session, records: &[&IngestedRecord]) {
-    let node = &session.node;
+    let replication = &session.replication;
     let new_records = records.iter().copied().filter(|ingested| ingested.is_new);
     (session.monitor).add_received_ids(records.iter().map(|ingested| get_key(ingested).0));
     session.monitor.add_new_records(
@@ -183,18 +186,18 @@ fn count_records(session: &Session, records: &[&IngestedRecord]) {
             .sum(),
     );
     if session.purpose == Purpose::Gossip && new_records.clone().next().is_some() {
-        node.replication.repair_signal.notify_one();
+        replication.repair_signal.notify_one();
     }
     let (slice_range, now) = (
-        node.slice.get_slice().range(),
-        node.membership.get_network_time(),
+        replication.slice.get_slice().range(),
+        replication.membership.get_network_time(),
     );
-    node.replication.region_counts.lock().add_records(
+    replication.region_counts.lock().add_records(
         new_records.clone().map(get_key),
         slice_range,
         now,
     );
-    let mut status = node.replication.status.lock();
+    let mut status = replication.status.lock();
     status.records_received += records.len() as u64;
     status.duplicate_records_received += (records.len() - new_records.count()) as u64;
 }

@@ -8,7 +8,7 @@ use lumen_net::{FrameSender, encode_batch};
 use lumen_sync::IndexEntry;
 
 use super::{Entries, Session};
-use crate::node::Node;
+use crate::replication::Replication;
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame};
 
@@ -20,7 +20,7 @@ pub(super) async fn send_frames(
     sender: &mut FrameSender,
     entries: &mut Entries<'_>,
 ) -> Result<(), SyncError> {
-    let node = &session.node;
+    let replication = &session.replication;
     let mut batches = FuturesOrdered::new();
     loop {
         let frame = {
@@ -31,8 +31,8 @@ pub(super) async fn send_frames(
             while batches.len() < MAX_PREPARED_BATCHES
                 && let Some((batch_entries, remaining_count)) = queue.take_batch()
             {
-                batches.push_back(node.executor().spawn_task(prepare_batch(
-                    node.clone(),
+                batches.push_back(replication.executor().spawn_task(prepare_batch(
+                    replication.clone(),
                     batch_entries,
                     remaining_count,
                 )));
@@ -57,17 +57,17 @@ pub(super) async fn send_frames(
 }
 
 async fn prepare_batch(
-    node: Arc<Node>,
+    replication: Arc<Replication>,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
 ) -> Result<Batch, SyncError> {
-    let _permit = node.replication.resources.encode_jobs.acquire().await;
+    let _permit = replication.resources.encode_jobs.acquire().await;
     let record_count = entries.len();
-    let records = node
+    let records = replication
         .run_store_job(move |store| store.read_records(&entries))
         .await?;
     if records.len() != record_count {
-        node.slice.apply_store_damage();
+        replication.slice.apply_store_damage();
         return Err(SyncError::RecordMissing);
     }
     Ok(Batch {
@@ -77,7 +77,7 @@ async fn prepare_batch(
             .map(|record| record.bytes().len() as u32)
             .sum(),
         remaining_count,
-        encoded_records: node
+        encoded_records: replication
             .executor()
             .run_compute_job(move || encode_batch(&records))
             .await,
@@ -87,7 +87,7 @@ async fn prepare_batch(
 fn count_batch(session: &Session, batch: &Batch) {
     session.monitor.add_sent_batch(batch.record_count);
     session.monitor.extend_deadline(batch.record_bytes as usize);
-    let mut status = session.node.replication.status.lock();
+    let mut status = session.replication.status.lock();
     status.records_sent += u64::from(batch.record_count);
     status.transfer_bytes += batch.encoded_records.len() as u64;
 }

@@ -1,13 +1,14 @@
 //! A map from address ranges to values.
 
-use lumen_core::{Address, AddressRange};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
+use crate::{Address, AddressRange};
+
 /// Assigns at most one value to each address. Adjacent ranges with equal values merge, except
 /// across address 0.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct RingMap<V: Clone + Eq>(RangeMap<u64, V>);
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RingMap<V: Clone + Eq>(RangeMap<u64, V>);
 
 impl<V: Clone + Eq> Default for RingMap<V> {
     fn default() -> Self {
@@ -26,16 +27,19 @@ impl<V: Clone + Eq> FromIterator<(AddressRange, V)> for RingMap<V> {
 }
 
 impl<V: Clone + Eq> RingMap<V> {
+    /// The value at `address`.
     pub fn get(&self, address: Address) -> Option<&V> {
         self.0.get(&address.into())
     }
 
+    /// Assigns `value` to every address of `range`.
     pub fn insert(&mut self, range: AddressRange, value: V) {
         range
             .iter_intervals()
             .for_each(|interval| self.0.insert(interval, value.clone()));
     }
 
+    /// Removes the values in `range`.
     pub fn remove(&mut self, range: AddressRange) {
         range
             .iter_intervals()

@@ -1,12 +1,12 @@
 //! Set operations on lists of address ranges.
 
-use lumen_core::{AddressRange, Chunk, ChunkState, Slice};
+use crate::{AddressRange, Chunk, ChunkState, Slice};
 
 /// Further chunks in a remote peer's list are ignored.
-pub(crate) const MAX_CHUNK_COUNT: usize = 1024;
+pub const MAX_CHUNK_COUNT: usize = 1024;
 
 /// The parts of `ranges` that lie outside every range of `removed`.
-pub(crate) fn subtract_ranges(
+pub fn subtract_ranges(
     ranges: Vec<AddressRange>,
     removed: impl IntoIterator<Item = AddressRange>,
 ) -> Vec<AddressRange> {
@@ -18,13 +18,13 @@ pub(crate) fn subtract_ranges(
 }
 
 /// The union of `ranges` as the fewest ranges.
-pub(crate) fn merge_ranges(ranges: impl IntoIterator<Item = AddressRange>) -> Vec<AddressRange> {
+pub fn merge_ranges(ranges: impl IntoIterator<Item = AddressRange>) -> Vec<AddressRange> {
     let gaps = subtract_ranges(vec![AddressRange::FULL], ranges);
     subtract_ranges(vec![AddressRange::FULL], gaps)
 }
 
 /// Splits `range` so that each part lies wholly inside or outside each of `others`.
-pub(crate) fn split_at_boundaries(
+pub fn split_at_boundaries(
     range: AddressRange,
     others: impl IntoIterator<Item = AddressRange>,
 ) -> Vec<AddressRange> {
@@ -47,7 +47,7 @@ pub(crate) fn split_at_boundaries(
 }
 
 /// The parts of `chunks` that lie in `ranges`.
-pub(crate) fn clip_chunks(chunks: &[Chunk], ranges: &[AddressRange]) -> Vec<Chunk> {
+pub fn clip_chunks(chunks: &[Chunk], ranges: &[AddressRange]) -> Vec<Chunk> {
     let mut clipped = Vec::new();
     for chunk in chunks.iter().take(MAX_CHUNK_COUNT) {
         let parts = ranges.iter().flat_map(|range| range.intersect(chunk.range));
@@ -56,12 +56,13 @@ pub(crate) fn clip_chunks(chunks: &[Chunk], ranges: &[AddressRange]) -> Vec<Chun
     clipped
 }
 
-pub(crate) fn iter_complete_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
+/// The ranges in which the holder of `chunks` is complete.
+pub fn iter_complete_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
     iter_ranges_from_state(chunks, ChunkState::Complete)
 }
 
 /// The ranges in which the holder of `chunks` acknowledges writes.
-pub(crate) fn iter_acknowledging_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
+pub fn iter_acknowledging_ranges(chunks: &[Chunk]) -> impl Iterator<Item = AddressRange> {
     iter_ranges_from_state(chunks, ChunkState::Partial)
 }
 
@@ -76,7 +77,7 @@ fn iter_ranges_from_state(
 }
 
 /// The parts of `slice` that are below `Complete`.
-pub(crate) fn get_incomplete_ranges(slice: &Slice) -> Vec<AddressRange> {
+pub fn get_incomplete_ranges(slice: &Slice) -> Vec<AddressRange> {
     let incomplete = slice
         .chunks()
         .iter()
