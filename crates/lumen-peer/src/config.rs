@@ -38,6 +38,8 @@ pub struct PeerConfig {
     pub store: StoreOptions,
     /// Rate limits.
     pub limits: NetworkOptions,
+    /// Whether network traffic is paused from the start.
+    pub is_paused: bool,
     /// Whether a write is pushed to holders beyond those that must acknowledge it. Tests disable
     /// this to show that sync alone converges.
     pub is_push_enabled: bool,
@@ -54,6 +56,7 @@ impl PeerConfig {
             machine_id: machine_id.into(),
             store: StoreOptions::default(),
             limits: NetworkOptions::default(),
+            is_paused: false,
             is_push_enabled: true,
         }
     }

@@ -79,6 +79,9 @@ impl Peer {
             parameters.secret,
             config.limits.clone(),
         );
+        if config.is_paused {
+            network.set_paused(true);
+        }
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),
             machine_id: config.machine_id.clone(),

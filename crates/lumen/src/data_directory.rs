@@ -13,7 +13,7 @@ use rustix::process::Pid;
 
 const API_ADDRESS_FILE: &str = "api-address";
 const API_TOKEN_FILE: &str = "api-token";
-const IMPORTED_KEY_FILE: &str = "author-key-imported";
+const NETWORK_FILE: &str = "network.state";
 const PID_FILE: &str = "pid";
 const REDIRECT_FILE: &str = "open-page.html";
 const TOKEN_BYTES: usize = 32;
@@ -65,15 +65,54 @@ pub fn read_pid(directory: &Path) -> io::Result<Option<Pid>> {
     Ok(read_published_value(&directory.join(PID_FILE))?.and_then(Pid::from_raw))
 }
 
+/// Whether a peer has founded or joined a network in `directory`.
+pub(crate) fn has_network(directory: &Path) -> io::Result<bool> {
+    directory.join(NETWORK_FILE).try_exists()
+}
+
+/// A flag that is set while an empty file exists, so that it also works on a full disk.
+#[derive(Clone, Copy)]
+pub(crate) enum Marker {
+    /// The author may have written records through another peer.
+    AuthorKeyImported,
+    /// The user has paused network traffic.
+    Paused,
+    /// The peer has handed off its records, and stays out of the network.
+    Left,
+}
+
+impl Marker {
+    fn get_path(self, directory: &Path) -> PathBuf {
+        directory.join(match self {
+            Self::AuthorKeyImported => "author-key-imported",
+            Self::Paused => "paused",
+            Self::Left => "left",
+        })
+    }
+
+    pub fn is_set(self, directory: &Path) -> io::Result<bool> {
+        self.get_path(directory).try_exists()
+    }
+
+    /// Sets or clears the flag durably. Blocks.
+    pub fn set_value(self, directory: &Path, is_set: bool) -> io::Result<()> {
+        match (is_set, self.is_set(directory)?) {
+            (true, _) => drop(File::create(self.get_path(directory))?),
+            (false, true) => std::fs::remove_file(self.get_path(directory))?,
+            (false, false) => return Ok(()),
+        }
+        File::open(directory)?.sync_all()
+    }
+}
+
 /// Records durably that the author may have written records through another peer.
 pub(crate) fn mark_author_key_imported(directory: &Path) -> io::Result<()> {
-    File::create(directory.join(IMPORTED_KEY_FILE))?;
-    File::open(directory)?.sync_all()
+    Marker::AuthorKeyImported.set_value(directory, true)
 }
 
 /// Whether [`mark_author_key_imported`] was called for `directory`.
 pub(crate) fn is_author_key_imported(directory: &Path) -> io::Result<bool> {
-    directory.join(IMPORTED_KEY_FILE).try_exists()
+    Marker::AuthorKeyImported.is_set(directory)
 }
 
 /// Writes an HTML file that redirects to `url` and that only its owner can read. Returns its path.

@@ -4,7 +4,7 @@ use std::io;
 use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use futures::future::BoxFuture;
 use lumen_core::Timestamp;
 use lumen_net::{Executor, Job};
@@ -124,6 +124,17 @@ pub fn derive_machine_id() -> anyhow::Result<String> {
     let system_id = machine_uid::get().map_err(|error| {
         anyhow!("cannot read the operating system's machine ID ({error}): pass --machine-id")
     })?;
+    hash_machine_id(&system_id)
+}
+
+fn hash_machine_id(system_id: &str) -> anyhow::Result<String> {
+    // Container images leave the ID empty, all zeros or `uninitialized`.
+    let digits = system_id.trim().replace('-', "");
+    ensure!(
+        u128::from_str_radix(&digits, 16).is_ok_and(|number| number != 0),
+        "the operating system has no valid machine ID, as is usual in a container: pass \
+        --machine-id with a name that is unique to the physical machine"
+    );
     let digest = blake3::derive_key("lumen machine ID v1", system_id.as_bytes());
     Ok(hex::encode(&digest[..8]))
 }
@@ -138,4 +149,18 @@ pub fn listen_for_termination() -> io::Result<impl Future<Output = ()> + Send> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+#[test]
+fn placeholder_machine_ids_are_refused() {
+    for system_id in ["", "\n", "uninitialized", &"0".repeat(32)] {
+        let message = hash_machine_id(system_id).unwrap_err().to_string();
+        assert!(message.contains("--machine-id"), "{message}");
+    }
+    for system_id in [
+        "0123456789abcdef0123456789abcdef",
+        "01234567-89AB-CDEF-0123-456789ABCDEF",
+    ] {
+        assert_eq!(hash_machine_id(system_id).unwrap().len(), 16);
+    }
 }

@@ -1,5 +1,7 @@
 //! Handlers that describe and operate the peer.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
@@ -7,7 +9,8 @@ use axum::response::IntoResponse;
 use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
 use lumen_peer::replication::{SyncError, SyncReport};
-use lumen_store::ScrubReport;
+use lumen_store::{ScrubReport, StoreError};
+use tokio::time::timeout;
 
 use super::error::ApiError;
 use super::extract::{Parameters, read_body};
@@ -15,8 +18,10 @@ use super::writes::TimeoutParameters;
 use super::{
     Coverage, ErrorResponse, Invite, LeaveResult, Neighbor, PeerList, SharedState, SyncRequest,
 };
+use crate::data_directory::Marker;
 
 const MAX_JSON_BODY_BYTES: usize = 4096;
+const MARKER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Check that the process answers. Needs no token.
 #[utoipa::path(get, path = "/health", security(()), responses((status = 200, description = "Running", body = Object)))]
@@ -104,18 +109,51 @@ pub(super) async fn scrub_store(state: SharedState) -> Result<Json<ScrubReport>,
     Ok(Json(state.peer.scrub_store().await?))
 }
 
-/// Stop all network traffic until a resume or a restart.
-#[utoipa::path(post, path = "/v1/pause", responses((status = 200, description = "The new status", body = PeerStatus)))]
-pub(super) async fn pause_traffic(state: SharedState) -> Json<PeerStatus> {
-    state.peer.set_paused(true);
-    get_status(state).await
+/// Stop all network traffic until a resume, also across restarts.
+#[utoipa::path(
+    post, path = "/v1/pause",
+    responses(
+        (status = 200, description = "The new status", body = PeerStatus),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn pause_traffic(state: SharedState) -> Result<Json<PeerStatus>, ApiError> {
+    set_paused(state, true).await
 }
 
 /// Resume network traffic and catch up.
-#[utoipa::path(post, path = "/v1/resume", responses((status = 200, description = "The new status", body = PeerStatus)))]
-pub(super) async fn resume_traffic(state: SharedState) -> Json<PeerStatus> {
-    state.peer.set_paused(false);
-    get_status(state).await
+#[utoipa::path(
+    post, path = "/v1/resume",
+    responses(
+        (status = 200, description = "The new status", body = PeerStatus),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn resume_traffic(state: SharedState) -> Result<Json<PeerStatus>, ApiError> {
+    set_paused(state, false).await
+}
+
+/// Takes effect at once, whatever the state of the disk.
+async fn set_paused(state: SharedState, is_paused: bool) -> Result<Json<PeerStatus>, ApiError> {
+    /// Orders the disk jobs of concurrent requests. The last one stores the final state.
+    static MARKER_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    state.peer.set_paused(is_paused);
+    let job_state = state.0.clone();
+    let storing = state.executor.run_disk_job(move || {
+        let _guard = MARKER_LOCK.lock();
+        Marker::Paused.set_value(
+            &job_state.data_directory,
+            job_state.peer.get_status().is_paused,
+        )
+    });
+    let result = timeout(MARKER_TIMEOUT, storing).await;
+    result
+        .unwrap_or_else(|elapsed| Err(elapsed.into()))
+        .map_err(|error| {
+            let message = format!("the setting is in force, but a restart may undo it: {error}");
+            StoreError::Io(std::io::Error::other(message))
+        })?;
+    Ok(get_status(state).await)
 }
 
 /// Hand off every replica, then exit.
@@ -135,6 +173,11 @@ pub(super) async fn leave_network(
         let progress = state.peer.leave_network(parameters.get_timeout()).await;
         let has_left = progress.pending_write_count == 0 && progress.pending_handoff_count == 0;
         if has_left {
+            let directory = state.data_directory.clone();
+            let storing = move || Marker::Left.set_value(&directory, true);
+            if let Err(error) = state.executor.run_disk_job(storing).await {
+                tracing::warn!(%error, "cannot store the departure, so the next start rejoins");
+            }
             state.shutdown.cancel();
         }
         LeaveResult {

@@ -29,7 +29,9 @@ use std::process::ExitCode;
 use anyhow::Context as _;
 use clap::{Args, Parser, Subcommand};
 use serde::Serialize;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{Targets, filter_fn};
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 use crate::client::{Client, ClientError};
@@ -38,6 +40,8 @@ use crate::runtime::{
 };
 
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
+/// Further lines are dropped while stderr blocks.
+const MAX_BUFFERED_LOG_LINES: usize = 4096;
 /// Its only error, that a channel is closed, is part of every shutdown.
 const IGNORED_LOG_TARGET: &str = "iroh::socket::transports::relay";
 
@@ -183,7 +187,7 @@ pub fn run_command_line() -> ExitCode {
 
 fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {
     exit_on_panic();
-    initialize_logging()?;
+    let _log_flush_guard = initialize_logging(matches!(command_line.command, Command::Run(_)))?;
     // Log files, API connections and cluster peers each take descriptors.
     rlimit::increase_nofile_limit(u64::MAX)?;
     let mut core_count = get_core_count();
@@ -220,18 +224,27 @@ fn exit_on_panic() {
     }));
 }
 
-fn initialize_logging() -> anyhow::Result<()> {
+/// With `is_buffered`, a thread writes the log, so that a stalled disk or pipe blocks no task.
+fn initialize_logging(is_buffered: bool) -> anyhow::Result<Option<WorkerGuard>> {
+    let (writer, guard) = if is_buffered {
+        let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LOG_LINES);
+        let (writer, guard) = builder.finish(std::io::stderr());
+        (BoxMakeWriter::new(writer), Some(guard))
+    } else {
+        (BoxMakeWriter::new(std::io::stderr), None)
+    };
     let filter = std::env::var("LUMEN_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     let filter: Targets = filter.parse().context("invalid LUMEN_LOG")?;
     let output = tracing_subscriber::fmt::layer()
-        .with_writer(std::io::stderr)
+        .with_writer(writer)
         .log_internal_errors(false)
         .with_ansi(std::io::stderr().is_terminal());
-    Ok(tracing_subscriber::registry()
+    tracing_subscriber::registry()
         .with(filter)
         .with(filter_fn(|event| event.target() != IGNORED_LOG_TARGET))
         .with(output)
-        .try_init()?)
+        .try_init()?;
+    Ok(guard)
 }
 
 fn report_error(error: &anyhow::Error) -> Outcome {

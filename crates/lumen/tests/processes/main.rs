@@ -13,5 +13,6 @@ mod invalid_input;
 mod metrics;
 mod promises;
 mod recovery;
+mod restart_settings;
 mod run;
 mod support;

@@ -1,16 +1,19 @@
 //! `lumen run`: one peer and its HTTP API, in the foreground.
 
 mod import_stamp;
+mod limits;
+mod listen_address;
 mod monitoring;
 mod options;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use lumen_net::{IrohOptions, NetworkOptions, Transport, bind_iroh_transport};
-use lumen_peer::{Environment, Identity, Peer};
+use lumen_net::{IrohOptions, bind_iroh_transport};
+use lumen_peer::{Environment, Identity, NetworkChoice, Peer};
 use lumen_store::{OsFileSystem, StateFiles, retry_with_reserve};
 pub(super) use options::Arguments;
 use tokio::net::TcpListener;
@@ -18,11 +21,10 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Context, Outcome};
+use crate::data_directory::Marker;
 use crate::runtime::{SystemClock, ThreadPoolExecutor, listen_for_termination};
 use crate::{api, data_directory};
 
-const LISTEN_ADDRESS_FILE: &str = "listen-address";
-const LISTEN_ADDRESS_FORMAT_VERSION: u16 = 1;
 /// An unfinished shutdown loses nothing, so a stalled disk does not delay the exit beyond this.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -31,7 +33,16 @@ pub(super) async fn run_command(
     arguments: Arguments,
 ) -> anyhow::Result<Outcome> {
     let directory = context.get_data_directory()?;
-    let config = arguments.build_peer_config()?;
+    let (mut config, limits) = (arguments.build_peer_config()?, arguments.parse_limits()?);
+    let is_first_run = check_first_run(&directory, &config.network)?;
+    if Marker::Left.is_set(&directory)? && !arguments.rejoin {
+        tracing::warn!(
+            "the peer in {} has left the network and stays out: pass --rejoin once to take part again",
+            directory.display()
+        );
+        // A service manager restarts a process that fails.
+        return Ok(Outcome::Success);
+    }
     let shutdown = watch_for_shutdown(arguments.exit_on_stdin_close)?;
 
     let file_system = OsFileSystem::open(&directory)
@@ -42,7 +53,11 @@ pub(super) async fn run_command(
     // The directory stays locked until the process ends, and so must the PID file.
     std::mem::forget(pid_publication);
     let token = data_directory::load_or_create_api_token(&directory)?;
-    if Identity::read_author_key(&StateFiles::new(file_system.clone()))?.is_none() {
+    let files = StateFiles::new(file_system.clone());
+    limits.merge_with_stored(&files)?.apply_to(&mut config);
+    config.is_paused = Marker::Paused.is_set(&directory)?;
+    Marker::Left.set_value(&directory, false)?;
+    if Identity::read_author_key(&files)?.is_none() {
         // The key that this run creates has no records.
         import_stamp::try_renew_stamp(&directory);
     }
@@ -63,7 +78,23 @@ pub(super) async fn run_command(
         rand::random(),
     );
     let identity = Identity::load_or_create(&environment)?;
-    let transport = bind_transport(&arguments, &config.limits, &environment, &identity).await?;
+    if is_first_run {
+        tracing::warn!(
+            peer_id = %identity.peer_key.peer_id(),
+            author = %identity.author_key.public_key(),
+            "{} held no peer, so a new one starts there. If you expected an existing peer, stop this one and check --data-dir and its mount",
+            std::path::absolute(&directory)?.display()
+        );
+    }
+    let bind_address = |listen_address| {
+        bind_iroh_transport(IrohOptions {
+            peer_key: identity.peer_key.clone(),
+            listen_address,
+            relay_urls: arguments.relay.clone(),
+            download_bytes_per_second: config.limits.download_bytes_per_second,
+        })
+    };
+    let transport = listen_address::bind_transport(arguments.listen, &files, bind_address).await?;
     let address = transport.get_local_address();
     let peer = Peer::start(config, environment, identity, transport).await?;
 
@@ -112,6 +143,20 @@ pub(super) async fn run_command(
     Ok(Outcome::Success)
 }
 
+/// Whether `directory` belongs to no network yet. If `choice` names none either, this fails before
+/// anything is created, because the directory may be the mount point of a missing disk.
+fn check_first_run(directory: &Path, choice: &NetworkChoice) -> anyhow::Result<bool> {
+    let has_network = data_directory::has_network(directory)
+        .with_context(|| format!("cannot open {}", directory.display()))?;
+    anyhow::ensure!(
+        has_network || !matches!(choice, NetworkChoice::Stored),
+        "{} holds no peer. If you expected one, check --data-dir and its mount; to create one with \
+        a new identity, pass --new-network or --join TICKET",
+        std::path::absolute(directory)?.display()
+    );
+    Ok(!has_network)
+}
+
 /// Returns a token that SIGINT and SIGTERM cancel, and optionally the end of stdin.
 fn watch_for_shutdown(exit_on_stdin_close: bool) -> std::io::Result<CancellationToken> {
     let shutdown = CancellationToken::new();
@@ -126,54 +171,6 @@ fn watch_for_shutdown(exit_on_stdin_close: bool) -> std::io::Result<Cancellation
         drop(guard);
     });
     Ok(shutdown)
-}
-
-/// Binds the listen address. Port 0 means the port of the previous run if it is free, so that
-/// tickets and other peers' contacts stay valid across restarts.
-async fn bind_transport(
-    arguments: &Arguments,
-    limits: &NetworkOptions,
-    environment: &Environment,
-    identity: &Identity,
-) -> anyhow::Result<Arc<dyn Transport>> {
-    let files = StateFiles::new(environment.file_system.clone());
-    let previous: Option<SocketAddr> = files
-        .read_value(LISTEN_ADDRESS_FILE, LISTEN_ADDRESS_FORMAT_VERSION)
-        .unwrap_or_default();
-    let requested = arguments.listen.unwrap_or_else(|| {
-        SocketAddr::new(
-            previous.map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip()),
-            0,
-        )
-    });
-    let bind_port = |port| {
-        bind_iroh_transport(IrohOptions {
-            peer_key: identity.peer_key.clone(),
-            listen_address: SocketAddr::new(requested.ip(), port),
-            relay_urls: arguments.relay.clone(),
-            download_bytes_per_second: limits.download_bytes_per_second,
-        })
-    };
-    let result = match previous.filter(|_| requested.port() == 0) {
-        Some(previous) => match bind_port(previous.port()).await {
-            Err(_) => bind_port(0).await,
-            bound => bound,
-        },
-        None => bind_port(requested.port()).await,
-    };
-    let transport = result.with_context(|| format!("cannot bind --listen {requested}"))?;
-    let socket_addresses = transport.get_local_address().socket_addresses;
-    let bound = socket_addresses
-        .first()
-        .map(|address| SocketAddr::new(requested.ip(), address.port()));
-    if let Some(bound) = bound
-        && previous != Some(bound)
-        && let Err(error) =
-            files.write_value(LISTEN_ADDRESS_FILE, LISTEN_ADDRESS_FORMAT_VERSION, &bound)
-    {
-        tracing::warn!(%error, "cannot store the listen address");
-    }
-    Ok(transport)
 }
 
 fn replace_wildcard_with_loopback(address: SocketAddr) -> SocketAddr {

@@ -12,12 +12,10 @@ use clap::builder::BoolishValueParser;
 use lumen_peer::{NetworkChoice, PeerConfig};
 use serde::Deserialize;
 
+use super::limits::{Limits, RateLimit};
 use crate::runtime::{derive_machine_id, get_core_count};
 
 const CONFIG_FILE: &str = "config.toml";
-/// Smaller values are refused: they usually lack a unit, and no peer could work with them.
-const MIN_DISK_QUOTA: ByteSize = ByteSize::mb(1);
-const MIN_RATE_LIMIT: ByteSize = ByteSize::kb(10);
 
 #[derive(Default, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -40,6 +38,10 @@ pub(in crate::commands) struct Arguments {
         value_delimiter = ','
     )]
     join: Vec<String>,
+    /// Take part again after `lumen leave`
+    #[arg(long)]
+    #[serde(skip)]
+    pub rejoin: bool,
     /// The UDP address for other peers [default: that of the previous run, at first 0.0.0.0:0]
     #[arg(long, env = "LUMEN_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
@@ -50,18 +52,18 @@ pub(in crate::commands) struct Arguments {
     #[arg(long, env = "LUMEN_MACHINE_ID", value_name = "TEXT")]
     #[serde(alias = "machine-id")]
     machine_id: Option<String>,
-    /// The limit on the size of the data directory [default: 10GB]
+    /// The limit on the size of the data directory [default: that of the previous run, at first 10GB]
     #[arg(long, env = "LUMEN_DISK_QUOTA", value_name = "SIZE")]
     #[serde(alias = "disk-quota")]
     disk_quota: Option<ByteSize>,
-    /// The limit on bytes sent per second, as in 2.5MB [default: none]
+    /// The limit on bytes sent per second, as in 2.5MB, or `none` [default: that of the previous run, at first none]
     #[arg(long, env = "LUMEN_UPLOAD_LIMIT", value_name = "RATE")]
     #[serde(alias = "upload-limit")]
-    upload_limit: Option<ByteSize>,
-    /// The limit on bytes received per second [default: none]
+    upload_limit: Option<RateLimit>,
+    /// The limit on bytes received per second, or `none` [default: that of the previous run, at first none]
     #[arg(long, env = "LUMEN_DOWNLOAD_LIMIT", value_name = "RATE")]
     #[serde(alias = "download-limit")]
-    download_limit: Option<ByteSize>,
+    download_limit: Option<RateLimit>,
     /// Size the thread pools for at most this many cores [default: all]
     #[arg(long, env = "LUMEN_CORES", value_name = "N")]
     cores: Option<NonZeroUsize>,
@@ -159,21 +161,20 @@ impl Arguments {
             },
             cores: self.cores.or(file.cores),
             clock_offset_ms: self.clock_offset_ms.or(file.clock_offset_ms),
+            rejoin: self.rejoin,
             disable_push: self.disable_push,
             exit_on_stdin_close: self.exit_on_stdin_close,
         })
     }
 
+    pub(super) fn parse_limits(&self) -> anyhow::Result<Limits> {
+        Limits::from_options(self.disk_quota, self.upload_limit, self.download_limit)
+    }
+
+    /// The settings other than the limits, which also depend on the data directory.
     pub fn build_peer_config(&self) -> anyhow::Result<PeerConfig> {
         let machine_id = self.machine_id.clone().map_or_else(derive_machine_id, Ok)?;
         let mut config = PeerConfig::new(self.parse_network_choice()?, &machine_id);
-        if let Some(quota_bytes) = check_minimum("--disk-quota", self.disk_quota, MIN_DISK_QUOTA)? {
-            config.store.quota_bytes = quota_bytes;
-        }
-        config.limits.upload_bytes_per_second =
-            check_minimum("--upload-limit", self.upload_limit, MIN_RATE_LIMIT)?;
-        config.limits.download_bytes_per_second =
-            check_minimum("--download-limit", self.download_limit, MIN_RATE_LIMIT)?;
         config.is_push_enabled = !self.disable_push;
         Ok(config)
     }
@@ -201,20 +202,4 @@ impl Arguments {
             tickets.context("invalid ticket in --join")?,
         ))
     }
-}
-
-fn check_minimum(
-    option: &str,
-    size: Option<ByteSize>,
-    minimum: ByteSize,
-) -> anyhow::Result<Option<u64>> {
-    if let Some(size) = size {
-        ensure!(
-            size >= minimum,
-            "{option} is {}, but the minimum is {}",
-            size.display().si(),
-            minimum.display().si()
-        );
-    }
-    Ok(size.map(|size| size.as_u64()))
 }
