@@ -12,6 +12,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::NetError;
 
+/// Counts the compatible additions to the current wire version. Each peer announces its revision in
+/// its peer record, and supports everything up to it.
+pub const WIRE_REVISION: u16 = 0;
+
 const FORMAT: Slim = Slim::new().with_header(false);
 
 /// Encodes `message` for the wire.

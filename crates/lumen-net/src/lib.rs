@@ -27,7 +27,7 @@ mod transport;
 
 pub use address::{Introducer, PeerAddress, Reachability};
 pub use batch::{MAX_BATCH_BYTES, decode_batch, encode_batch};
-pub use codec::{Encoded, decode_message, encode_message};
+pub use codec::{Encoded, WIRE_REVISION, decode_message, encode_message};
 pub use error::NetError;
 pub use executor::{Executor, Job, Task};
 pub use fair_quota::{FairQuota, Reservation};
