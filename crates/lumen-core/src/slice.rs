@@ -20,7 +20,7 @@ pub enum ChunkState {
 }
 
 /// A part of a slice with one state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Chunk {
     /// The chunk's addresses.
@@ -31,7 +31,7 @@ pub struct Chunk {
 
 /// A contiguous address range with a state for each address. Adjacent chunks of equal state are
 /// merged, so a settled slice serializes to about 12 bytes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<Chunk>")]
 pub struct Slice(Vec<Chunk>);
 

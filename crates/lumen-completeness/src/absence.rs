@@ -1,0 +1,120 @@
+//! Whether the holders' answers prove that a range has no further saved record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lumen_core::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::count_machines;
+use crate::{Lineage, WRITE_QUORUM, intersects_every_quorum};
+
+/// Further lineages in an answer are ignored.
+const MAX_LINEAGE_COUNT: usize = 64;
+
+/// A reason why a peer's lack of a record does not show that the record is absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Veto {
+    /// The range is not complete here.
+    Incomplete,
+    /// No round with a complete holder has succeeded recently.
+    Unreconciled,
+    /// The store refused a record, for lack of room or after a disk error.
+    UnstoredRecord,
+    /// The records of a merged ring may not have arrived.
+    Merge,
+    /// Members with an incompatible wire version may have saved records.
+    VersionConflict,
+    /// Holders beyond a partition may have saved records.
+    PartitionSuspected,
+    /// A peer that is no holder has replicas in the range.
+    PendingHandoff,
+    /// A reason of a later release.
+    #[serde(other)]
+    Unknown,
+}
+
+impl Veto {
+    /// Whether the missing records may be on no holder at all, so that confirmations by other
+    /// holders, which may not know the reason, do not count either.
+    fn applies_to_all_holders(self) -> bool {
+        !matches!(
+            self,
+            Self::Incomplete | Self::Unreconciled | Self::UnstoredRecord | Self::Merge
+        )
+    }
+}
+
+/// Whether a holder confirms that it has every saved record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It does.
+    Confirmed {
+        /// The most machines in its holder set at any address of the range, its own included.
+        recorded_machine_count: usize,
+    },
+    /// It does not.
+    Vetoed(Veto),
+}
+
+/// What one holder's lack of a record means.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    /// Its own conclusion.
+    pub verdict: Verdict,
+    /// The distinct lineages that it knows in the range.
+    pub lineages: Vec<Lineage>,
+}
+
+impl Answer {
+    fn iter_lineages(&self) -> impl Iterator<Item = &Lineage> {
+        self.lineages.iter().take(MAX_LINEAGE_COUNT)
+    }
+}
+
+/// All online holders of a range, each with its machine ID and its answer so far.
+#[derive(Clone, Debug, Default)]
+pub struct Tally(BTreeMap<PeerId, (Arc<str>, Option<Answer>)>);
+
+impl Tally {
+    /// `answer` is `None` for a holder that has not answered.
+    pub fn set_answer(&mut self, peer_id: PeerId, machine_id: &Arc<str>, answer: Option<Answer>) {
+        self.0.insert(peer_id, (machine_id.clone(), answer));
+    }
+
+    /// The holders that have not answered, with their machine IDs.
+    pub fn iter_silent_holders(&self) -> impl Iterator<Item = (PeerId, &str)> {
+        let silent = self.0.iter().filter(|(_, (_, answer))| answer.is_none());
+        silent.map(|(peer_id, (machine_id, _))| (*peer_id, &**machine_id))
+    }
+
+    /// Whether the holders that answered together have every saved record of the range.
+    pub fn is_proven(&self) -> bool {
+        let mut confirmations = Vec::new();
+        let mut required_count = 1;
+        for (machine_id, answer) in self.iter_answers() {
+            match answer.verdict {
+                Verdict::Confirmed {
+                    recorded_machine_count,
+                } => {
+                    confirmations.push((machine_id, answer));
+                    required_count = required_count.max(recorded_machine_count.min(WRITE_QUORUM));
+                }
+                Verdict::Vetoed(veto) if veto.applies_to_all_holders() => return false,
+                Verdict::Vetoed(_) => {}
+            }
+        }
+        let is_continued = |lineage: &Lineage| {
+            lineage.is_current()
+                || (confirmations.iter())
+                    .any(|(_, answer)| answer.iter_lineages().all(|it| it.descends_from(lineage)))
+        };
+        intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
+            && count_machines(confirmations.iter().map(|(id, _)| *id)) >= required_count
+            && (self.iter_answers()).all(|(_, answer)| answer.iter_lineages().all(is_continued))
+    }
+
+    fn iter_answers(&self) -> impl Iterator<Item = (&str, &Answer)> {
+        (self.0.values()).filter_map(|(machine_id, answer)| Some((&**machine_id, answer.as_ref()?)))
+    }
+}

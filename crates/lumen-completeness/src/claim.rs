@@ -1,0 +1,176 @@
+//! What a store knows about the past of a range.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, PeerId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// Two recorded times that differ by less do not order their events: a holder set is refreshed
+/// every 5 minutes, keeps a departed holder for 2, and two network times can differ by 8.
+pub const TIME_RESOLUTION: Duration = Duration::from_mins(15);
+/// A claim keeps only its latest gaps.
+const MAX_GAP_COUNT: usize = 32;
+const MAX_HOLDER_COUNT: usize = 4096;
+
+/// A peer that acknowledged writes in a range.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    /// The peer.
+    pub peer_id: PeerId,
+    /// Its machine.
+    pub machine_id: Arc<str>,
+    /// The addresses.
+    pub range: AddressRange,
+}
+
+/// The holders that one complete peer knew at one time, itself included.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HolderSet {
+    /// The network time; [`Timestamp::MAX`] in the claim of a peer that is complete now.
+    pub recorded_at: Timestamp,
+    /// One entry per peer and contiguous range.
+    pub holders: Vec<Holder>,
+}
+
+impl HolderSet {
+    pub(crate) fn iter_holders_at(&self, address: Address) -> impl Iterator<Item = &Holder> {
+        (self.holders.iter()).filter(move |holder| holder.range.contains(address))
+    }
+}
+
+/// A period in which no ancestor of a store was complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Gap {
+    /// When the last ancestor was known to be complete.
+    pub start: Timestamp,
+    /// When the range became complete again.
+    pub end: Timestamp,
+}
+
+impl Gap {
+    fn intersect(self, other: Self) -> Self {
+        Self {
+            start: self.start.max(other.start),
+            end: self.end.min(other.end),
+        }
+    }
+
+    fn duration(self) -> Duration {
+        self.end.saturating_duration_since(self.start)
+    }
+}
+
+/// The times at which a store or one of its ancestors was complete: all up to `end`, except `gaps`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// [`Timestamp::MAX`] while the store is complete.
+    pub end: Timestamp,
+    /// In ascending order.
+    pub gaps: Arc<[Gap]>,
+}
+
+impl Lineage {
+    pub(crate) fn is_current(&self) -> bool {
+        self.end == Timestamp::MAX
+    }
+
+    /// Whether this lineage continues `other`. It does not if `other` was complete in one of its
+    /// gaps: the holders of `other` then went on unseen, and may have saved further records.
+    pub(crate) fn descends_from(&self, other: &Self) -> bool {
+        let is_shared = |gap: &Gap| {
+            let overlaps = other.iter_gaps(Timestamp::MAX).map(|it| it.intersect(*gap));
+            let shared =
+                (overlaps.map(Gap::duration)).fold(Duration::ZERO, Duration::saturating_add);
+            gap.duration().saturating_sub(shared) <= TIME_RESOLUTION
+        };
+        other.end <= self.end && self.gaps.iter().take(MAX_GAP_COUNT).all(is_shared)
+    }
+
+    /// The gaps, and the time from `self.end` to `time`.
+    fn iter_gaps(&self, time: Timestamp) -> impl Iterator<Item = Gap> {
+        let open_gap = Gap {
+            start: self.end,
+            end: time,
+        };
+        (self.gaps.iter().copied().take(MAX_GAP_COUNT)).chain([open_gap])
+    }
+}
+
+/// The gaps of a store that becomes complete at `time` and descends from all of `lineages`.
+pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]> {
+    let mut gaps = vec![Gap {
+        start: Timestamp::MIN,
+        end: Timestamp::MAX,
+    }];
+    for lineage in lineages {
+        let intersect =
+            |gap: &Gap| Vec::from_iter(lineage.iter_gaps(time).map(|it| it.intersect(*gap)));
+        gaps = gaps.iter().flat_map(intersect).collect();
+        gaps.retain(|gap| gap.duration() > TIME_RESOLUTION);
+        gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));
+    }
+    gaps.into()
+}
+
+/// Where the saved records of a range are: apart from `gaps`, those saved until
+/// `last_holders.recorded_at` are on `last_holders`. It survives restarts and withdrawal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// When this store was last complete; [`Timestamp::MIN`] if never, or after a withdrawal.
+    pub stored_through: Timestamp,
+    /// In ascending order.
+    pub gaps: Arc<[Gap]>,
+    /// The newest known holder set, which may be another store's.
+    pub last_holders: Arc<HolderSet>,
+}
+
+/// The claim of a store that knows nothing about a range.
+impl Default for Claim {
+    fn default() -> Self {
+        Self::without_holders(Timestamp::MIN, Arc::default())
+    }
+}
+
+impl Claim {
+    /// The claim of a store that was complete when it recorded `holder_set`.
+    pub fn from_holder_set(holder_set: Arc<HolderSet>, gaps: Arc<[Gap]>) -> Self {
+        Self {
+            stored_through: holder_set.recorded_at,
+            gaps,
+            last_holders: holder_set,
+        }
+    }
+
+    pub(crate) fn without_holders(recorded_at: Timestamp, gaps: Arc<[Gap]>) -> Self {
+        let holders = Vec::new();
+        Self::from_holder_set(
+            Arc::new(HolderSet {
+                recorded_at,
+                holders,
+            }),
+            gaps,
+        )
+    }
+
+    pub(crate) fn to_lineage(&self) -> Lineage {
+        Lineage {
+            end: self.last_holders.recorded_at,
+            gaps: self.gaps.clone(),
+        }
+    }
+
+    /// A copy that lists only the holders of `range`.
+    pub(crate) fn restrict_holders(&self, range: AddressRange) -> Self {
+        let mut holder_set = HolderSet::clone(&self.last_holders);
+        (holder_set.holders).retain(|holder| holder.range.overlaps(range));
+        Self {
+            last_holders: Arc::new(holder_set),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn is_within_limits(&self) -> bool {
+        self.gaps.len() <= MAX_GAP_COUNT && self.last_holders.holders.len() <= MAX_HOLDER_COUNT
+    }
+}

@@ -1,0 +1,219 @@
+//! The rule by which an address becomes complete, in a catch-up and after an outage alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
+
+use crate::claim::intersect_gaps;
+use crate::quorum::count_machines;
+use crate::{Claim, Gap, Holder, Neighbor, TIME_RESOLUTION, WRITE_QUORUM, intersects_every_quorum};
+
+/// A successful round: this store has every record that the remote store had.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Report {
+    pub started_at: Duration,
+    pub claim: Claim,
+}
+
+/// The rounds since each address was reset.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Evidence {
+    pub reports: BTreeMap<PeerId, RingMap<Report>>,
+    /// The peers with which a check has failed.
+    pub failed_ids: BTreeSet<PeerId>,
+}
+
+impl Evidence {
+    pub fn reset_range(&mut self, range: AddressRange) {
+        self.reports
+            .values_mut()
+            .for_each(|reports| reports.remove(range));
+        self.failed_ids.clear();
+    }
+}
+
+/// Why a range stays `partial`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Obstacle {
+    /// Rounds with online holders on a write quorum of machines have failed.
+    FailingHolders(BTreeSet<Arc<str>>),
+    /// No complete holder continues the known lineage, and the last holders on these machines have
+    /// not returned. Empty if no store with the range's records is known.
+    MissingHolders(BTreeSet<Arc<str>>),
+}
+
+/// The rounds that the pending ranges need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Duties {
+    /// The ranges to fetch from one complete holder.
+    pub transfers: Vec<AddressRange>,
+    /// The ranges to compare with all of their holders.
+    pub checked_ranges: Vec<AddressRange>,
+    /// The peers whose comparison is outstanding, each with its part of `checked_ranges`.
+    pub checks: BTreeMap<PeerId, Vec<AddressRange>>,
+    /// The parts of `checked_ranges` that cannot become complete without an outstanding check.
+    pub ranges_without_quorum: Vec<AddressRange>,
+    /// Why ranges stay `partial`.
+    pub obstacles: Vec<(AddressRange, Obstacle)>,
+}
+
+/// The result of [`Situation::judge`].
+pub(crate) enum Progress {
+    /// A check has neither succeeded nor failed yet.
+    Checking,
+    Blocked(Obstacle),
+    Complete {
+        gaps: Arc<[Gap]>,
+        /// The start of the oldest round that this rests on.
+        reconciled_at: Option<Duration>,
+    },
+}
+
+pub(crate) struct Judgment<'a> {
+    pub progress: Progress,
+    pub has_quorum: bool,
+    /// Another store's claim that is better informed than the own one.
+    pub inherited_claim: Option<&'a Claim>,
+    /// The online peers that the address concerns, and whether each needs a check.
+    pub peers: Vec<(PeerId, bool)>,
+}
+
+/// Everything that is known about one pending address.
+pub(crate) struct Situation<'a> {
+    pub address: Address,
+    pub own_id: PeerId,
+    pub own_claim: &'a Claim,
+    pub neighbors: &'a [Neighbor],
+    pub reports: Vec<(PeerId, &'a Report)>,
+    pub failed_ids: &'a BTreeSet<PeerId>,
+    pub time: Timestamp,
+    /// An operator has declared that the missing holders will not return.
+    pub is_loss_accepted: bool,
+}
+
+impl<'a> Situation<'a> {
+    /// Whether a complete holder is online and none has been reconciled. One round with it is far
+    /// cheaper than fetching the records in checks, and only it may know of an outage.
+    pub fn needs_transfer(&self) -> bool {
+        !self.iter_claims().any(is_current) && self.neighbors.iter().any(|it| self.is_complete(it))
+    }
+
+    /// The address is complete once the rounds intersect every write quorum among its online
+    /// holders, and every known lineage is continued or its last holders have returned.
+    pub fn judge(&self) -> Judgment<'a> {
+        let open_claims = self.list_open_claims();
+        let is_awaited = |peer_id| {
+            (open_claims
+                .iter()
+                .flat_map(|claim| self.iter_last_holders(claim)))
+            .any(|holder| holder.peer_id == peer_id)
+        };
+        let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
+        for peer in self.neighbors {
+            if peer.slice.get_state_at(self.address).is_some() || is_awaited(peer.peer_id) {
+                let claim = self.find_claim(peer.peer_id);
+                let is_due = claim.is_none_or(|claim| {
+                    !open_claims.is_empty() && self.is_complete(peer) && !is_current(claim)
+                });
+                peers.push((peer.peer_id, is_due));
+                unreconciled.extend(claim.is_none().then_some(peer));
+            }
+        }
+        let has_quorum = intersects_every_quorum(unreconciled.iter().map(|it| &*it.machine_id));
+        let progress = if !(unreconciled.iter()).all(|it| self.failed_ids.contains(&it.peer_id)) {
+            Progress::Checking
+        } else if !has_quorum {
+            let machine_ids = unreconciled.iter().map(|peer| peer.machine_id.clone());
+            Progress::Blocked(Obstacle::FailingHolders(machine_ids.collect()))
+        } else if let Some(machine_ids) = (open_claims.iter())
+            .find_map(|claim| self.find_missing_machines(claim))
+            .filter(|_| !self.is_loss_accepted)
+        {
+            Progress::Blocked(Obstacle::MissingHolders(machine_ids))
+        } else {
+            let lineages = Vec::from_iter(self.iter_claims().map(Claim::to_lineage));
+            Progress::Complete {
+                gaps: intersect_gaps(&lineages, self.time),
+                reconciled_at: self.reports.iter().map(|(_, it)| it.started_at).min(),
+            }
+        };
+        let is_own = |claim: &&Claim| claim.to_lineage() == self.own_claim.to_lineage();
+        Judgment {
+            progress,
+            has_quorum: has_quorum && open_claims.is_empty(),
+            inherited_claim: (open_claims.first().copied())
+                .filter(|_| !open_claims.iter().any(is_own)),
+            peers,
+        }
+    }
+
+    /// The claims of incomplete stores that no other store continues, newest first.
+    fn list_open_claims(&self) -> Vec<&'a Claim> {
+        let mut claims = Vec::from_iter(self.iter_claims());
+        claims.sort_by_key(|claim| std::cmp::Reverse(claim.last_holders.recorded_at));
+        let mut latest: Vec<&Claim> = Vec::new();
+        for claim in claims {
+            let lineage = claim.to_lineage();
+            // Two sets with one time can differ, and neither is known to be the later one.
+            let is_continued = latest
+                .iter()
+                .map(|it| it.to_lineage())
+                .any(|other| other.end > lineage.end && other.descends_from(&lineage));
+            if !is_continued && !latest.contains(&claim) {
+                latest.push(claim);
+            }
+        }
+        latest.retain(|claim| !is_current(claim));
+        latest
+    }
+
+    /// `None` if enough of the last holders of `claim` have returned. Any one of them may have
+    /// continued with new peers, so all are needed, unless the outage is so short that holders
+    /// which had stayed online would take the missing ones for churn.
+    fn find_missing_machines(&self, claim: &Claim) -> Option<BTreeSet<Arc<str>>> {
+        let recorded_at = claim.last_holders.recorded_at;
+        let holders = Vec::from_iter(self.iter_last_holders(claim));
+        let has_records = |holder: &Holder| {
+            self.find_claim(holder.peer_id).is_some_and(|claim| {
+                recorded_at.saturating_duration_since(claim.stored_through) <= TIME_RESOLUTION
+            })
+        };
+        let select_machines = |predicate: &dyn Fn(&Holder) -> bool| {
+            let selected = holders.iter().filter(|holder| predicate(holder));
+            BTreeSet::from_iter(selected.map(|holder| holder.machine_id.clone()))
+        };
+        let missing = select_machines(&|holder| self.find_claim(holder.peer_id).is_none());
+        let lost_count = select_machines(&|holder| !has_records(holder)).len();
+        let machine_count = count_machines(holders.iter().map(|holder| &*holder.machine_id));
+        let is_short =
+            Duration::from_micros(self.time.0.abs_diff(recorded_at.0)) <= TIME_RESOLUTION;
+        let have_all_returned = missing.is_empty() && holders.iter().any(|it| has_records(it));
+        let resembles_churn =
+            is_short && lost_count < WRITE_QUORUM && 2 * lost_count < machine_count;
+        (!have_all_returned && !resembles_churn).then_some(missing)
+    }
+
+    fn iter_last_holders<'b>(&self, claim: &'b Claim) -> impl Iterator<Item = &'b Holder> {
+        claim.last_holders.iter_holders_at(self.address)
+    }
+
+    fn iter_claims(&self) -> impl Iterator<Item = &'a Claim> {
+        std::iter::once(self.own_claim).chain(self.reports.iter().map(|(_, report)| &report.claim))
+    }
+
+    fn find_claim(&self, peer_id: PeerId) -> Option<&'a Claim> {
+        let index = self.reports.binary_search_by_key(&peer_id, |(id, _)| *id);
+        let reported = index.ok().map(|index| &self.reports[index].1.claim);
+        reported.or((peer_id == self.own_id).then_some(self.own_claim))
+    }
+
+    fn is_complete(&self, peer: &Neighbor) -> bool {
+        peer.slice.get_state_at(self.address) == Some(ChunkState::Complete)
+    }
+}
+
+fn is_current(claim: &Claim) -> bool {
+    claim.last_holders.recorded_at == Timestamp::MAX
+}

@@ -1,0 +1,64 @@
+//! The one exception to the promise that `not_found` and listings are right.
+//!
+//! The model and the history checker fill in a [`Miss`] from what really happened, not from a
+//! peer's state. A miss that is not exempt is a bug.
+
+use std::time::Duration;
+
+use crate::{TIME_RESOLUTION, WRITE_QUORUM};
+
+/// After this time, churn explains the absence of the machines that were lost at once.
+pub const MASS_LOSS_LIFETIME: Duration = Duration::from_hours(1);
+
+/// The facts about a saved record, over 10 minutes old, that a reader reported as absent.
+#[derive(Clone, Debug, Default)]
+pub struct Miss {
+    /// A copy is on a machine that the reader can reach. One that is switched off is unreachable.
+    pub is_copy_reachable: bool,
+    /// A reachable complete holder has had the time to fetch the record from a copy, or descends
+    /// from a store that has.
+    pub has_due_ancestor: bool,
+    /// The time since the reader or a reachable holder lost more neighbors at once than churn
+    /// explains, if they have not returned.
+    pub mass_loss_age: Option<Duration>,
+    /// The outages that the reachable holders can know of, and that no operator has accepted.
+    pub outages: Vec<Outage>,
+}
+
+/// The end of the last complete period of a reachable store, if no other reachable store descends
+/// from one that was complete afterward.
+#[derive(Clone, Copy, Debug)]
+pub struct Outage {
+    /// The time until a reachable store, or one of its ancestors, was complete again.
+    pub duration: Duration,
+    /// The machines of the holders that the store had last recorded. 0 if it was never complete.
+    pub last_machine_count: usize,
+    /// Those of them that have not returned.
+    pub missing_machine_count: usize,
+}
+
+impl Outage {
+    /// Whether holders that had stayed online would have seen the same, as churn.
+    pub fn resembles_churn(&self) -> bool {
+        let tolerated_count = if self.duration <= TIME_RESOLUTION {
+            WRITE_QUORUM - 1
+        } else {
+            0
+        };
+        self.missing_machine_count <= tolerated_count
+            && 2 * self.missing_machine_count < self.last_machine_count
+    }
+}
+
+impl Miss {
+    /// Whether every copy is unreachable, and nothing that a reachable holder has stored or seen
+    /// distinguishes that from churn.
+    pub fn is_exempt(&self) -> bool {
+        !self.is_copy_reachable
+            && !self.has_due_ancestor
+            && self
+                .mass_loss_age
+                .is_none_or(|age| age >= MASS_LOSS_LIFETIME)
+            && self.outages.iter().all(Outage::resembles_churn)
+    }
+}

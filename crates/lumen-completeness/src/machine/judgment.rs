@@ -1,0 +1,161 @@
+//! Applies the rule of [`evidence`](crate::evidence) to every pending range.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lumen_core::ranges::split_at_boundaries;
+use lumen_core::{AddressRange, Chunk, ChunkState, RingMap};
+
+use super::{Action, Completeness};
+use crate::evidence::{Evidence, Progress, Situation};
+use crate::statuses::Status;
+use crate::{Claim, Duties, Version};
+
+impl Completeness {
+    /// Promotes the ranges whose evidence suffices, and lists what the others need.
+    pub(super) fn judge_pending_ranges(&mut self, now: Duration, is_loss_accepted: bool) {
+        let pending = self
+            .statuses
+            .list_ranges(AddressRange::FULL, Status::is_pending);
+        if pending.is_empty() && self.duties == Duties::default() {
+            return;
+        }
+        let claims =
+            RingMap::from_iter(self.iter_claims_since(self.statuses.range, self.statuses.version));
+        let chunks = self
+            .view
+            .neighbors
+            .iter()
+            .flat_map(|peer| peer.slice.chunks());
+        let mut boundaries = Vec::from_iter(chunks.map(|chunk| chunk.range));
+        let reports = (self.evidence.reports.values())
+            .flat_map(|reports| reports.iter_range(AddressRange::FULL))
+            .map(|(range, report)| (range, &report.claim));
+        for (range, claim) in claims.iter_range(AddressRange::FULL).chain(reports) {
+            boundaries.push(range);
+            boundaries.extend(claim.last_holders.holders.iter().map(|holder| holder.range));
+        }
+        boundaries.sort_unstable();
+        boundaries.dedup();
+
+        let mut duties = Duties::default();
+        let mut due_ids = BTreeSet::new();
+        let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
+        let known = pending
+            .iter()
+            .flat_map(|range| range.intersect(self.view.known_range));
+        for range in known.flat_map(|range| split_at_boundaries(range, boundaries.iter().copied()))
+        {
+            let address = range.start();
+            let Some(own_claim) = claims.get(address) else {
+                continue;
+            };
+            let situation = Situation {
+                address,
+                own_id: self.own_id,
+                own_claim,
+                neighbors: &self.view.neighbors,
+                reports: (self.evidence.reports.iter())
+                    .filter_map(|(peer_id, reports)| Some((*peer_id, reports.get(address)?)))
+                    .collect(),
+                failed_ids: &self.evidence.failed_ids,
+                time: self.time_origin.saturating_add(now),
+                is_loss_accepted,
+            };
+            if situation.needs_transfer() {
+                append_range(&mut duties.transfers, range);
+                continue;
+            }
+            let judgment = situation.judge();
+            let stored = self.claims.get(address).unwrap_or(own_claim);
+            match judgment.progress {
+                Progress::Complete {
+                    gaps,
+                    reconciled_at,
+                } => {
+                    new_claims.push((
+                        range,
+                        Claim {
+                            gaps,
+                            ..stored.clone()
+                        },
+                    ));
+                    promotions.push((range, ChunkState::Complete, reconciled_at.or(Some(now))));
+                    continue;
+                }
+                Progress::Blocked(obstacle) => {
+                    promotions.push((range, ChunkState::Partial, None));
+                    duties.obstacles.push((range, obstacle));
+                }
+                Progress::Checking => {}
+            }
+            if let Some(claim) = judgment.inherited_claim {
+                let stored_through = stored.stored_through;
+                new_claims.push((
+                    range,
+                    Claim {
+                        stored_through,
+                        ..claim.clone()
+                    },
+                ));
+            }
+            append_range(&mut duties.checked_ranges, range);
+            if !judgment.has_quorum {
+                append_range(&mut duties.ranges_without_quorum, range);
+            }
+            for (peer_id, is_due) in judgment.peers {
+                append_range(duties.checks.entry(peer_id).or_default(), range);
+                due_ids.extend(is_due.then_some(peer_id));
+            }
+        }
+        duties.checks.retain(|peer_id, _| due_ids.contains(peer_id));
+        if duties != self.duties {
+            self.duties = duties;
+            self.actions.insert(Action::RunRounds);
+        }
+        for (range, claim) in new_claims {
+            self.claims.insert(range, claim);
+            self.actions.insert(Action::PersistClaims);
+        }
+        self.promote_ranges(now, promotions);
+    }
+
+    fn promote_ranges(
+        &mut self,
+        now: Duration,
+        promotions: Vec<(AddressRange, ChunkState, Option<Duration>)>,
+    ) {
+        let (previous, version) = (
+            self.statuses.by_address.clone(),
+            Version(self.statuses.version.0 + 1),
+        );
+        for (range, state, reconciled_at) in promotions {
+            self.statuses.promote_chunk(Chunk { range, state }, version);
+            if let Some(time) = reconciled_at {
+                self.statuses.reconciled_at.insert(range, time);
+                (self.evidence.reports.values_mut()).for_each(|reports| reports.remove(range));
+            }
+        }
+        if self.statuses.by_address != previous {
+            self.statuses.advance_version();
+            self.actions.insert(Action::PublishSlice);
+            self.record_holder_set(now);
+        }
+        if self
+            .statuses
+            .list_ranges(AddressRange::FULL, Status::is_pending)
+            .is_empty()
+        {
+            self.evidence = Evidence::default();
+        }
+    }
+}
+
+fn append_range(ranges: &mut Vec<AddressRange>, range: AddressRange) {
+    match ranges.last_mut() {
+        Some(last) if last.end() == range.start() => {
+            *last = AddressRange::new(last.start(), last.length() + range.length());
+        }
+        _ => ranges.push(range),
+    }
+}

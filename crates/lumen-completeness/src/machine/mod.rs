@@ -1,0 +1,302 @@
+//! One peer's state machine: its events and actions.
+
+mod judgment;
+mod queries;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
+use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
+
+use crate::announcements::Announcements;
+use crate::evidence::{Evidence, Report};
+use crate::holders::RecentHolders;
+use crate::merge::MergeProgress;
+use crate::statuses::{Status, Statuses};
+use crate::{
+    Announcement, Claim, Duties, HolderSet, MergeLevel, Neighbor, Version, View, WRITE_QUORUM,
+};
+
+/// How long a round permits confirming absence, and how long a holder set keeps its time. It is
+/// half of the 10 minutes for which a read may miss a record.
+const REFRESH_INTERVAL: Duration = Duration::from_mins(5);
+/// The claims of withdrawn ranges that are kept, newest first.
+const MAX_WITHDRAWN_CLAIM_COUNT: usize = 16;
+
+/// A successful round that this peer initiated.
+#[derive(Clone, Debug)]
+pub struct Round {
+    /// The remote peer.
+    pub peer_id: PeerId,
+    /// [`Completeness::get_version`] from before the own snapshot.
+    pub version: Version,
+    /// The time up to which the round compared the stores.
+    pub started_at: Duration,
+    /// The remote peer's [`Completeness::list_chunks_since`].
+    pub remote_chunks: Vec<Chunk>,
+    /// The remote peer's [`Completeness::list_claims_since`], in a transfer or a check.
+    pub remote_claims: Vec<(AddressRange, Claim)>,
+    /// What the round achieved in `remote_chunks`; `None` if this peer only downloaded.
+    pub level: Option<MergeLevel>,
+}
+
+/// An input of [`Completeness`].
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This peer founds the network, so its slice is complete.
+    NetworkFounded,
+    /// The neighborhood changed.
+    ViewChanged(View),
+    /// A reading of network time.
+    TimeRead(Timestamp),
+    /// The holder set is due: soon after each change of the view, and at least once a minute.
+    Tick,
+    /// The slice now covers this range.
+    SliceResized(AddressRange),
+    /// The store has lost records in this range.
+    RecordsDamaged(AddressRange),
+    /// The store refused records in this range.
+    RecordsUnstored(AddressRange),
+    /// A round succeeded.
+    RoundFinished(Round),
+    /// A check with this peer, which started at this version, failed or was given up.
+    CheckFailed(PeerId, Version),
+    /// A peer announced or canceled a handoff.
+    HandoffAnnounced(PeerId, Announcement),
+    /// The sender, asked after this announcement had arrived, has no undelivered replica in its range.
+    HandoffFinished(PeerId, Announcement),
+    /// An operator declares that the holders which are missing now will not return.
+    LossAccepted,
+}
+
+/// An output of [`Completeness`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Action {
+    /// Advertise [`Completeness::build_slice`].
+    PublishSlice,
+    /// Make [`Completeness::claims`] durable.
+    PersistClaims,
+    /// Run the rounds of [`Completeness::duties`].
+    RunRounds,
+}
+
+/// Decides which parts of one peer's slice are complete. After each [`Self::handle_event`], call
+/// [`Self::poll_action`] until it returns `None`. Times are monotonic, from any fixed origin.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Completeness {
+    own_id: PeerId,
+    machine_id: Arc<str>,
+    view: View,
+    /// Network time at the monotonic time 0.
+    time_origin: Timestamp,
+    /// When the view last had a reason to lack holders.
+    disrupted_at: Version,
+    statuses: Statuses,
+    claims: RingMap<Claim>,
+    evidence: Evidence,
+    duties: Duties,
+    recent_holders: RecentHolders,
+    merge_progress: MergeProgress,
+    announcements: Announcements,
+    actions: BTreeSet<Action>,
+}
+
+impl Completeness {
+    /// Starts with an empty slice and the `claims` that were last made durable.
+    pub fn new(own_id: PeerId, machine_id: Arc<str>, claims: RingMap<Claim>) -> Self {
+        Self {
+            own_id,
+            machine_id,
+            view: View::default(),
+            time_origin: Timestamp::default(),
+            disrupted_at: Version::default(),
+            statuses: Statuses::default(),
+            claims,
+            evidence: Evidence::default(),
+            duties: Duties::default(),
+            recent_holders: RecentHolders::default(),
+            merge_progress: MergeProgress::default(),
+            announcements: Announcements::default(),
+            actions: Default::default(),
+        }
+    }
+
+    /// Applies `event`.
+    pub fn handle_event(&mut self, now: Duration, event: Event) {
+        let is_loss_accepted = matches!(event, Event::LossAccepted);
+        match event {
+            Event::NetworkFounded => {
+                let (range, state) = (self.statuses.range, ChunkState::Complete);
+                let version = self.statuses.advance_version();
+                self.statuses.promote_chunk(Chunk { range, state }, version);
+                self.statuses.reconciled_at.insert(range, now);
+                self.actions.insert(Action::PublishSlice);
+                self.record_holder_set(now);
+            }
+            Event::ViewChanged(view) => self.apply_view(view),
+            Event::TimeRead(time) => return self.apply_time(now, time),
+            Event::Tick => self.record_holder_set(now),
+            Event::SliceResized(range) if range == self.statuses.range => return,
+            Event::SliceResized(range) => self.resize_slice(now, range),
+            Event::RecordsDamaged(range) => self.reset_range(range, return_to_syncing),
+            Event::RecordsUnstored(range) => self.reset_range(range, |status, _| {
+                status.has_unstored_record = true;
+            }),
+            Event::RoundFinished(round) => self.apply_round(round),
+            Event::CheckFailed(peer_id, version) => {
+                if !self.has_reset_since(self.statuses.range, version) {
+                    self.evidence.failed_ids.insert(peer_id);
+                }
+            }
+            Event::HandoffAnnounced(sender_id, announcement) => {
+                return self.announcements.insert(now, sender_id, announcement);
+            }
+            Event::HandoffFinished(sender_id, announcement) => {
+                return self.announcements.cancel(sender_id, announcement);
+            }
+            Event::LossAccepted => {}
+        }
+        self.judge_pending_ranges(now, is_loss_accepted);
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_first()
+    }
+
+    fn apply_view(&mut self, view: View) {
+        let is_new_epoch = view.epoch != self.view.epoch;
+        if is_new_epoch {
+            self.reset_range(AddressRange::FULL, return_to_syncing);
+        }
+        if view.merge_count != self.view.merge_count || view.merged_rings.is_empty() {
+            self.merge_progress = MergeProgress::default();
+        }
+        let was_disrupted = self.find_view_veto().is_some();
+        let previous_view = std::mem::replace(&mut self.view, view);
+        if was_disrupted || is_new_epoch || previous_view.merge_count != self.view.merge_count {
+            self.disrupted_at = self.statuses.advance_version();
+        }
+        // A peer that returns has another store, or another link.
+        let is_online =
+            |peer_id: &PeerId| self.view.neighbors.iter().any(|it| it.peer_id == *peer_id);
+        self.evidence.failed_ids.retain(is_online);
+        if self.evidence.reports.len() > MAX_CHUNK_COUNT {
+            self.evidence
+                .reports
+                .retain(|peer_id, _| is_online(peer_id));
+        }
+    }
+
+    /// With few neighbors, one wrong clock can determine network time. A complete peer then counts
+    /// on from its last good reading, so that the last holder of a range records the latest time.
+    fn apply_time(&mut self, now: Duration, time: Timestamp) {
+        let mut statuses = self.statuses.by_address.iter_range(AddressRange::FULL);
+        let mut machine_ids = Vec::with_capacity(WRITE_QUORUM);
+        let is_reliable = self.view.neighbors.iter().any(|peer| {
+            if !machine_ids.contains(&&peer.machine_id) {
+                machine_ids.push(&peer.machine_id);
+            }
+            machine_ids.len() == WRITE_QUORUM
+        });
+        if is_reliable || statuses.all(|(_, status)| status.state < ChunkState::Complete) {
+            self.time_origin = time.saturating_sub(now);
+        }
+    }
+
+    /// A withdrawn range keeps its claim, which names the holders that took it over.
+    fn resize_slice(&mut self, now: Duration, range: AddressRange) {
+        self.record_holder_set(now);
+        let outside = range.complement();
+        let mut withdrawn = Vec::from_iter(self.claims.iter_range(outside).map(|(part, claim)| {
+            let stored_through = Timestamp::MIN;
+            (
+                part,
+                Claim {
+                    stored_through,
+                    ..claim.restrict_holders(part)
+                },
+            )
+        }));
+        withdrawn.sort_by_key(|(_, claim)| std::cmp::Reverse(claim.last_holders.recorded_at));
+        self.claims.remove(outside);
+        for (part, claim) in withdrawn.into_iter().take(MAX_WITHDRAWN_CLAIM_COUNT) {
+            self.claims.insert(part, claim);
+        }
+        self.statuses.resize(range);
+        self.evidence.reset_range(outside);
+        self.actions
+            .extend([Action::PublishSlice, Action::PersistClaims]);
+    }
+
+    fn reset_range(&mut self, range: AddressRange, update: impl Fn(&mut Status, Version)) {
+        self.statuses.reset_range(range, update);
+        self.evidence.reset_range(range);
+        self.actions.insert(Action::PublishSlice);
+    }
+
+    fn apply_round(&mut self, round: Round) {
+        if let Some(level) = round.level {
+            (self.merge_progress).record_round(
+                &self.view,
+                round.peer_id,
+                &round.remote_chunks,
+                level,
+            );
+        }
+        if round.level == Some(MergeLevel::Reconciled) {
+            let ranges = iter_complete_ranges(&round.remote_chunks);
+            for range in ranges.flat_map(|range| range.intersect(self.statuses.range)) {
+                self.statuses.reconciled_at.insert(range, round.started_at);
+            }
+        }
+        let is_valid = |status: &Status| status.is_pending() && status.reset_at <= round.version;
+        let claims = round.remote_claims.into_iter().take(MAX_CHUNK_COUNT);
+        for (range, claim) in claims.filter(|(_, claim)| claim.is_within_limits()) {
+            let report = Report {
+                started_at: round.started_at,
+                claim,
+            };
+            for part in self.statuses.list_ranges(range, is_valid) {
+                let reports = self.evidence.reports.entry(round.peer_id).or_default();
+                reports.insert(part, report.clone());
+            }
+        }
+    }
+
+    /// Advances the claims of the complete ranges, if their holders changed or a refresh is due.
+    fn record_holder_set(&mut self, now: Duration) {
+        let own = Neighbor {
+            peer_id: self.own_id,
+            machine_id: self.machine_id.clone(),
+            slice: self.build_slice(),
+        };
+        let holder_set = Arc::new(HolderSet {
+            recorded_at: self.time_origin.saturating_add(now),
+            holders: self.recent_holders.update_holders(now, &own, &self.view),
+        });
+        let is_recorded = |claim: &Claim| {
+            let age = holder_set.recorded_at.0.abs_diff(claim.stored_through.0);
+            Duration::from_micros(age) < REFRESH_INTERVAL
+                && claim.stored_through == claim.last_holders.recorded_at
+                && claim.last_holders.holders == holder_set.holders
+        };
+        let ranges = iter_complete_ranges(own.slice.chunks());
+        let claims = Vec::from_iter(ranges.flat_map(|range| self.iter_stored_claims(range)));
+        if !claims.iter().all(|(_, claim)| is_recorded(claim)) {
+            for (range, claim) in claims {
+                (self.claims).insert(
+                    range,
+                    Claim::from_holder_set(holder_set.clone(), claim.gaps),
+                );
+            }
+            self.actions.insert(Action::PersistClaims);
+        }
+    }
+}
+
+fn return_to_syncing(status: &mut Status, version: Version) {
+    (status.state, status.state_since) = (ChunkState::Syncing, version);
+}

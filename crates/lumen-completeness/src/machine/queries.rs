@@ -1,0 +1,258 @@
+//! The questions that [`Completeness`] answers.
+
+use std::time::Duration;
+
+use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, subtract_ranges};
+use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Slice, Timestamp};
+
+use super::{Completeness, REFRESH_INTERVAL};
+use crate::quorum::count_machines;
+use crate::statuses::Status;
+use crate::{Announcement, Answer, Claim, Duties, MergeLevel, Verdict, Version, Veto};
+
+impl Completeness {
+    /// The addresses of the slice.
+    pub fn range(&self) -> AddressRange {
+        self.statuses.range
+    }
+
+    /// What must survive a restart.
+    pub fn claims(&self) -> &RingMap<Claim> {
+        &self.claims
+    }
+
+    /// The rounds that the pending ranges need.
+    pub fn duties(&self) -> &Duties {
+        &self.duties
+    }
+
+    /// The slice that other peers see. A range with an unstored record stays `Complete` in it:
+    /// otherwise no peer of a full network could confirm a handoff, which is what makes room.
+    pub fn build_slice(&self) -> Slice {
+        self.statuses.build_slice(|status| status.state)
+    }
+
+    /// The slice that users see, in which a range with an unstored record is `Partial`.
+    pub fn build_reported_slice(&self) -> Slice {
+        self.statuses
+            .build_slice(|status| match status.is_pending() {
+                true => status.state.min(ChunkState::Partial),
+                false => status.state,
+            })
+    }
+
+    /// Read this before taking an index snapshot or looking up a record.
+    pub fn get_version(&self) -> Version {
+        self.statuses.version
+    }
+
+    /// Whether an address joined the slice after `version`.
+    pub fn has_grown_since(&self, version: Version) -> bool {
+        self.statuses.grown_at > version
+    }
+
+    /// Whether a round in `range` that started at `version` no longer counts everywhere.
+    pub fn has_reset_since(&self, range: AddressRange, version: Version) -> bool {
+        let mut statuses = self.statuses.by_address.iter_range(range);
+        statuses.any(|(_, status)| status.reset_at > version)
+    }
+
+    /// The chunks covered without interruption since `version`, each with its lowest state since.
+    /// A handoff is confirmed in those that are `Complete`.
+    pub fn list_chunks_since(&self, version: Version) -> Vec<Chunk> {
+        self.statuses.list_chunks_since(version)
+    }
+
+    /// The claims that hold for a snapshot of `range` that was taken after `version`.
+    pub fn list_claims_since(
+        &self,
+        range: AddressRange,
+        version: Version,
+    ) -> Vec<(AddressRange, Claim)> {
+        let claims = RingMap::from_iter(self.iter_claims_since(range, version));
+        let restrict = |(part, claim): (_, &Claim)| (part, claim.restrict_holders(part));
+        claims.iter_range(range).map(restrict).collect()
+    }
+
+    /// What it means that a look-up in `range`, which starts after this call, finds no further
+    /// record. Pass the result to [`Self::revise_answer`] after the look-up.
+    pub fn get_answer(&self, now: Duration, range: AddressRange) -> Answer {
+        let mut lineages = Vec::new();
+        for (_, claim) in self.iter_claims_since(range, self.statuses.version) {
+            let lineage = claim.to_lineage();
+            if !lineages.contains(&lineage) {
+                lineages.push(lineage);
+            }
+        }
+        let machine_count = |(part, claim): (AddressRange, &Claim)| {
+            let holders = claim.last_holders.holders.iter();
+            count_machines(
+                holders
+                    .filter(|it| it.range.overlaps(part))
+                    .map(|it| &*it.machine_id),
+            )
+        };
+        let recorded_machine_count = self
+            .claims
+            .iter_range(range)
+            .map(machine_count)
+            .max()
+            .unwrap_or(0);
+        let verdict = match self.find_veto(now, range) {
+            Some(veto) => Verdict::Vetoed(veto),
+            None => Verdict::Confirmed {
+                recorded_machine_count,
+            },
+        };
+        Answer { verdict, lineages }
+    }
+
+    /// Revokes a confirmation from `version` if the store may have lost records of `range` since.
+    pub fn revise_answer(&self, answer: &mut Answer, range: AddressRange, version: Version) {
+        let is_intact =
+            self.statuses.range.contains_range(range) && !self.has_reset_since(range, version);
+        if !is_intact && matches!(answer.verdict, Verdict::Confirmed { .. }) {
+            answer.verdict = Verdict::Vetoed(Veto::Incomplete);
+        }
+    }
+
+    /// Whether a look-up of holders that started at `version` found all that this peer knows to
+    /// exist. A reader needs this besides a proven [`Tally`](crate::Tally).
+    pub fn is_view_intact_since(&self, version: Version) -> bool {
+        self.find_view_veto().is_none() && self.disrupted_at <= version
+    }
+
+    /// The parts of `range` for which this store may be a source of earlier records.
+    pub fn iter_stored_ranges(&self, range: AddressRange) -> impl Iterator<Item = AddressRange> {
+        let claims = self.claims.iter_range(range);
+        claims.filter_map(|(part, claim)| (claim.stored_through > Timestamp::MIN).then_some(part))
+    }
+
+    /// Whether the holders of every merged ring have this store's records in `range`. Until then,
+    /// a withdrawal would leave those records at no holder.
+    pub fn is_uploaded(&self, range: AddressRange) -> bool {
+        iter_acknowledging_ranges(self.build_slice().chunks())
+            .flat_map(|held| held.intersect(range))
+            .all(|held| {
+                self.merge_progress
+                    .has_reached_level(&self.view, held, MergeLevel::Uploaded)
+            })
+    }
+
+    /// The rounds that a merge makes due. `surplus_range`, which is about to be withdrawn, is only
+    /// uploaded, and a retained range below `Complete` is left to [`Self::duties`].
+    pub fn list_merge_rounds(
+        &self,
+        surplus_range: AddressRange,
+    ) -> Vec<(PeerId, AddressRange, MergeLevel)> {
+        let slice = self.build_slice();
+        let retained = iter_complete_ranges(slice.chunks())
+            .flat_map(|range| range.subtract(surplus_range))
+            .map(|range| (range, MergeLevel::Reconciled));
+        let surplus = iter_acknowledging_ranges(slice.chunks())
+            .flat_map(|range| range.intersect(surplus_range))
+            .map(|range| (range, MergeLevel::Uploaded));
+        let list_rounds = |(range, level)| {
+            let rounds = self
+                .merge_progress
+                .list_due_rounds(&self.view, range, level);
+            (rounds.into_iter()).map(move |(peer_id, part)| (peer_id, part, level))
+        };
+        retained.chain(surplus).flat_map(list_rounds).collect()
+    }
+
+    /// The sender and the age of each handoff announcement that applies.
+    pub fn list_announcements(&self, now: Duration) -> Vec<(PeerId, Announcement, Duration)> {
+        self.announcements.iter_current(now).collect()
+    }
+
+    /// The one function that decides whether this store has every saved record of `range`. The
+    /// vetoes that apply to all holders come first.
+    fn find_veto(&self, now: Duration, range: AddressRange) -> Option<Veto> {
+        let holds_everywhere = |predicate: fn(&Status) -> bool| {
+            subtract_ranges(vec![range], self.statuses.list_ranges(range, predicate)).is_empty()
+        };
+        let mut announcements = self.announcements.iter_current(now);
+        if announcements.any(|(_, announcement, _)| announcement.range.overlaps(range)) {
+            Some(Veto::PendingHandoff)
+        } else if let Some(veto) = self.find_view_veto() {
+            Some(veto)
+        } else if !holds_everywhere(|status| status.state == ChunkState::Complete) {
+            Some(Veto::Incomplete)
+        } else if !holds_everywhere(|status| !status.has_unstored_record) {
+            Some(Veto::UnstoredRecord)
+        } else if !(self.merge_progress).has_reached_level(
+            &self.view,
+            range,
+            MergeLevel::Reconciled,
+        ) {
+            Some(Veto::Merge)
+        } else if !self.is_reconciled(now, range) {
+            Some(Veto::Unreconciled)
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn find_view_veto(&self) -> Option<Veto> {
+        if self.view.is_partition_suspected {
+            Some(Veto::PartitionSuspected)
+        } else if self.view.has_version_conflict {
+            Some(Veto::VersionConflict)
+        } else if self.view.is_merging {
+            Some(Veto::Merge)
+        } else if self.view.known_range.is_empty() {
+            Some(Veto::Incomplete)
+        } else {
+            None
+        }
+    }
+
+    /// Whether each address of `range` has had a recent round, or has no other holder.
+    fn is_reconciled(&self, now: Duration, range: AddressRange) -> bool {
+        let recent = (self.statuses.reconciled_at.iter_range(range)).filter_map(|(part, time)| {
+            (now.saturating_sub(*time) <= REFRESH_INTERVAL).then_some(part)
+        });
+        let stale = subtract_ranges(vec![range], recent);
+        (stale.iter().flat_map(|part| self.claims.iter_range(*part))).all(|(part, claim)| {
+            let mut holders = claim.last_holders.holders.iter();
+            holders.all(|holder| holder.peer_id == self.own_id || !holder.range.overlaps(part))
+        })
+    }
+
+    /// A claim for every part of `range`, in no order.
+    pub(super) fn iter_stored_claims(
+        &self,
+        range: AddressRange,
+    ) -> impl Iterator<Item = (AddressRange, Claim)> {
+        let stored = self.claims.iter_range(range);
+        let unknown = self
+            .claims
+            .iter_gaps(range)
+            .map(|part| (part, Claim::default()));
+        stored
+            .map(|(part, claim)| (part, claim.clone()))
+            .chain(unknown)
+    }
+
+    /// Like [`Self::iter_stored_claims`], but current where complete since `version`.
+    pub(super) fn iter_claims_since(
+        &self,
+        range: AddressRange,
+        version: Version,
+    ) -> impl Iterator<Item = (AddressRange, Claim)> {
+        let complete = self.statuses.list_ranges(range, |status| {
+            status.state == ChunkState::Complete && status.state_since <= version
+        });
+        let others = subtract_ranges(vec![range], complete.iter().copied());
+        let current = (complete
+            .into_iter()
+            .flat_map(|part| self.iter_stored_claims(part)))
+        .map(|(part, claim)| (part, Claim::without_holders(Timestamp::MAX, claim.gaps)));
+        current.chain(
+            others
+                .into_iter()
+                .flat_map(|part| self.iter_stored_claims(part)),
+        )
+    }
+}
