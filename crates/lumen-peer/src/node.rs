@@ -17,7 +17,7 @@ pub(crate) struct Node {
     pub slice: Arc<SliceManager>,
     pub ingest: Arc<Ingest>,
     pub replication: Arc<Replication>,
-    pub writes: Writes,
+    pub writes: Arc<Writes>,
     pub reads: Reads,
 }
 
@@ -44,7 +44,7 @@ async fn handle_stream(node: Arc<Node>, mut stream: Stream) {
         Service::Membership => Box::pin(node.membership.handle_stream(stream)).await,
         Service::Sync => Box::pin(replication::handle_stream(&node.replication, stream)).await,
         Service::Slice => Box::pin(slice::handle_stream(&node, stream)).await,
-        Service::Write => Box::pin(writes::handle_stream(&node, stream)).await,
+        Service::Write => Box::pin(writes::handle_stream(&node.writes, stream)).await,
         Service::Read => Box::pin(reads::handle_stream(&node, stream)).await,
         Service::Unknown => Box::pin(stream.refuse_request()).await,
     };

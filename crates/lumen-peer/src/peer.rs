@@ -132,12 +132,13 @@ impl Peer {
         let slice = Arc::new(slice);
         let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
         let replication = Replication::new(services.clone(), slice.clone(), ingest.clone());
+        let writes = writes::Writes::new(services.clone(), slice.clone(), ingest.clone());
         let node = Arc::new(Node {
             services,
             slice,
             ingest,
             replication: Arc::new(replication),
-            writes: Default::default(),
+            writes: Arc::new(writes),
             reads: Default::default(),
         });
         slice::start_tasks(&node);
@@ -156,7 +157,7 @@ impl Peer {
         timestamp: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<WriteResult, WriteError> {
-        writes::write_payload(&self.node, payload, timestamp, timeout).await
+        writes::write_payload(&self.node.writes, payload, timestamp, timeout).await
     }
 
     /// Saves signed records and returns one result for each, in order. Records that are not saved
@@ -166,12 +167,12 @@ impl Peer {
         records: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<Vec<WriteResult>, WriteError> {
-        writes::write_records(&self.node, records, timeout).await
+        writes::write_records(&self.node.writes, records, timeout).await
     }
 
     /// The current result of an earlier write; `None` if this peer never took the record.
     pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
-        writes::get_write_result(&self.node, id).await
+        writes::get_write_result(&self.node.writes, id).await
     }
 
     /// Reads a record from this peer or from its holders.

@@ -15,14 +15,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::TARGET_MACHINE_COUNT;
+use super::Writes;
 use super::coverage::select_covered_indices;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
+use super::timing::ATTEMPT_TIMEOUT;
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
-use crate::node::Node;
 
-pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(12);
 /// With more holders that need a connection, a coordinator's open ones are cheaper.
 const MAX_STREAM_HOLDER_COUNT: usize = 2;
 /// An author with more records in progress leaves the copy per holder to coordinators.
@@ -38,24 +38,24 @@ pub(super) struct Attempt {
 
 impl Attempt {
     /// Starts sending `batch`, whose records lie in `holders.range`.
-    pub fn start(node: &Arc<Node>, holders: &Holders, batch: Batch) -> Self {
+    pub fn start(writes: &Arc<Writes>, holders: &Holders, batch: Batch) -> Self {
         let tally = Arc::new(Mutex::new(Tally::new(
-            node.config.machine_id.clone(),
+            writes.config.machine_id.clone(),
             batch.ids.clone(),
         )));
         let (update_sender, updates) = watch::channel(());
         let mut sender = BatchSender {
-            node: node.clone(),
-            ranked_holders: rank_holders(node, holders),
+            writes: writes.clone(),
+            ranked_holders: rank_holders(writes, holders),
             batch,
-            nonce: node.environment.with_rng(|rng| rng.random()),
-            epoch: node.membership.get_neighborhood().epoch,
+            nonce: writes.environment.with_rng(|rng| rng.random()),
+            epoch: writes.membership.get_neighborhood().epoch,
             deadline: Instant::now() + ATTEMPT_TIMEOUT,
             tally: tally.clone(),
             updates: update_sender,
         };
-        let task = node.executor().spawn_task(async move {
-            let backlog_count = sender.node.writes.queue.lock().get_record_count();
+        let task = writes.executor().spawn_task(async move {
+            let backlog_count = sender.writes.queue.lock().get_record_count();
             let sending = if sender.can_use_datagrams() && backlog_count <= MAX_DIRECT_BACKLOG_COUNT
             {
                 sender.send_directly().boxed()
@@ -94,7 +94,7 @@ impl Attempt {
 
 /// The state of an attempt that `direct` and `coordinated` share.
 pub(super) struct BatchSender {
-    pub node: Arc<Node>,
+    pub writes: Arc<Writes>,
     pub ranked_holders: Vec<Arc<PeerRecord>>,
     pub batch: Batch,
     pub nonce: Nonce,
@@ -107,7 +107,7 @@ pub(super) struct BatchSender {
 impl BatchSender {
     pub fn can_use_datagrams(&self) -> bool {
         let needs_stream = |holder: &&Arc<PeerRecord>| {
-            !self.node.network.has_datagram_path(&holder.address)
+            !self.writes.network.has_datagram_path(&holder.address)
                 && !select_covered_indices(holder, &self.batch.ids).is_empty()
         };
         self.batch.is_short()
@@ -126,7 +126,7 @@ impl BatchSender {
         });
         // After a suspend, buffered acknowledgements can be read before the timeout is noticed.
         let is_current = Instant::now() < self.deadline
-            && self.node.membership.get_neighborhood().epoch == self.epoch;
+            && self.writes.membership.get_neighborhood().epoch == self.epoch;
         let indices = acknowledgement.select_indices(request_indices);
         if is_holder && is_current && acknowledgement.verify(&self.nonce, &self.batch.ids, &indices)
         {

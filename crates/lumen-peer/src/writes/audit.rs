@@ -14,11 +14,12 @@ use rand::RngExt;
 use tokio::time::sleep;
 
 use super::QUORUM_MACHINE_COUNT;
-use super::attempt::{ATTEMPT_TIMEOUT, Attempt};
+use super::attempt::Attempt;
 use super::checkpoint::NETWORK_TIME_MARGIN;
 use super::client::list_absent_records;
 use super::message::Batch;
 use super::recheck::{INITIAL_DELAY, MAX_RENEWAL_AGE, get_connectivity, wait_for_saturation_end};
+use super::timing::ATTEMPT_TIMEOUT;
 use crate::holder_selection::{rank_holders, report_failure};
 use crate::membership::{Freshness, Holders};
 use crate::node::Node;
@@ -186,7 +187,7 @@ async fn find_missing_records(
     if absent_ids.is_empty() {
         return absent_ids;
     }
-    let check = Attempt::start(node, holders, Batch::from_ids(absent_ids));
+    let check = Attempt::start(&node.writes, holders, Batch::from_ids(absent_ids));
     let counts = check.collect_machine_counts(ATTEMPT_TIMEOUT).await;
     (counts.into_iter())
         .filter_map(|(id, count)| (count < QUORUM_MACHINE_COUNT).then_some(id))

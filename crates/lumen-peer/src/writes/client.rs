@@ -1,7 +1,5 @@
 //! Sends the requests of the write service, as exchanges or on a stream.
 
-use std::time::Duration;
-
 use lumen_core::IdPrefix;
 use lumen_net::{NetError, Service, Stream};
 use rand::RngExt;
@@ -11,14 +9,13 @@ use super::message::{
     Acknowledgement, Batch, Body, MAX_COLLECTED_COUNT, MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT,
     Nonce, RequestHeader, RequestKind, Response, Targets,
 };
+use super::timing::SHORT_REQUEST_TIMEOUT;
 use crate::membership::PeerRecord;
 use crate::services::Services;
 
 /// An acknowledgement of a short batch fits in this size.
 const SHORT_RESPONSE_BYTES: usize = 256;
 const MAX_RESPONSE_BYTES: usize = SHORT_RESPONSE_BYTES + MAX_REQUEST_RECORD_COUNT / 8;
-/// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
-const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Sends `body` to `peer` alone, and returns its unverified acknowledgement.
 pub(super) async fn request_acknowledgement(

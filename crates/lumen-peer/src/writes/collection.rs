@@ -1,7 +1,6 @@
 //! Combines the acknowledgements for an author's single-frame request into its only response.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use lumen_core::IdPrefix;
@@ -9,15 +8,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::message::{Acknowledgement, MAX_COLLECTED_COUNT};
 use super::tally::Tally;
+use super::timing::{ROUND_TRIP_TIME, SHORT_REQUEST_TIMEOUT};
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
-
-/// After this time, acknowledgements short of a quorum are returned. The author may get the others
-/// from another coordinator.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long a save is delayed for the further acknowledgements that make a recheck unnecessary:
-/// as long as its quorum took, within these bounds. A failed holder costs every save that time.
-const MIN_SAVE_DELAY: Duration = Duration::from_millis(100);
-const MAX_SAVE_DELAY: Duration = Duration::from_millis(250);
 
 /// The acknowledgements are not verified, so a forged one can only cause an early response.
 pub(super) async fn collect_acknowledgements(
@@ -28,7 +20,8 @@ pub(super) async fn collect_acknowledgements(
     let all_indices = Vec::from_iter(0..ids.len());
     let mut tally = Tally::new(author_machine_id, ids);
     let started_at = Instant::now();
-    let mut deadline = started_at + QUORUM_TIMEOUT;
+    // The author may get the rest of an incomplete quorum from another coordinator.
+    let mut deadline = started_at + SHORT_REQUEST_TIMEOUT / 2;
     let mut collected = Vec::new();
     while !tally.has_machine_count(TARGET_MACHINE_COUNT)
         && collected.len() < MAX_COLLECTED_COUNT
@@ -38,7 +31,10 @@ pub(super) async fn collect_acknowledgements(
         tally.add_replica(acknowledgement.replica.clone(), &indices);
         collected.push(acknowledgement);
         if tally.has_machine_count(QUORUM_MACHINE_COUNT) {
-            let delay = started_at.elapsed().clamp(MIN_SAVE_DELAY, MAX_SAVE_DELAY);
+            // Further acknowledgements make a repair unnecessary, but delay the save.
+            let delay = started_at
+                .elapsed()
+                .clamp(ROUND_TRIP_TIME, ROUND_TRIP_TIME * 5 / 2);
             deadline = deadline.min(Instant::now() + delay);
         }
     }

@@ -1,7 +1,5 @@
 //! Sends a batch through one holder, the coordinator, with hedging. The author uploads one copy.
 
-use std::time::Duration;
-
 use futures::FutureExt;
 use futures::future::{BoxFuture, abortable, join_all, join3};
 use lumen_net::{NetError, Network};
@@ -14,6 +12,7 @@ use super::client::{request_all_acknowledgements, send_request};
 use super::coverage::can_acknowledge;
 use super::late_coordinators::Timeliness;
 use super::message::{Response, Targets};
+use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 
 /// The most coordinators that one record is sent to in one attempt, besides replaced ones.
@@ -21,36 +20,29 @@ const MAX_COORDINATOR_COUNT: usize = 5;
 /// Among this many first holders, one that does not accept in time is replaced without counting
 /// toward [`MAX_COORDINATOR_COUNT`], unless the author is saturated.
 const MAX_REPLACED_COORDINATOR_COUNT: usize = 10;
-/// How long a coordinator that accepted a request has for its quorum before the next is tried.
-const QUORUM_HEDGE_DELAY: Duration = Duration::from_millis(600);
-/// The same for a large body: twice the latency at which the send window shrinks.
-const LARGE_BODY_HEDGE_DELAY: Duration = Duration::from_secs(6);
-/// A request with a large body is canceled instead of hedged if it is not accepted in time, so it
-/// gets this much longer.
-const LARGE_BODY_ACCEPT_MARGIN: Duration = Duration::from_millis(400);
 
 impl BatchSender {
     /// Reorders the holders so that a failed or slow one delays few short batches.
     pub(super) fn rank_coordinators(&mut self) {
-        let (node, uses_datagrams) = (&*self.node, self.can_use_datagrams());
+        let (writes, uses_datagrams) = (&*self.writes, self.can_use_datagrams());
         // Under saturation any holder can be late.
-        if !self.batch.is_short() || node.network.is_saturated() {
+        if !self.batch.is_short() || writes.network.is_saturated() {
             return;
         }
         let holders = &mut self.ranked_holders;
         // An exchange gains nothing from a connection, so the few connected holders are not preferred.
         let is_preferred = if uses_datagrams {
-            node.environment.with_rng(|rng| holders.shuffle(rng));
+            writes.environment.with_rng(|rng| holders.shuffle(rng));
             Network::is_recent_peer
         } else {
             Network::is_connected
         };
         holders.sort_by_cached_key(|peer| {
             let peer_id = &peer.peer_id();
-            let timeliness = node.writes.late_coordinators.lock().get_timeliness(peer_id);
+            let timeliness = writes.late_coordinators.lock().get_timeliness(peer_id);
             (
                 timeliness == Timeliness::Silent,
-                !is_preferred(&node.network, peer_id),
+                !is_preferred(&writes.network, peer_id),
                 timeliness,
             )
         });
@@ -90,21 +82,19 @@ impl BatchSender {
         rank: usize,
         coordinator_count: usize,
     ) {
-        let (node, coordinator) = (&*self.node, &self.ranked_holders[rank]);
-        let body = self.batch.encode_body(node, &indices).await;
+        let (writes, coordinator) = (&*self.writes, &self.ranked_holders[rank]);
+        let body = self.batch.encode_body(writes, &indices).await;
         let (is_large, is_single_frame) = (body.is_large(), self.can_use_datagrams());
         // Hedging because of the own backlog would add to it.
-        let queuing_delay = node.writes.queue.lock().estimate_queuing_delay();
-        let accept_delay = get_hedge_delay(node, coordinator.peer_id());
+        let queuing_delay = writes.queue.lock().estimate_queuing_delay();
+        let accept_delay = get_hedge_delay(writes, coordinator.peer_id());
         let (accept_delay, quorum_delay) = if is_large {
-            (
-                accept_delay + LARGE_BODY_ACCEPT_MARGIN,
-                LARGE_BODY_HEDGE_DELAY,
-            )
+            // Such a request is canceled if it is not accepted in time, so it gets longer.
+            (accept_delay + HEDGE_DELAY, ATTEMPT_TIMEOUT / 2)
         } else {
             (
                 accept_delay + queuing_delay,
-                QUORUM_HEDGE_DELAY + queuing_delay + get_saturation_margin(node),
+                HEDGE_DELAY + 2 * ROUND_TRIP_TIME + queuing_delay + get_saturation_margin(writes),
             )
         };
         // The channel closes when the request ends, which ends both waits of the hedge.
@@ -117,10 +107,10 @@ impl BatchSender {
         let (started_at, is_timed) = (Instant::now(), self.batch.is_short());
         let mut request_end = is_accepted.clone();
         let lateness_check = async {
-            let limit = node.writes.late_coordinators.lock().get_latency_limit();
+            let limit = writes.late_coordinators.lock().get_latency_limit();
             let _ = timeout(limit, request_end.wait_for(|_| false)).await;
             if is_timed && !has_quorum() {
-                (node.writes.late_coordinators.lock()).mark_silent(coordinator.peer_id());
+                (writes.late_coordinators.lock()).mark_silent(coordinator.peer_id());
             }
         };
         let request = async move {
@@ -130,7 +120,7 @@ impl BatchSender {
                     let awaits_quorum = is_timed && !has_quorum();
                     self.count_acknowledgement(acknowledgement, indices);
                     let has_reached_quorum = awaits_quorum && has_quorum();
-                    let mut late_coordinators = node.writes.late_coordinators.lock();
+                    let mut late_coordinators = writes.late_coordinators.lock();
                     late_coordinators.record_response(&coordinator.peer_id(), started_at.elapsed());
                     if has_reached_quorum {
                         late_coordinators.add_latency(started_at.elapsed());
@@ -140,7 +130,7 @@ impl BatchSender {
             let result = if is_single_frame {
                 handle_response(Response::Accepted);
                 let result =
-                    request_all_acknowledgements(node, coordinator, self.nonce, body).await;
+                    request_all_acknowledgements(writes, coordinator, self.nonce, body).await;
                 result.map(|collected| {
                     collected
                         .into_iter()
@@ -149,10 +139,10 @@ impl BatchSender {
                 })
             } else {
                 let targets = Targets::All {
-                    author_machine_id: node.config.machine_id.clone(),
+                    author_machine_id: writes.config.machine_id.clone(),
                 };
                 send_request(
-                    node,
+                    writes,
                     coordinator,
                     self.nonce,
                     targets,
@@ -162,7 +152,7 @@ impl BatchSender {
                 .await
             };
             if let Err(error) = result {
-                report_failure(node, coordinator.peer_id(), &error);
+                report_failure(writes, coordinator.peer_id(), &error);
             }
         };
         let (request, request_handle) = abortable(request);
@@ -170,16 +160,17 @@ impl BatchSender {
             let is_silent = if timeout(accept_delay, is_accepted.changed()).await.is_ok() {
                 let _ = timeout(quorum_delay, is_accepted.wait_for(|_| false)).await;
                 // An exchange has no `Accepted`.
-                is_single_frame && !node.network.is_recent_peer(&coordinator.peer_id())
+                is_single_frame && !writes.network.is_recent_peer(&coordinator.peer_id())
             } else {
-                report_failure(node, coordinator.peer_id(), &NetError::Timeout);
+                report_failure(writes, coordinator.peer_id(), &NetError::Timeout);
                 if is_large {
                     request_handle.abort();
                 }
                 true
             };
-            let is_replaced =
-                is_silent && rank < MAX_REPLACED_COORDINATOR_COUNT && !node.network.is_saturated();
+            let is_replaced = is_silent
+                && rank < MAX_REPLACED_COORDINATOR_COUNT
+                && !writes.network.is_saturated();
             let remaining_count = coordinator_count - usize::from(!is_replaced);
             self.send_records(indices.clone(), rank + 1, remaining_count)
                 .await;

@@ -6,7 +6,7 @@ use lumen_core::{ChunkState, IdPrefix};
 
 use super::TARGET_MACHINE_COUNT;
 use crate::membership::{Holders, PeerRecord};
-use crate::node::Node;
+use crate::services::Services;
 
 /// Whether `peer` advertises a state in which it acknowledges the record `id`.
 pub(super) fn can_acknowledge(peer: &PeerRecord, id: &IdPrefix) -> bool {
@@ -24,7 +24,7 @@ pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec
 /// Counts the other machines that advertise at least `state` for `id`, up to
 /// [`TARGET_MACHINE_COUNT`].
 pub(super) fn count_holder_machines(
-    node: &Node,
+    services: &Services,
     holders: &Holders,
     id: &IdPrefix,
     state: ChunkState,
@@ -36,7 +36,7 @@ pub(super) fn count_holder_machines(
         .filter(|peer| peer.slice.get_state_at(id.address()) >= Some(state));
     covering
         .filter(|peer| {
-            peer.machine_id != node.config.machine_id && machine_ids.insert(&peer.machine_id)
+            peer.machine_id != services.config.machine_id && machine_ids.insert(&peer.machine_id)
         })
         .take(TARGET_MACHINE_COUNT)
         .count()

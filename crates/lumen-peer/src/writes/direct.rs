@@ -17,15 +17,13 @@ use super::attempt::BatchSender;
 use super::client::{push_body, request_acknowledgement};
 use super::coverage::{can_acknowledge, select_covered_indices};
 use super::message::Body;
+use super::timing::{HEDGE_DELAY, SLOW_SAVE_LATENCY};
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::holder_selection::{get_saturation_margin, report_failure};
 use crate::membership::PeerRecord;
 
-/// A silent holder is replaced after this time plus a multiple of the fastest holder's latency.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A silent holder is replaced after [`HEDGE_DELAY`] plus this multiple of the fastest one's latency.
 const HEDGE_LATENCY_FACTOR: u32 = 3;
-/// The delay while no holder has acknowledged. Congestion is then the more likely cause.
-const UNANSWERED_HEDGE_DELAY: Duration = Duration::from_millis(2500);
 
 /// A holder and the records in its slice.
 struct Recipient {
@@ -37,9 +35,9 @@ struct Recipient {
 impl BatchSender {
     /// Ends once enough machines have acknowledged, or every holder has responded.
     pub(super) async fn send_directly(&self) {
-        let node = &*self.node;
+        let writes = &*self.writes;
         let mut unasked = self.list_recipients().await;
-        let mut needs_push = node.config.is_push_enabled;
+        let mut needs_push = writes.config.is_push_enabled;
         let mut selected = self.select_recipients(&mut unasked, &[], false);
         let mut requests = FuturesUnordered::new();
         // The asked holders that have not responded and are not late.
@@ -53,9 +51,10 @@ impl BatchSender {
                 awaited.push(recipient.holder.clone());
                 requests.push(self.ask_recipient(recipient));
             }
-            let hedge_delay = first_latency.map_or(UNANSWERED_HEDGE_DELAY, |latency| {
+            // While no holder has acknowledged, congestion is the more likely cause.
+            let hedge_delay = first_latency.map_or(SLOW_SAVE_LATENCY, |latency| {
                 HEDGE_DELAY + HEDGE_LATENCY_FACTOR * latency
-            }) + get_saturation_margin(node);
+            }) + get_saturation_margin(writes);
             tokio::select! {
                 biased;
                 response = requests.next() => {
@@ -67,8 +66,8 @@ impl BatchSender {
                 }
                 () = sleep_until(asked_at + hedge_delay), if !awaited.is_empty() => {
                     for holder in awaited.drain(..) {
-                        if first_latency.is_some() && !node.network.is_saturated() {
-                            report_failure(node, holder.peer_id(), &NetError::Timeout);
+                        if first_latency.is_some() && !writes.network.is_saturated() {
+                            report_failure(writes, holder.peer_id(), &NetError::Timeout);
                         }
                     }
                 }
@@ -84,7 +83,8 @@ impl BatchSender {
                 needs_push = false;
                 self.start_pushes(&unasked);
             }
-            selected = self.select_recipients(&mut unasked, &awaited, node.network.is_saturated());
+            selected =
+                self.select_recipients(&mut unasked, &awaited, writes.network.is_saturated());
         }
     }
 
@@ -94,7 +94,7 @@ impl BatchSender {
             .filter(|(_, indices)| !indices.is_empty())
             .collect();
         let distinct = selections.iter().map(|(_, indices)| &**indices).collect();
-        let bodies = self.batch.encode_bodies(&self.node, distinct).await;
+        let bodies = self.batch.encode_bodies(&self.writes, distinct).await;
         let create_recipient = |(holder, indices): &(&Arc<PeerRecord>, Vec<usize>)| Recipient {
             holder: Arc::clone(holder),
             indices: indices.clone(),
@@ -111,7 +111,7 @@ impl BatchSender {
         awaited: &[Arc<PeerRecord>],
         is_quorum_enough: bool,
     ) -> Vec<Recipient> {
-        let config = &self.node.config;
+        let config = &self.writes.config;
         let machine_count = if config.is_push_enabled && !is_quorum_enough {
             TARGET_MACHINE_COUNT
         } else {
@@ -139,24 +139,25 @@ impl BatchSender {
     /// The pushes outlive the attempt if they need a dial or wait for the upload limit.
     fn start_pushes(&self, recipients: &[Recipient]) {
         let pushes = join_all(recipients.iter().map(|Recipient { holder, body, .. }| {
-            let (node, holder, body) = (self.node.clone(), holder.clone(), body.clone());
+            let (writes, holder, body) = (self.writes.clone(), holder.clone(), body.clone());
             async move {
-                if let Err(error) = push_body(&node, &holder, body).await {
-                    report_failure(&node, holder.peer_id(), &error);
+                if let Err(error) = push_body(&writes, &holder, body).await {
+                    report_failure(&writes, holder.peer_id(), &error);
                 }
             }
         }));
-        (self.node.executor()).spawn_detached(async { drop(pushes.await) });
+        (self.writes.executor()).spawn_detached(async { drop(pushes.await) });
     }
 
     /// Returns the holder, and whether it responded with an acknowledgement.
     async fn ask_recipient(&self, recipient: Recipient) -> (Arc<PeerRecord>, bool) {
         let holder = recipient.holder;
-        let result = request_acknowledgement(&self.node, &holder, self.nonce, recipient.body).await;
+        let result =
+            request_acknowledgement(&self.writes, &holder, self.nonce, recipient.body).await;
         let is_acknowledged = result.is_ok();
         match result {
             Ok(acknowledgement) => self.count_acknowledgement(acknowledgement, &recipient.indices),
-            Err(error) => report_failure(&self.node, holder.peer_id(), &error),
+            Err(error) => report_failure(&self.writes, holder.peer_id(), &error),
         }
         (holder, is_acknowledged)
     }

@@ -1,7 +1,6 @@
 //! Forwards a request to other holders, and relays their acknowledgements.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -13,23 +12,20 @@ use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::Writes;
 use super::client::{push_body, request_acknowledgement, send_request};
 use super::forwarding_plan::{Forward, ForwardingInput, Substitutes, plan_forwards};
 use super::message::{
     Acknowledgement, Batch, Body, MAX_TARGET_COUNT, Nonce, RequestKind, Response, Targets,
 };
+use super::timing::ATTEMPT_TIMEOUT;
 use crate::holder_selection::report_failure;
-use crate::node::Node;
-
-/// A delegate that has sent no acknowledgement by then is bypassed. This exceeds the latency at which
-/// the send window shrinks, and precedes the author's hedge of a large body.
-const DELEGATE_HEDGE_DELAY: Duration = Duration::from_secs(4);
 
 /// The channel is bounded by its senders: each request has a limit on its responses.
 type AcknowledgementSender = mpsc::UnboundedSender<Acknowledgement>;
 
 pub(super) fn select_forwards(
-    node: &Node,
+    writes: &Writes,
     sender_id: PeerId,
     targets: &Targets,
     batch: &Batch,
@@ -49,33 +45,33 @@ pub(super) fn select_forwards(
                 .as_ref()
                 .is_none_or(|peer_ids| peer_ids.contains(&peer_id))
     };
-    let neighborhood = node.membership.get_neighborhood();
+    let neighborhood = writes.membership.get_neighborhood();
     let targets = neighborhood
         .neighbors
         .iter()
         .filter(|peer| is_target(peer.peer_id()));
     let mut targets: Vec<_> = targets.take(MAX_TARGET_COUNT).cloned().collect();
-    node.environment.with_rng(|rng| targets.shuffle(rng));
-    let mut connected = BTreeSet::from_iter(node.network.get_connected_peers());
+    writes.environment.with_rng(|rng| targets.shuffle(rng));
+    let mut connected = BTreeSet::from_iter(writes.network.get_connected_peers());
     if batch.is_short() {
         let reachable =
-            (targets.iter()).filter(|peer| node.network.has_datagram_path(&peer.address));
+            (targets.iter()).filter(|peer| writes.network.has_datagram_path(&peer.address));
         connected.extend(reachable.map(|peer| peer.peer_id()));
     }
     plan_forwards(ForwardingInput {
-        own_record: &node.membership.get_own_record(),
+        own_record: &writes.membership.get_own_record(),
         ids: &batch.ids,
         targets,
         connected,
         author_machine_id,
         // Gossip delivers the omitted copies later. For a short batch it would cost more.
-        is_push_enabled: node.config.is_push_enabled
-            && (batch.is_short() || !node.network.is_saturated()),
+        is_push_enabled: writes.config.is_push_enabled
+            && (batch.is_short() || !writes.network.is_saturated()),
     })
 }
 
 pub(super) async fn forward_batch(
-    node: &Node,
+    writes: &Writes,
     nonce: Nonce,
     batch: Batch,
     forwards: Vec<Forward>,
@@ -83,12 +79,12 @@ pub(super) async fn forward_batch(
 ) {
     let selections = forwards.iter().map(|forward| &*forward.indices).collect();
     let (mut bodies, is_short) = (
-        batch.encode_bodies(node, selections).await,
+        batch.encode_bodies(writes, selections).await,
         batch.is_short(),
     );
     let send_forward = async |forward: Forward, body| {
         let result =
-            forward_with_hedge(node, nonce, &forward, body, is_short, &acknowledgements).await;
+            forward_with_hedge(writes, nonce, &forward, body, is_short, &acknowledgements).await;
         (forward, result)
     };
     let mut substitutes = Substitutes::new(if is_short { &forwards } else { &[] });
@@ -104,10 +100,10 @@ pub(super) async fn forward_batch(
     bodies.retain(|_, _| is_short);
     while let Some((forward, result)) = requests.next().await {
         let Err(error) = result else { continue };
-        report_failure(node, forward.peer.peer_id(), &error);
+        report_failure(writes, forward.peer.peer_id(), &error);
         if forward.needs_acknowledgement
             && !acknowledgements.is_closed()
-            && !node.network.is_saturated()
+            && !writes.network.is_saturated()
             && let Some(substitute) = substitutes.take_substitute(&forward.peer)
         {
             let body = bodies[&*substitute.indices].clone();
@@ -119,7 +115,7 @@ pub(super) async fn forward_batch(
 /// Sends `body` to `forward.peer`. If no acknowledgement returns from it, also sends `body` to each
 /// of `forward.delegated`, which the quorum may need.
 async fn forward_with_hedge(
-    node: &Node,
+    writes: &Writes,
     nonce: Nonce,
     forward: &Forward,
     body: Body,
@@ -133,7 +129,7 @@ async fn forward_with_hedge(
         }
     };
     if forward.delegated.is_empty() || body.kind == RequestKind::Check {
-        return forward_body(node, nonce, forward, body, is_short, relay_response).await;
+        return forward_body(writes, nonce, forward, body, is_short, relay_response).await;
     }
     // The channel closes when the request ends, which ends the wait of the hedge.
     let (response_sender, mut responses) = watch::channel(());
@@ -142,7 +138,7 @@ async fn forward_with_hedge(
         relay_response(response);
     };
     let request = forward_body(
-        node,
+        writes,
         nonce,
         forward,
         body.clone(),
@@ -150,10 +146,11 @@ async fn forward_with_hedge(
         handle_response,
     );
     let hedge = async move {
-        let response = timeout(DELEGATE_HEDGE_DELAY, responses.changed()).await;
+        // Later than a slow save, and before the author's hedge of a large body.
+        let response = timeout(ATTEMPT_TIMEOUT / 3, responses.changed()).await;
         if matches!(response, Ok(Ok(())))
             || acknowledgements.is_closed()
-            || node.network.is_saturated()
+            || writes.network.is_saturated()
         {
             return;
         }
@@ -167,9 +164,9 @@ async fn forward_with_hedge(
             let body = body.clone();
             async move {
                 if let Err(error) =
-                    forward_body(node, nonce, &direct, body, is_short, relay_response).await
+                    forward_body(writes, nonce, &direct, body, is_short, relay_response).await
                 {
-                    report_failure(node, direct.peer.peer_id(), &error);
+                    report_failure(writes, direct.peer.peer_id(), &error);
                 }
             }
         });
@@ -179,7 +176,7 @@ async fn forward_with_hedge(
 }
 
 async fn forward_body(
-    node: &Node,
+    writes: &Writes,
     nonce: Nonce,
     forward: &Forward,
     body: Body,
@@ -187,8 +184,7 @@ async fn forward_body(
     relay_response: impl FnMut(Response),
 ) -> Result<(), NetError> {
     let peer_id = forward.peer.peer_id();
-    let Some(_reservation) = node
-        .writes
+    let Some(_reservation) = writes
         .forwarding_budget
         .try_reserve(peer_id, body.frame.len())
     else {
@@ -203,11 +199,11 @@ async fn forward_body(
             .collect(),
     );
     if !is_short || !forward.delegated.is_empty() {
-        send_request(node, &forward.peer, nonce, targets, body, relay_response).await
+        send_request(writes, &forward.peer, nonce, targets, body, relay_response).await
     } else if forward.needs_acknowledgement {
-        let result = request_acknowledgement(node, &forward.peer, nonce, body).await;
+        let result = request_acknowledgement(writes, &forward.peer, nonce, body).await;
         result.map(Response::Acknowledged).map(relay_response)
     } else {
-        push_body(node, &forward.peer, body).await
+        push_body(writes, &forward.peer, body).await
     }
 }

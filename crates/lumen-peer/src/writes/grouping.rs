@@ -9,7 +9,7 @@ use lumen_store::StoreError;
 
 use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
 use crate::membership::{Freshness, Holders};
-use crate::node::Node;
+use crate::services::Services;
 
 /// The size of the records of one group.
 const MAX_GROUP_BYTES: usize = 512 << 10;
@@ -36,13 +36,17 @@ pub(super) struct Group {
 /// Yields each of `records`, which are in ID order, in exactly one group. The size of a look-up's
 /// range is not known in advance, so this looks up the median and continues on both sides of it.
 pub(super) fn group_by_holders(
-    node: &Node,
+    services: &Services,
     records: Vec<OutgoingRecord>,
     freshness: Freshness,
 ) -> impl Stream<Item = Group> + Send {
     let find_holders = move |run: Vec<OutgoingRecord>| async move {
         let address = run[run.len() / 2].id.address();
-        let holders = node.membership.find_holders(address, freshness).await.ok();
+        let holders = services
+            .membership
+            .find_holders(address, freshness)
+            .await
+            .ok();
         (
             run,
             holders.filter(|holders| holders.range.contains(address)),
@@ -103,13 +107,17 @@ fn split_by_size(holders: Option<Arc<Holders>>, records: Vec<OutgoingRecord>) ->
 }
 
 /// Reads records from the store, omitting damaged ones.
-pub(super) async fn read_batch(node: &Node, ids: Vec<IdPrefix>) -> Result<Batch, StoreError> {
-    node.run_store_job(move |store| {
-        let index = store.get_index();
-        let mut entries: Vec<_> = ids.iter().filter_map(|id| index.get(id)).collect();
-        drop(index);
-        entries.sort_unstable_by_key(|entry| entry.location);
-        store.read_records(&entries).map(Batch::from_records)
-    })
-    .await
+pub(super) async fn read_batch(
+    services: &Services,
+    ids: Vec<IdPrefix>,
+) -> Result<Batch, StoreError> {
+    services
+        .run_store_job(move |store| {
+            let index = store.get_index();
+            let mut entries: Vec<_> = ids.iter().filter_map(|id| index.get(id)).collect();
+            drop(index);
+            entries.sort_unstable_by_key(|entry| entry.location);
+            store.read_records(&entries).map(Batch::from_records)
+        })
+        .await
 }

@@ -9,12 +9,12 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
+use super::timing::MAX_RETRY_INTERVAL;
+
 /// The usual latency is the median of this many.
 const SAMPLE_COUNT: usize = 15;
 /// Added to 1.25 times the usual latency.
 const LATENCY_MARGIN: Duration = Duration::from_millis(30);
-/// Longer than membership needs to remove a failed peer.
-const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 const MAX_PEER_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +48,7 @@ impl LateCoordinators {
     }
 
     pub fn mark_silent(&mut self, peer_id: PeerId) {
-        (self.peers).retain(|_, (_, time)| time.elapsed() < AVOIDANCE_DURATION);
+        (self.peers).retain(|_, (_, time)| time.elapsed() < MAX_RETRY_INTERVAL);
         if self.peers.len() < MAX_PEER_COUNT {
             self.peers.insert(peer_id, (None, Instant::now()));
         }
@@ -63,7 +63,7 @@ impl LateCoordinators {
     /// Uses the current limit, because all coordinators are late once when all latencies rise.
     pub fn get_timeliness(&self, peer_id: &PeerId) -> Timeliness {
         let entry = self.peers.get(peer_id);
-        match entry.filter(|(_, time)| time.elapsed() < AVOIDANCE_DURATION) {
+        match entry.filter(|(_, time)| time.elapsed() < MAX_RETRY_INTERVAL) {
             Some((None, _)) => Timeliness::Silent,
             Some((Some(latency), _)) if *latency > self.get_latency_limit() => Timeliness::Slow,
             _ => Timeliness::Timely,

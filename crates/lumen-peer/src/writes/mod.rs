@@ -29,6 +29,7 @@ mod service_time;
 mod slice_copies;
 mod submission;
 mod tally;
+mod timing;
 
 use std::sync::Arc;
 
@@ -46,7 +47,10 @@ use self::recheck::RecheckSchedule;
 pub(crate) use self::replica::handle_stream;
 pub(crate) use self::submission::{get_write_result, write_payload, write_records};
 use crate::byte_budget::ByteBudget;
+use crate::ingest::Ingest;
 use crate::node::Node;
+use crate::services::{Services, deref_to_services};
+use crate::slice::SliceManager;
 
 /// The machines, other than the author's, that must acknowledge a record before it is saved.
 pub(crate) const QUORUM_MACHINE_COUNT: usize = 3;
@@ -107,6 +111,9 @@ pub enum WriteError {
 
 /// The state of the write path, as author and as holder.
 pub(crate) struct Writes {
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
+    ingest: Arc<Ingest>,
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     admission: Admission,
@@ -126,9 +133,14 @@ pub(crate) struct Writes {
     forwarding_budget: ByteBudget<{ 4 << 20 }, { 64 << 20 }>,
 }
 
-impl Default for Writes {
-    fn default() -> Self {
+deref_to_services!(Writes);
+
+impl Writes {
+    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>, ingest: Arc<Ingest>) -> Self {
         Self {
+            services,
+            slice,
+            ingest,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             admission: Admission::default(),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
@@ -143,9 +155,7 @@ impl Default for Writes {
             forwarding_budget: ByteBudget::default(),
         }
     }
-}
 
-impl Writes {
     fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {
         update(&mut self.queue.lock());
         self.queue_changed.notify_waiters();
@@ -165,9 +175,9 @@ impl Writes {
 
 pub(crate) fn start_tasks(node: &Arc<Node>) {
     let executor = node.executor();
-    executor.spawn_detached(dispatch::run_dispatch_loop(node.clone()));
-    executor.spawn_detached(dispatch::run_retry_loop(node.clone()));
-    executor.spawn_detached(replica::run_push_loop(node.clone()));
+    executor.spawn_detached(dispatch::run_dispatch_loop(node.writes.clone()));
+    executor.spawn_detached(dispatch::run_retry_loop(node.writes.clone()));
+    executor.spawn_detached(replica::run_push_loop(node.writes.clone()));
     executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
     executor.spawn_detached(audit::run_audit_loop(node.clone()));
 }

@@ -13,12 +13,11 @@ use tokio::sync::oneshot;
 
 use super::grouping::OutgoingRecord;
 use super::tally::Receipt;
+use super::timing::{SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 
 const MIN_WINDOW_BYTES: usize = 32 << 10;
 const INITIAL_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
-/// The window grows after a save faster than this, and shrinks after one twice as slow.
-pub(super) const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 /// New requests are refused while more than this many windows are queued. With
 /// [`TARGET_SAVE_LATENCY`], that bounds the time to drain the queue.
 const MAX_QUEUED_WINDOW_COUNT: usize = 4;
@@ -87,7 +86,7 @@ impl SendQueue {
 
     /// An upper estimate of how long a new request waits on the uplink behind those in flight.
     pub fn estimate_queuing_delay(&self) -> Duration {
-        TARGET_SAVE_LATENCY.mul_f64(2.0 * self.in_flight_bytes as f64 / self.window_bytes as f64)
+        SLOW_SAVE_LATENCY.mul_f64(self.in_flight_bytes as f64 / self.window_bytes as f64)
     }
 
     /// Whether retries may be added. They leave half of the window to new writes.
@@ -169,7 +168,7 @@ impl SendQueue {
 
     /// Adapts the window after `byte_count` bytes took `latency` to be saved or to fail.
     pub fn adjust_window(&mut self, byte_count: usize, latency: Duration, is_saved: bool) {
-        if latency > 2 * TARGET_SAVE_LATENCY {
+        if latency > SLOW_SAVE_LATENCY {
             self.window_bytes = self
                 .window_bytes
                 .saturating_sub(byte_count / 2)

@@ -10,12 +10,13 @@ use lumen_store::Store;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::attempt::{ATTEMPT_TIMEOUT, Attempt};
+use super::attempt::Attempt;
 use super::checkpoint::{NETWORK_TIME_MARGIN, read_checkpoint, set_checkpoint};
 use super::coverage::count_holder_machines;
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
 use super::slice_copies::SliceCopies;
+use super::timing::ATTEMPT_TIMEOUT;
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::membership::{Freshness, Holders, Neighborhood};
 use crate::node::Node;
@@ -72,13 +73,17 @@ impl IdSet {
     }
 }
 
-fn get_acknowledgement_timeout(node: &Node) -> Duration {
+fn get_acknowledgement_timeout(node: &crate::services::Services) -> Duration {
     ACKNOWLEDGEMENT_TIMEOUT
         + ACKNOWLEDGEMENT_QUEUING_DELAY_FACTOR * node.network.get_queuing_delay()
 }
 
 /// Collects the late acknowledgements of a save, which normally make a recheck unnecessary.
-pub(super) async fn schedule_rechecks(node: Arc<Node>, holders: Arc<Holders>, attempt: Attempt) {
+pub(super) async fn schedule_rechecks(
+    node: Arc<super::Writes>,
+    holders: Arc<Holders>,
+    attempt: Attempt,
+) {
     let mut counts = attempt
         .collect_machine_counts(get_acknowledgement_timeout(&node))
         .await;
@@ -86,12 +91,16 @@ pub(super) async fn schedule_rechecks(node: Arc<Node>, holders: Arc<Holders>, at
     schedule_underreplicated(&node, &holders, counts);
 }
 
-fn schedule_underreplicated(node: &Node, holders: &Holders, mut counts: Vec<(IdPrefix, usize)>) {
+fn schedule_underreplicated(
+    node: &super::Writes,
+    holders: &Holders,
+    mut counts: Vec<(IdPrefix, usize)>,
+) {
     let is_partition_suspected = node.membership.get_neighborhood().is_partition_suspected;
     let min_count = QUORUM_MACHINE_COUNT + usize::from(is_partition_suspected);
     // The author may later leave a partition in which all other copies remain.
     counts.retain(|(_, count)| is_partition_suspected || *count < TARGET_MACHINE_COUNT);
-    let mut schedule = node.writes.recheck_schedule.lock();
+    let mut schedule = node.recheck_schedule.lock();
     for (id, count) in counts {
         if count
             < min_count.max(count_holder_machines(
@@ -215,7 +224,7 @@ async fn recheck_own_slice(node: &Arc<Node>, ids: &mut Vec<IdPrefix>) {
             let machine_id = &job_node.config.machine_id;
             let entries = page.iter().filter_map(|id| index.get(id));
             let counts = entries.map(|entry| (entry.id, copies.count_machines(&entry, machine_id)));
-            schedule_underreplicated(&job_node, &copies.holders, counts.collect());
+            schedule_underreplicated(&job_node.writes, &copies.holders, counts.collect());
         };
         node.executor().run_compute_job(schedule_page).await;
     }
@@ -265,7 +274,7 @@ async fn recheck_group(node: &Arc<Node>, group: Group) {
     let Some(holders) = group.holders else {
         return node.writes.recheck_schedule.lock().due.add_ids(ids);
     };
-    let check = Attempt::start(node, &holders, Batch::from_ids(ids));
+    let check = Attempt::start(&node.writes, &holders, Batch::from_ids(ids));
     let mut counts = check
         .collect_machine_counts(get_acknowledgement_timeout(node))
         .await;
@@ -278,10 +287,10 @@ async fn recheck_group(node: &Arc<Node>, group: Group) {
     if !missing.is_empty()
         && let Ok(batch) = read_batch(node, missing.iter().map(|(id, _)| *id).collect()).await
     {
-        missing = Attempt::start(node, &holders, batch)
+        missing = Attempt::start(&node.writes, &holders, batch)
             .collect_machine_counts(ATTEMPT_TIMEOUT)
             .await;
     }
     counts.append(&mut missing);
-    schedule_underreplicated(node, &holders, counts);
+    schedule_underreplicated(&node.writes, &holders, counts);
 }

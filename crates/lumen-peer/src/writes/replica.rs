@@ -10,24 +10,24 @@ use lumen_core::{ChunkState, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
 use tokio::time::{Instant, timeout};
 
-use super::attempt::ATTEMPT_TIMEOUT;
+use super::Writes;
 use super::collection::collect_acknowledgements;
 use super::forwarding::{forward_batch, select_forwards};
 use super::message::{
     Acknowledgement, Batch, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES, MAX_REQUEST_RECORD_COUNT,
     Nonce, RequestHeader, RequestKind, Response, Targets,
 };
+use super::timing::ATTEMPT_TIMEOUT;
 use crate::ingest::{IngestSource, verify_records};
-use crate::node::Node;
 
 /// Serves one request of the write service.
-pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
-    timeout(ATTEMPT_TIMEOUT, serve_request(node, stream))
+pub(crate) async fn handle_stream(writes: &Arc<Writes>, stream: Stream) -> Result<(), NetError> {
+    timeout(ATTEMPT_TIMEOUT, serve_request(writes, stream))
         .await
         .unwrap_or(Err(NetError::Timeout))
 }
 
-async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> {
+async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetError> {
     let header: RequestHeader = stream.receive_request(MAX_HEADER_BYTES).await?;
     let Stream {
         remote_id,
@@ -36,11 +36,11 @@ async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> 
         ..
     } = stream;
     check_limit("content_bytes", header.content_bytes, MAX_BATCH_BYTES)?;
-    let Some(reservation) = node.writes.incoming_budget.try_reserve_for_stream(
-        remote_id,
-        header.content_bytes,
-        &receiver,
-    ) else {
+    let Some(reservation) =
+        writes
+            .incoming_budget
+            .try_reserve_for_stream(remote_id, header.content_bytes, &receiver)
+    else {
         tracing::debug!(
             ?remote_id,
             "write request refused: the incoming budget is exhausted"
@@ -65,30 +65,30 @@ async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> 
     let (batch, records) = match header.kind {
         RequestKind::Check => (Batch::from_ids(decode_ids(&frame)?), Vec::new()),
         RequestKind::Store => {
-            let encoded = decode_records(node, header.content_bytes, frame).await?;
-            if !needs_acknowledgement && node.writes.push_buffer.try_add_records(&encoded) {
+            let encoded = decode_records(writes, header.content_bytes, frame).await?;
+            if !needs_acknowledgement && writes.push_buffer.try_add_records(&encoded) {
                 return Ok(());
             }
-            verify_all_records(node, encoded).await?
+            verify_all_records(writes, encoded).await?
         }
     };
     let ids = &batch.ids.clone();
-    let forwards = select_forwards(node, remote_id, &header.targets, &batch);
+    let forwards = select_forwards(writes, remote_id, &header.targets, &batch);
 
     let (own_sender, mut acknowledgements) = mpsc::unbounded();
-    let forwarding = forward_batch(node, header.nonce, batch, forwards, own_sender.clone());
+    let forwarding = forward_batch(writes, header.nonce, batch, forwards, own_sender.clone());
     let storing = async move {
         let stored_indices = match header.kind {
-            RequestKind::Store => store_records(node, records).await,
+            RequestKind::Store => store_records(writes, records).await,
             RequestKind::Check => (0..ids.len())
-                .filter(|&index| node.store.contains_record(&ids[index]))
+                .filter(|&index| writes.store.contains_record(&ids[index]))
                 .collect(),
         };
         drop(reservation);
-        (node.writes.admission).add_service_time(received_at.elapsed(), header.content_bytes);
+        (writes.admission).add_service_time(received_at.elapsed(), header.content_bytes);
         if needs_acknowledgement
             && let Some(acknowledgement) =
-                acknowledge_records(node, &header.nonce, ids, stored_indices)
+                acknowledge_records(writes, &header.nonce, ids, stored_indices)
         {
             let _ = own_sender.unbounded_send(acknowledgement);
         }
@@ -131,14 +131,15 @@ fn decode_ids(frame: &[u8]) -> Result<Vec<IdPrefix>, NetError> {
 }
 
 async fn decode_records(
-    node: &Node,
+    writes: &Writes,
     content_bytes: usize,
     frame: Bytes,
 ) -> Result<Vec<Bytes>, NetError> {
     let encoded = if content_bytes <= MAX_INLINE_BODY_BYTES {
         decode_batch(&frame)?
     } else {
-        node.executor()
+        writes
+            .executor()
             .run_compute_job(move || decode_batch(&frame))
             .await?
     };
@@ -150,34 +151,38 @@ async fn decode_records(
 
 /// Fails on any invalid record, because an honest sender has verified them all.
 async fn verify_all_records(
-    node: &Node,
+    writes: &Writes,
     encoded: Vec<Bytes>,
 ) -> Result<(Batch, Vec<VerifiedRecord>), NetError> {
-    let records: Result<Vec<_>, _> = verify_records(node, encoded).await.into_iter().collect();
+    let records: Result<Vec<_>, _> = verify_records(writes, encoded).await.into_iter().collect();
     let records = records.map_err(|error| NetError::Protocol(error.to_string()))?;
     let batch = Batch::from_records(records.iter().map(|record| Record::clone(record)).collect());
     Ok((batch, records))
 }
 
 /// Stores the valid records of the push buffer.
-pub(super) async fn run_push_loop(node: Arc<Node>) {
+pub(super) async fn run_push_loop(writes: Arc<Writes>) {
     loop {
-        let encoded = node.writes.push_buffer.take_batch().await;
-        let results = verify_records(&node, encoded).await;
-        store_records(&node, results.into_iter().flatten().collect()).await;
+        let encoded = writes.push_buffer.take_batch().await;
+        let results = verify_records(&writes, encoded).await;
+        store_records(&writes, results.into_iter().flatten().collect()).await;
     }
 }
 
 /// Ingests the records in the own slice and returns the indices of those now durable.
-async fn store_records(node: &Node, records: Vec<VerifiedRecord>) -> Vec<usize> {
-    let range = node.slice.get_slice().range();
+async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usize> {
+    let range = writes.slice.get_slice().range();
     let (indices, covered): (Vec<usize>, Vec<_>) = records
         .into_iter()
         .enumerate()
         .filter(|(_, record)| range.contains(record.address()))
         .map(|(index, record)| (index, Ok(record)))
         .unzip();
-    match node.ingest.admit_records(covered, IngestSource::Push).await {
+    match writes
+        .ingest
+        .admit_records(covered, IngestSource::Push)
+        .await
+    {
         Ok(results) => indices
             .into_iter()
             .zip(results)
@@ -192,13 +197,13 @@ async fn store_records(node: &Node, records: Vec<VerifiedRecord>) -> Vec<usize> 
 
 /// Reads the slice after the records are durable, so that a withdrawn range is never acknowledged.
 fn acknowledge_records(
-    node: &Node,
+    writes: &Writes,
     nonce: &Nonce,
     ids: &[IdPrefix],
     mut indices: Vec<usize>,
 ) -> Option<Acknowledgement> {
-    let slice = node.slice.get_slice();
+    let slice = writes.slice.get_slice();
     indices.retain(|&index| slice.get_state_at(ids[index].address()) >= Some(ChunkState::Partial));
-    let (key, machine_id) = (&node.identity.peer_key, node.config.machine_id.clone());
+    let (key, machine_id) = (&writes.identity.peer_key, writes.config.machine_id.clone());
     (!indices.is_empty()).then(|| Acknowledgement::sign(key, machine_id, nonce, ids, &indices))
 }

@@ -12,29 +12,26 @@ use tokio::time::{Instant, timeout_at};
 
 use super::grouping::OutgoingRecord;
 use super::queue::{SendQueue, WaiterKey};
+use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
 use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, Writes};
 use crate::ingest::{IngestSource, verify_records};
-use crate::node::Node;
 
 /// Charged against [`MAX_SUBMITTED_BYTES`] for each request and each record, besides their bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const RECORD_OVERHEAD_BYTES: usize = 256;
-/// While a client waits, its records are retried sooner than the rest of the outbox.
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Signs `payload` with the author key and saves it.
 pub(crate) async fn write_payload(
-    node: &Arc<Node>,
+    writes: &Arc<Writes>,
     payload: Bytes,
     timestamp: Option<Timestamp>,
     timeout: Duration,
 ) -> Result<WriteResult, WriteError> {
-    node.wait_for_first_neighborhood().await;
-    node.membership.wait_for_network_time().await;
-    let timestamp = timestamp.unwrap_or_else(|| node.membership.get_network_time());
-    match VerifiedRecord::sign(&node.identity.author_key, timestamp, &payload) {
-        Ok(record) => Ok(write_records(node, vec![record.bytes().clone()], timeout)
+    writes.wait_for_first_neighborhood().await;
+    writes.membership.wait_for_network_time().await;
+    let timestamp = timestamp.unwrap_or_else(|| writes.membership.get_network_time());
+    match VerifiedRecord::sign(&writes.identity.author_key, timestamp, &payload) {
+        Ok(record) => Ok(write_records(writes, vec![record.bytes().clone()], timeout)
             .await?
             .remove(0)),
         Err(error) => Ok(WriteResult::new(
@@ -46,7 +43,7 @@ pub(crate) async fn write_payload(
 
 /// Stores `records` in the outbox and waits up to `timeout` until they are saved.
 pub(crate) async fn write_records(
-    node: &Arc<Node>,
+    writes: &Arc<Writes>,
     records: Vec<Bytes>,
     timeout: Duration,
 ) -> Result<Vec<WriteResult>, WriteError> {
@@ -56,25 +53,20 @@ pub(crate) async fn write_records(
         .map(|record| record.len() + RECORD_OVERHEAD_BYTES)
         .sum();
     let charged_bytes = (record_bytes + REQUEST_OVERHEAD_BYTES).min(MAX_SUBMITTED_BYTES);
-    let permit = node
-        .writes
+    let permit = writes
         .submission_permits
         .try_acquire_many(charged_bytes as u32);
-    if permit.is_err() || node.writes.queue.lock().is_overloaded() {
+    if permit.is_err() || writes.queue.lock().is_overloaded() {
         return Err(WriteError::Overloaded);
     }
-    let mut admission_permit = node
-        .writes
+    let mut admission_permit = writes
         .admission
-        .admit_request(&node.network, records.len(), record_bytes, timeout)
+        .admit_request(&writes.network, records.len(), record_bytes, timeout)
         .await?;
-    let verified = verify_records(node, records.clone()).await;
+    let verified = verify_records(writes, records.clone()).await;
     // Waiters are added before the append, after which the retry loop may save the records.
-    let mut waiters = Waiters::register(
-        &node.writes,
-        verified.iter().map(|result| result.as_ref().ok()),
-    );
-    let ingested = node
+    let mut waiters = Waiters::register(writes, verified.iter().map(|result| result.as_ref().ok()));
+    let ingested = writes
         .ingest
         .admit_records(verified, IngestSource::Client)
         .await?;
@@ -84,7 +76,7 @@ pub(crate) async fn write_records(
         .flatten()
         .filter(|ingested| !ingested.is_new);
     report_earlier_saves(
-        node,
+        writes,
         duplicates
             .map(|ingested| ingested.record.id().prefix())
             .collect(),
@@ -115,11 +107,11 @@ pub(crate) async fn write_records(
 }
 
 /// Answers the waiters of resubmitted records from their stored receipts.
-async fn report_earlier_saves(node: &Node, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
+async fn report_earlier_saves(writes: &Writes, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
     if ids.is_empty() {
         return Ok(());
     }
-    let reading = node.run_store_job(move |store| {
+    let reading = writes.run_store_job(move |store| {
         let mut receipts = Vec::new();
         for id in ids {
             if let Some(WriteState::Saved { replicas, .. }) = store.get_write_state(&id)? {
@@ -129,7 +121,7 @@ async fn report_earlier_saves(node: &Node, ids: Vec<IdPrefix>) -> Result<(), Sto
         Ok::<_, StoreError>(receipts)
     });
     let receipts = reading.await?;
-    let mut queue = node.writes.queue.lock();
+    let mut queue = writes.queue.lock();
     receipts
         .iter()
         .for_each(|receipt| queue.notify_waiters(receipt));
@@ -138,12 +130,12 @@ async fn report_earlier_saves(node: &Node, ids: Vec<IdPrefix>) -> Result<(), Sto
 
 /// The current result of an earlier write; `None` unless `id` is an own record.
 pub(crate) async fn get_write_result(
-    node: &Arc<Node>,
+    writes: &Arc<Writes>,
     id: RecordId,
 ) -> Result<Option<WriteResult>, WriteError> {
     // The outbox is keyed by ID prefix; reading the record compares the whole ID. A receipt
     // outlives damage to its record.
-    let reading = node.run_store_job(move |store| match store.read_record(&id)? {
+    let reading = writes.run_store_job(move |store| match store.read_record(&id)? {
         None if store.contains_record(&id.prefix()) => Ok(None),
         _ => store.get_write_state(&id.prefix()),
     });
@@ -201,8 +193,9 @@ impl<'a> Waiters<'a> {
         });
     }
 
+    /// While a client waits, its records are retried sooner than the rest of the outbox.
     async fn wait_until_saved(&mut self, results: &mut [WriteResult]) {
-        let mut interval = MIN_RETRY_INTERVAL;
+        let mut interval = ROUND_TRIP_TIME;
         let mut enqueue_record: fn(&mut SendQueue, OutgoingRecord) = SendQueue::enqueue_record;
         while !self.remaining.is_empty() {
             self.writes.update_queue(|queue| {
@@ -223,7 +216,7 @@ impl<'a> Waiters<'a> {
             });
             enqueue_record = SendQueue::enqueue_retry;
             let retry_at = Instant::now() + interval;
-            interval = (2 * interval).min(MAX_RETRY_INTERVAL);
+            interval = (2 * interval).min(SLOW_SAVE_LATENCY);
             while let Some(waiter) = self.remaining.front_mut()
                 && let Ok(received) = timeout_at(retry_at, &mut waiter.receiver).await
             {

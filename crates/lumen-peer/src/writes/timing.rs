@@ -1,0 +1,18 @@
+//! The durations from which the timers of the write path derive, apart from admission control's.
+
+use std::time::Duration;
+
+/// The round trip between two home links, rounded up.
+pub(super) const ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
+/// A response that is this late is probably lost, so another holder is asked too.
+pub(super) const HEDGE_DELAY: Duration = ROUND_TRIP_TIME.saturating_mul(4);
+/// The send window grows after a faster save.
+pub(super) const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
+/// The send window shrinks after a slower save.
+pub(super) const SLOW_SAVE_LATENCY: Duration = TARGET_SAVE_LATENCY.saturating_mul(2);
+/// Leaves a large body's second coordinator as much time as its first.
+pub(super) const ATTEMPT_TIMEOUT: Duration = SLOW_SAVE_LATENCY.saturating_mul(4);
+/// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
+pub(super) const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// Longer than membership needs to remove a failed peer.
+pub(super) const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
