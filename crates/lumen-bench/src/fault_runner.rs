@@ -1,31 +1,30 @@
-//! `lumen-bench faults`: a fault test on one host. `lumen cluster up` starts the peers, and one
-//! `machine` process per emulated machine takes them over.
+//! `lumen-bench faults`: a fault test on one host, with one `machine` process per emulated machine.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use lumen::client::Client;
 use lumen::cluster::{compute_clock_offset_ms, poll_until};
 use lumen::runtime::{build_runtime, listen_for_termination};
-use lumen_net::toggle_datagram_port;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::check::{self, ExternalFaults, MachineSet, Partition};
-use crate::link_shaper::enter_network_namespace;
+use crate::machine::TICKET_FILE;
+use crate::network::NetworkArguments;
+use crate::network::namespace::{Namespace, acquire_root, run_script};
 use crate::plan::{convert_unix_seconds, format_machine_name, get_true_time, sleep_until};
 use crate::summary::{SUMMARY_FILE, write_summary};
 
 const MAX_CLOCK_OFFSET_MS: u32 = 240_000;
-/// Partitions select peers by port. In the test's own network namespace, every port is free.
+/// The port of machine 0, by which partitions select it. In the test's own network namespace, every port is free.
 const FIRST_PORT: u32 = 10_000;
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long finishing after the convergence phase may take.
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -43,7 +42,10 @@ pub struct Arguments {
     /// The replication parameter. A low one gives a small network partial slices
     #[arg(long, default_value_t = 5)]
     replication: u8,
-    /// The time between the network's formation and the load
+    /// The first starts of the peers are spread over this time
+    #[arg(long, default_value_t = 5)]
+    join_seconds: u32,
+    /// The time between the last start and the load
     #[arg(long, default_value_t = 10)]
     idle_seconds: u32,
     /// The duration of the load and the faults
@@ -61,20 +63,26 @@ pub struct Arguments {
     /// Other faults per 100 peers and hour [default: one per peer during the load]
     #[arg(long)]
     fault_percent: Option<f64>,
-    /// Also partition the network, in a network namespace of its own. Needs root and nftables
+    /// Also partition the network
     #[arg(long)]
     partitions: bool,
+    /// Use loopback instead of NAT and home links, which needs no network namespace
+    #[arg(long = "unshaped", conflicts_with_all = ["partitions", "relay_count"])]
+    is_unshaped: bool,
     /// A new directory for disks, logs and histories [default: a temporary one, kept on failure]
     #[arg(long)]
     output_directory: Option<PathBuf>,
     /// The lumen binary
     #[arg(long, default_value_os_t = crate::get_default_binary())]
     binary: PathBuf,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    if arguments.partitions {
-        enter_network_namespace()?;
+    if !arguments.is_unshaped {
+        acquire_root()?;
+        Namespace::enter_new()?;
         run_nft_command(
             "add table ip faults; add chain ip faults input { type filter hook input priority 0; }",
         )?;
@@ -91,7 +99,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         arguments: &arguments,
         directory,
         start_time: 0,
-        ticket: String::new(),
+        ticket: None,
         processes: (0..arguments.machine_count).map(|_| None).collect(),
         faults: ExternalFaults::default(),
     };
@@ -103,8 +111,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
     });
     runner.processes.clear();
-    let stop_result = runner.run_cluster_command(["stop".into(), "--kill".into()]);
-    result.and(stop_result)?;
+    result?;
     let summaries =
         (0..arguments.machine_count).map(|index| runner.get_directory(index).join(SUMMARY_FILE));
     check::run_command(check::Arguments {
@@ -136,18 +143,23 @@ struct Runner<'a> {
     arguments: &'a Arguments,
     directory: PathBuf,
     start_time: i64,
-    ticket: String,
+    ticket: Option<String>,
     processes: Vec<Option<MachineProcess>>,
     faults: ExternalFaults,
 }
 
 impl Runner<'_> {
     async fn run_machines(&mut self) -> anyhow::Result<()> {
-        self.start_cluster()?;
-        let client = Client::from_data_directory(&self.directory.join("peer-0"))?;
-        self.ticket = client.create_ticket().await?;
-        self.start_time = get_true_time().0 / 1_000_000 + i64::from(self.arguments.idle_seconds);
-        (0..self.arguments.machine_count).try_for_each(|index| self.start_machine(index))?;
+        let formation_seconds = self.arguments.join_seconds + self.arguments.idle_seconds;
+        self.start_time = get_true_time().0 / 1_000_000 + i64::from(formation_seconds);
+        self.start_machine(0)?;
+        let ticket_path = self.get_directory(0).join(TICKET_FILE);
+        let ticket = poll_until("the founder's ticket", FOUNDING_TIMEOUT, || {
+            let ticket = std::fs::read_to_string(&ticket_path).ok();
+            std::future::ready(self.count_running_machines().map(|_| ticket))
+        });
+        self.ticket = Some(ticket.await?);
+        (1..self.arguments.machine_count).try_for_each(|index| self.start_machine(index))?;
         self.inject_faults().await?;
         let timeout =
             MACHINE_TIMEOUT + 2 * Duration::from_secs(self.arguments.convergence_seconds.into());
@@ -160,51 +172,6 @@ impl Runner<'_> {
         .await
     }
 
-    fn start_cluster(&self) -> anyhow::Result<()> {
-        let (arguments, start) = (self.arguments, Instant::now());
-        let peer_count = arguments.machine_count * u32::from(arguments.peer_count);
-        let words = [
-            "up".into(),
-            format!("--peers={peer_count}"),
-            format!("--machines={}", arguments.machine_count),
-            format!("--replication={}", arguments.replication),
-            format!("--max-clock-offset-ms={MAX_CLOCK_OFFSET_MS}"),
-        ];
-        let port_option = self
-            .get_first_port()
-            .map(|port| format!("--first-port={port}"));
-        self.run_cluster_command(words.into_iter().chain(port_option))?;
-        eprintln!(
-            "{peer_count} peers were complete after {:.1?}",
-            start.elapsed()
-        );
-        Ok(())
-    }
-
-    fn run_cluster_command(&self, words: impl IntoIterator<Item = String>) -> anyhow::Result<()> {
-        let mut command = Command::new(&self.arguments.binary);
-        command
-            .arg("cluster")
-            .args(words)
-            .arg("--data-dir")
-            .arg(&self.directory);
-        let status = command.stdout(Stdio::null()).status();
-        let status = status.with_context(|| format!("cannot run {command:?}"))?;
-        ensure!(status.success(), "{command:?} ended with {status}");
-        Ok(())
-    }
-
-    fn get_first_port(&self) -> Option<u32> {
-        self.arguments.partitions.then_some(FIRST_PORT)
-    }
-
-    /// The indexes within the cluster of the peers on `machine_indexes`.
-    fn iter_peer_indexes(&self, machine_indexes: &[u32]) -> impl Iterator<Item = u32> {
-        let machine_count = self.arguments.machine_count;
-        (0..machine_count * u32::from(self.arguments.peer_count))
-            .filter(move |index| machine_indexes.contains(&(index % machine_count)))
-    }
-
     /// Injects the faults of whole machines. Each machine adds the faults of single peers.
     async fn inject_faults(&mut self) -> anyhow::Result<()> {
         let mut indexes: Vec<_> = (0..self.arguments.machine_count).collect();
@@ -214,7 +181,7 @@ impl Runner<'_> {
         self.partition_network(&first_half[..2], false, 0.1, 0.25)
             .await?;
         self.wait_for_load_fraction(0.3).await;
-        self.kill_machines(second_half)?;
+        self.kill_machines(second_half);
         self.wait_for_load_fraction(0.4).await;
         second_half
             .iter()
@@ -222,7 +189,7 @@ impl Runner<'_> {
         self.partition_network(second_half, true, 0.45, 0.55)
             .await?;
         self.wait_for_load_fraction(0.7).await;
-        self.kill_machines(destroyed_indexes)?;
+        self.kill_machines(destroyed_indexes);
         for &index in destroyed_indexes {
             self.faults.destroyed_machines.0.insert(index);
             write_summary(&self.get_directory(index))?;
@@ -247,11 +214,7 @@ impl Runner<'_> {
         self.wait_for_load_fraction(start_fraction).await;
         eprintln!("Partitioning machines {indexes:?} from the others (is_one_way = {is_one_way})");
         let start = get_true_time();
-        let ports = self
-            .iter_peer_indexes(indexes)
-            .map(|index| SocketAddr::from((Ipv4Addr::LOCALHOST, (FIRST_PORT + index) as u16)))
-            .flat_map(|address| [address, toggle_datagram_port(address)])
-            .map(|address| address.port().to_string());
+        let ports = indexes.iter().map(|index| (FIRST_PORT + index).to_string());
         let set = format!("{{ {} }}", ports.collect::<Vec<_>>().join(", "));
         let rule = "add rule ip faults input";
         run_nft_command(&format!("{rule} udp sport {set} udp dport != {set} drop"))?;
@@ -294,12 +257,25 @@ impl Runner<'_> {
             .unwrap_or(50.0 * 3600.0 / run_seconds);
         let clock_offset_ms = compute_clock_offset_ms(machine_index as usize, MAX_CLOCK_OFFSET_MS);
         let mut command = Command::new(std::env::current_exe()?);
+        command.arg("machine");
+        if arguments.is_unshaped {
+            command.arg("--listen=127.0.0.1:0");
+        } else {
+            let ports = FIRST_PORT..FIRST_PORT + arguments.machine_count;
+            command
+                .args(ports.map(|port| format!("--machines=127.0.0.1:{port}")))
+                .args(arguments.network.is_all_public.then_some("--all-public"))
+                .arg(format!("--relays={}", arguments.network.relay_count));
+        }
+        match &self.ticket {
+            Some(ticket) => command.env("LUMEN_JOIN", ticket),
+            None => command.env_remove("LUMEN_JOIN"),
+        };
         command
-            .args(["machine", "--cluster"])
             .args([
                 format!("--machine-index={machine_index}"),
                 format!("--machine-count={}", arguments.machine_count),
-                format!("--listen=127.0.0.1:{}", self.get_first_port().unwrap_or(0)),
+                format!("--join-seconds={}", arguments.join_seconds),
                 format!("--clock-offset-ms={clock_offset_ms}"),
                 format!("--max-clock-offset-seconds={}", MAX_CLOCK_OFFSET_MS / 1000),
                 format!("--peer-count={}", arguments.peer_count),
@@ -319,10 +295,9 @@ impl Runner<'_> {
             .arg("--binary")
             .arg(&arguments.binary)
             .arg("--data-directory")
-            .arg(&self.directory)
+            .arg(&directory)
             .arg("--history-directory")
             .arg(&directory)
-            .env("LUMEN_JOIN", &self.ticket)
             .stdout(Stdio::null())
             .stderr(log_file)
             .process_group(0);
@@ -330,19 +305,11 @@ impl Runner<'_> {
         Ok(())
     }
 
-    fn kill_machines(&mut self, indexes: &[u32]) -> anyhow::Result<()> {
+    fn kill_machines(&mut self, indexes: &[u32]) {
         eprintln!("Killing machines {indexes:?}");
         for &index in indexes {
             self.processes[index as usize] = None;
         }
-        let peer_indexes = self
-            .iter_peer_indexes(indexes)
-            .map(|index| index.to_string());
-        self.run_cluster_command(
-            ["stop".into(), "--kill".into()]
-                .into_iter()
-                .chain(peer_indexes),
-        )
     }
 
     /// Fails if a machine has exited with an error.
@@ -365,10 +332,5 @@ impl Runner<'_> {
 }
 
 fn run_nft_command(script: &str) -> anyhow::Result<()> {
-    let status = Command::new("nft")
-        .arg(script)
-        .status()
-        .context("cannot run nft; install nftables")?;
-    ensure!(status.success(), "`nft {script}` failed");
-    Ok(())
+    run_script(&format!("nft '{script}'"))
 }

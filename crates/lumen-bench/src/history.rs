@@ -60,6 +60,8 @@ pub enum Entry {
     },
     /// The use of resources since the previous such entry.
     Usage(Usage),
+    /// The part of the previous entry that belongs to the public peers of an emulated network.
+    PublicUsage(Usage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::link_shaper::{self, LinkShaper, count_sent_datagrams, get_host_address};
+use crate::network::{Host, HostKind, MAX_RELAY_COUNT, Network, NetworkArguments};
 use crate::plan::get_true_time;
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 use crate::statistics::compute_quantile;
@@ -51,6 +51,8 @@ pub struct Arguments {
     /// write). Costs per request exclude the rates of the latest step without requests
     #[arg(default_values = ["write:30@0", "write:40@15", "read:30@15", "absent:30@5"])]
     steps: Vec<Step>,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -95,16 +97,24 @@ struct Usage {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    link_shaper::enter_network_namespace()?;
-    tokio::runtime::Runtime::new()?.block_on(run_steps(&arguments))
+    let network = Network::start_on_one_machine(usize::from(arguments.peers) + MAX_RELAY_COUNT)?;
+    tokio::runtime::Runtime::new()?.block_on(run_steps(&arguments, network))
 }
 
-async fn run_steps(arguments: &Arguments) -> anyhow::Result<()> {
+async fn run_steps(arguments: &Arguments, mut network: Network) -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
-    let _shaper = LinkShaper::start()?;
+    let peer_count = usize::from(arguments.peers);
+    let relay_indexes = peer_count..peer_count + usize::from(arguments.network.relay_count);
+    network.start_relays(relay_indexes, &arguments.binary, directory.path())?;
+    let add_host = |index| {
+        let kind = arguments.network.resolve_kind(HostKind::from_index(index));
+        network.add_host(index, kind, 0)
+    };
+    let hosts: Vec<_> = (0..peer_count).map(add_host).collect::<Result<_, _>>()?;
     let spec = ClusterSpec::new(&arguments.binary, directory.path());
     let mut generator = LoadGenerator {
-        cluster: start_cluster(arguments, spec).await?,
+        cluster: start_cluster(arguments, spec, &network, &hosts).await?,
+        hosts,
         workload: Workload::new(arguments.seed),
         rng: ChaCha8Rng::seed_from_u64(arguments.seed),
         written_records: Vec::new(),
@@ -125,7 +135,12 @@ async fn run_steps(arguments: &Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn start_cluster(arguments: &Arguments, spec: ClusterSpec) -> anyhow::Result<LocalCluster> {
+async fn start_cluster(
+    arguments: &Arguments,
+    spec: ClusterSpec,
+    network: &Network,
+    hosts: &[Host],
+) -> anyhow::Result<LocalCluster> {
     let peers = Vec::new();
     let mut cluster = LocalCluster { spec, peers };
     while cluster.peers.len() < arguments.peers.into() {
@@ -138,11 +153,17 @@ async fn start_cluster(arguments: &Arguments, spec: ClusterSpec) -> anyhow::Resu
             None => (None, 1),
         };
         let indexes = (cluster.peers.len()..arguments.peers.into()).take(start_count);
-        let specs = indexes.map(|index| PeerSpec {
-            listen_address: (get_host_address(index), 0).into(),
-            ticket: ticket.clone(),
-            new_network_replication: Some(cluster.spec.replication),
-            ..cluster.spec.build_peer_spec(index)
+        let specs = indexes.map(|index| {
+            let mut spec = PeerSpec {
+                ticket: ticket.clone(),
+                new_network_replication: Some(cluster.spec.replication),
+                ..cluster.spec.build_peer_spec(index)
+            };
+            hosts[index].configure_peer(&mut spec);
+            if index == 0 {
+                spec.extra_arguments.extend(network.list_relay_options());
+            }
+            spec
         });
         let peers = start_peers(specs.collect()).await?;
         cluster.peers.extend(peers);
@@ -172,6 +193,7 @@ async fn start_cluster(arguments: &Arguments, spec: ClusterSpec) -> anyhow::Resu
 
 struct LoadGenerator {
     cluster: LocalCluster,
+    hosts: Vec<Host>,
     workload: Workload,
     rng: ChaCha8Rng,
     written_records: Vec<VerifiedRecord>,
@@ -185,7 +207,7 @@ impl LoadGenerator {
             peers.truncate(peers.len() - peers.len() / KILL_PERIOD);
         }
         let (started_at, duration) = (Instant::now(), Duration::from_secs(step.seconds.into()));
-        let initial_datagrams = count_sent_datagrams()?;
+        let initial_datagrams = self.count_sent_packets();
         let initial_cpu_seconds: f64 = self.read_usage(read_cpu_seconds)?.iter().sum();
         let request_count = step.seconds * step.requests_per_second;
         let mut requests = JoinSet::new();
@@ -198,11 +220,16 @@ impl LoadGenerator {
         let seconds = started_at.elapsed().as_secs_f64();
         let cpu_seconds: f64 = self.read_usage(read_cpu_seconds)?.iter().sum();
         let usage = Usage {
-            datagrams_per_second: (count_sent_datagrams()? - initial_datagrams) as f64 / seconds,
+            datagrams_per_second: (self.count_sent_packets() - initial_datagrams) as f64 / seconds,
             cores: (cpu_seconds - initial_cpu_seconds) / seconds,
             max_memory_mib: compute_quantile(self.read_usage(read_anonymous_mib)?, 1.0),
         };
         Ok((usage, requests))
+    }
+
+    fn count_sent_packets(&self) -> u64 {
+        let count_packets = |host: &Host| host.with_link(|link| link.uplink.offered_packet_count);
+        self.hosts.iter().map(count_packets).sum()
     }
 
     fn read_usage(&self, read_value: fn(u32) -> anyhow::Result<f64>) -> anyhow::Result<Vec<f64>> {

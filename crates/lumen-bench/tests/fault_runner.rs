@@ -10,6 +10,7 @@ fn promises_hold_under_process_and_disk_faults() -> anyhow::Result<()> {
     let output = Command::new(env!("CARGO_BIN_EXE_lumen-bench"))
         .args([
             "faults",
+            "--unshaped",
             "--machine-count=8",
             "--peer-count=2",
             "--write-rate=30",

@@ -1,18 +1,13 @@
-//! One neighborhood of real peers, and the disk with which the returning peer starts each case.
-//!
-//! The replication parameter exceeds the number of peers, so each covers the whole ring, which
-//! stands for one slice of a large network.
+//! The loaded sources, and the disk with which a returning peer starts each case.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lumen::cluster::{ClusterSpec, LocalCluster, PeerProcess, PeerSpec, start_peers};
+use lumen::cluster::PeerProcess;
 use lumen_core::RecordId;
 use lumen_store::Origin;
-use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -20,8 +15,9 @@ use tokio::time::sleep;
 use super::corpus::Corpus;
 use super::live_writer::Writer;
 use super::pair::open_store;
+use super::population::{Member, Population};
 use super::{Arguments, Case};
-use crate::link_shaper::{LinkShaper, get_host_address};
+use crate::network::Network;
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 /// Lets a peer store its contacts and its index snapshot before it is killed.
@@ -33,20 +29,23 @@ const TEMPLATE_SOURCE_INDEX: usize = 1;
 
 pub struct Fixture {
     _live_writes: JoinSet<()>,
-    /// The sources, then the returning peer, then as many peers that are gone. Indexes are also
-    /// host indexes of the shaper.
-    pub peers: Vec<PeerProcess>,
-    pub returning_index: usize,
+    pub sources: Vec<Member>,
+    /// One for each kind of host, in the order of the kinds.
+    pub returning_peers: Vec<Member>,
+    _bystanders: Vec<Member>,
     /// The one source that churn currently keeps offline.
     pub offline_index: usize,
     pub writer: Writer,
     pub corpus: Corpus,
-    pub shaper: Option<Arc<LinkShaper>>,
+    network: Option<Network>,
     directory: TempDir,
 }
 
 impl Fixture {
-    pub async fn build(arguments: &Arguments) -> anyhow::Result<Self> {
+    pub async fn build(
+        arguments: &Arguments,
+        mut network: Option<Network>,
+    ) -> anyhow::Result<Self> {
         let directory = TempDir::with_prefix_in(
             "lumen-bench-",
             arguments
@@ -55,37 +54,38 @@ impl Fixture {
                 .unwrap_or_else(std::env::temp_dir),
         )?;
         eprintln!("building the network in {}", directory.path().display());
-        let returning_index = usize::from(arguments.source_count) + 1;
-        let peers = start_network(arguments, directory.path(), returning_index).await?;
+        // Loading the corpus through home links would take an hour.
+        let set_shaping = |network: &Option<Network>, is_shaping| {
+            network
+                .iter()
+                .for_each(|network| network.set_shaping(is_shaping));
+        };
+        set_shaping(&network, false);
+        let population = Population::build(arguments, network.as_mut(), directory.path()).await?;
         let mut fixture = Self {
             _live_writes: JoinSet::new(),
-            writer: Writer::new(peers[0].client().clone()),
-            peers,
-            returning_index,
-            offline_index: returning_index - 1,
+            writer: Writer::new(population.sources[0].process.client().clone()),
+            offline_index: population.sources.len() - 1,
+            sources: population.sources,
+            returning_peers: population.returning_peers,
+            _bystanders: population.bystanders,
             corpus: Corpus::new(arguments.corpus.clone())?,
-            shaper: None,
+            network,
             directory,
         };
-        for index in returning_index..fixture.peers.len() {
-            fixture.peers[index].kill();
-            std::fs::rename(
-                &fixture.peers[index].spec.data_directory,
-                fixture.get_state_template(index),
-            )?;
+        for (index, member) in fixture.returning_peers.iter().enumerate() {
+            let data_directory = &member.process.spec.data_directory;
+            std::fs::rename(data_directory, fixture.get_state_template(index))?;
         }
         fixture.load_corpus(arguments).await?;
-        fixture.peers[fixture.offline_index].kill();
-        for source in &fixture.peers[..fixture.offline_index] {
+        fixture.sources[fixture.offline_index].process.kill();
+        let online_count = usize::from(arguments.source_count + arguments.bystander_count);
+        for source in fixture.iter_online_sources() {
             source
-                .wait_for_status(TIMEOUT, |status| {
-                    status.neighbor_count < fixture.offline_index
-                })
+                .wait_for_status(TIMEOUT, |status| status.neighbor_count < online_count)
                 .await?;
         }
-        if !arguments.is_unshaped {
-            fixture.shaper = Some(LinkShaper::start()?);
-        }
+        set_shaping(&fixture.network, true);
         if arguments.write_rate > 0.0 {
             fixture._live_writes.spawn(
                 fixture
@@ -99,9 +99,19 @@ impl Fixture {
         Ok(fixture)
     }
 
-    /// Gives a stopped peer the contacts that it had when it was killed, and the records of `case`.
-    pub fn restore_disk(&self, peer_index: usize, case: Case) -> anyhow::Result<()> {
-        let data_directory = &self.peers[peer_index].spec.data_directory;
+    pub fn iter_online_sources(&self) -> impl Iterator<Item = &PeerProcess> {
+        let processes = self.sources.iter().map(|member| &member.process);
+        processes.filter(|process| process.is_running())
+    }
+
+    /// Gives a stopped returning peer the contacts that it had when it was killed, the records of
+    /// `case`, and a new address.
+    pub fn prepare_return(&self, peer_index: usize, case: Case) -> anyhow::Result<()> {
+        let Member { process, host } = &self.returning_peers[peer_index];
+        if let Some(host) = host {
+            host.change_address()?;
+        }
+        let data_directory = &process.spec.data_directory;
         if data_directory.exists() {
             std::fs::remove_dir_all(data_directory)?;
         }
@@ -117,12 +127,16 @@ impl Fixture {
 
     /// Fills the stopped returning peer's store up to the sources' record count with new records,
     /// which have the timestamps of the missing ones. Returns their IDs and total size.
-    pub fn add_exclusive_records(&self, case: Case) -> anyhow::Result<(Vec<RecordId>, u64)> {
+    pub fn add_exclusive_records(
+        &self,
+        peer_index: usize,
+        case: Case,
+    ) -> anyhow::Result<(Vec<RecordId>, u64)> {
         let saved_count = self.writer.write_history.lock().saved_ids.len() as u64;
         let records = self
             .corpus
             .generate_variants(self.corpus.get_first_missing_index(case)..saved_count)?;
-        let store = open_store(&self.peers[self.returning_index].spec.data_directory)?;
+        let store = open_store(&self.returning_peers[peer_index].process.spec.data_directory)?;
         store.append_records(&records, Origin::Replica)?;
         let ids: Vec<_> = records.iter().map(|record| record.id()).collect();
         self.writer.write_history.lock().submitted_ids.extend(&ids);
@@ -145,7 +159,7 @@ impl Fixture {
             self.load_records(std::mem::replace(&mut loaded_count, record_count)..record_count)
                 .await?;
             sleep(SETTLING_TIME).await;
-            let source = &self.peers[TEMPLATE_SOURCE_INDEX];
+            let source = &self.sources[TEMPLATE_SOURCE_INDEX].process;
             source.suspend()?;
             copy_files(
                 &source.spec.data_directory,
@@ -172,7 +186,7 @@ impl Fixture {
             .buffer_unordered(CONCURRENT_LOAD_BATCHES)
             .try_collect::<()>()
             .await?;
-        for source in &self.peers[..self.returning_index] {
+        for source in self.iter_online_sources() {
             source
                 .wait_for_status(TIMEOUT, |status| status.record_count >= end_index)
                 .await?;
@@ -188,68 +202,6 @@ impl Fixture {
     fn get_store_template(&self, case: Case) -> PathBuf {
         self.directory.path().join(format!("store-{case:?}"))
     }
-}
-
-async fn start_network(
-    arguments: &Arguments,
-    directory: &Path,
-    returning_index: usize,
-) -> anyhow::Result<Vec<PeerProcess>> {
-    let spec = ClusterSpec {
-        replication: 2 * returning_index as u8 + 1,
-        ..ClusterSpec::new(&arguments.binary, directory)
-    };
-    let returning_cores =
-        Vec::from_iter(arguments.first_core..arguments.first_core + arguments.core_count);
-    let allowed_cores = sched_getaffinity(None)?;
-    let mut other_cores = Vec::from_iter(0..CpuSet::MAX_CPU);
-    other_cores.retain(|core| allowed_cores.is_set(*core) && !returning_cores.contains(core));
-    let build_peer_spec = |index: usize| {
-        let mut peer_spec = spec.build_peer_spec(index);
-        // Offsets of up to 4 minutes alternate in sign. The first peers have none, so network time
-        // stays near the writer's clock whichever source is offline.
-        let clock_offset_ms = if index < 4 {
-            0
-        } else {
-            [240_000, -240_000, 120_000, -120_000][index % 4]
-        };
-        peer_spec.extra_arguments = vec![
-            format!("--clock-offset-ms={clock_offset_ms}"),
-            "--disk-quota=1TB".into(),
-        ];
-        if !arguments.is_unshaped {
-            peer_spec.listen_address = (get_host_address(index), 0).into();
-        }
-        // The other peers stand for other machines, so they avoid the returning peer's cores.
-        let cores = if index == returning_index {
-            &returning_cores
-        } else {
-            &other_cores
-        };
-        if !cores.is_empty() {
-            let list: Vec<_> = cores.iter().map(usize::to_string).collect();
-            peer_spec.command_prefix = ["taskset", "--cpu-list", &list.join(",")]
-                .map(Into::into)
-                .into();
-        }
-        peer_spec
-    };
-    let founder = PeerProcess::start(PeerSpec {
-        new_network_replication: Some(spec.replication),
-        ..build_peer_spec(0)
-    })
-    .await?;
-    let ticket = Some(founder.client().create_ticket().await?);
-    let other_specs = (1..2 * returning_index).map(|index| PeerSpec {
-        ticket: ticket.clone(),
-        ..build_peer_spec(index)
-    });
-    let mut peers = vec![founder];
-    peers.extend(start_peers(other_specs.collect()).await?);
-    let mut cluster = LocalCluster { spec, peers };
-    cluster.wait_until_complete(TIMEOUT).await?;
-    sleep(SETTLING_TIME).await;
-    Ok(std::mem::take(&mut cluster.peers))
 }
 
 pub fn is_store_file(name: &str) -> bool {

@@ -12,7 +12,9 @@ use lumen_peer::PeerStatus;
 use serde::Serialize;
 
 use super::fixture::{Fixture, TIMEOUT};
+use super::population::Member;
 use super::{Case, Disturbance};
+use crate::network::{Host, HostKind};
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -20,11 +22,21 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RUNS_PER_CHURN_EVENT: usize = 5;
 const SLOW_SOURCE_FACTOR: f64 = 20.0;
 
+/// The conditions of one catch-up.
 #[derive(Serialize)]
-pub struct Measurement {
+pub struct Run {
     pub binary: PathBuf,
     pub case: Case,
     pub disturbance: Disturbance,
+    /// Selects the returning peer. Its host is public in an all-public network.
+    pub kind: HostKind,
+    pub index: usize,
+}
+
+#[derive(Serialize)]
+pub struct Measurement {
+    #[serde(flatten)]
+    pub run: Run,
     pub has_churn_event: bool,
     pub missing_record_count: u64,
     /// The size of the records that either side lacked.
@@ -43,7 +55,7 @@ pub struct Cost {
     pub first_sync_message_seconds: Option<f64>,
     pub cpu_seconds: f64,
     pub peak_anonymous_mib: f64,
-    /// UDP payload in both directions, counted by the shaper if there is one.
+    /// UDP and TCP payload in both directions, counted at the link unless that is loopback.
     pub wire_bytes: u64,
     pub discovery_bytes: u64,
     pub duplicate_record_count: u64,
@@ -59,32 +71,27 @@ impl Cost {
     }
 }
 
-pub async fn measure_catch_up(
-    fixture: &mut Fixture,
-    case: Case,
-    disturbance: Disturbance,
-    run_index: usize,
-) -> anyhow::Result<Measurement> {
-    let returning_count = if disturbance == Disturbance::MassReturn {
-        fixture.returning_index / 2
-    } else {
-        1
+pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result<Measurement> {
+    let (case, disturbance, peer_index) = (run.case, run.disturbance, run.kind as usize);
+    let returning_indexes = match disturbance {
+        Disturbance::MassReturn => 0..fixture.returning_peers.len(),
+        _ => peer_index..peer_index + 1,
     };
-    let returning_indexes = fixture.returning_index..fixture.returning_index + returning_count;
     for index in returning_indexes.clone() {
-        fixture.restore_disk(index, case)?;
+        fixture.returning_peers[index].process.spec.binary = run.binary.clone();
+        fixture.prepare_return(index, case)?;
     }
     let (exclusive_ids, exclusive_bytes) = match disturbance {
-        Disturbance::EqualCounts => fixture.add_exclusive_records(case)?,
+        Disturbance::EqualCounts => fixture.add_exclusive_records(peer_index, case)?,
         _ => Default::default(),
     };
-    let has_churn_event = run_index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
+    let has_churn_event = run.index % RUNS_PER_CHURN_EVENT == RUNS_PER_CHURN_EVENT - 1;
     let restarted_source = has_churn_event.then_some(fixture.offline_index);
     if has_churn_event {
         fixture.offline_index = get_next_source_index(fixture);
-        fixture.peers[fixture.offline_index].kill();
+        fixture.sources[fixture.offline_index].process.kill();
     }
-    set_link_disturbance(fixture, disturbance, true)?;
+    set_link_disturbance(fixture, &run, true)?;
     fixture.writer.take_latencies_ms();
     let (saved_count, saved_bytes) = {
         let write_history = fixture.writer.write_history.lock();
@@ -94,22 +101,22 @@ pub async fn measure_catch_up(
         )
     };
     let missing_record_count = saved_count - fixture.corpus.get_first_missing_index(case);
-    let initial_link_bytes = read_link_bytes(fixture);
+    let initial_link_bytes = count_link_bytes(fixture, peer_index);
 
     let started_at = Instant::now();
-    let starting =
-        fixture.peers.iter_mut().enumerate().filter(|(index, _)| {
-            returning_indexes.contains(index) || restarted_source == Some(*index)
-        });
-    try_join_all(starting.map(|(_, peer)| peer.restart())).await?;
+    let starting = fixture.returning_peers[returning_indexes.clone()]
+        .iter_mut()
+        .chain(restarted_source.map(|index| &mut fixture.sources[index]));
+    try_join_all(starting.map(|member| member.process.restart())).await?;
     let (mut cost, record_count) = observe_catch_up(
         fixture,
-        disturbance,
+        &run,
         started_at,
         saved_count - missing_record_count / 2,
     )
     .await?;
-    if let Some((initial, current)) = initial_link_bytes.zip(read_link_bytes(fixture)) {
+    if let Some((initial, current)) = initial_link_bytes.zip(count_link_bytes(fixture, peer_index))
+    {
         cost.wire_bytes = current - initial;
     }
     let write_latencies_ms = fixture.writer.take_latencies_ms();
@@ -118,30 +125,31 @@ pub async fn measure_catch_up(
         record_count >= saved_count,
         "the peer reported `complete` with {record_count} of {saved_count} records"
     );
-    set_link_disturbance(fixture, disturbance, false)?;
+    set_link_disturbance(fixture, &run, false)?;
     if !exclusive_ids.is_empty() {
         wait_for_replication(fixture, exclusive_ids, exclusive_bytes).await?;
     }
     for index in returning_indexes {
-        let missing_count = count_missing_records(fixture, index, saved_count as usize).await?;
+        let peer = &fixture.returning_peers[index].process;
+        let missing_count = count_missing_records(fixture, peer, saved_count as usize).await?;
         ensure!(
             missing_count == 0,
             "{missing_count} saved records are missing after catch-up"
         );
         // A clean exit tells the sources, so the next run again starts as an offline peer.
-        fixture.peers[index].terminate().await?;
+        fixture.returning_peers[index].process.terminate().await?;
     }
-    for index in (0..fixture.returning_index).filter(|&index| index != fixture.offline_index) {
-        if !fixture.peers[index].is_running() {
-            fixture.peers[index].restart().await?;
+    for (index, Member { process, .. }) in fixture.sources.iter_mut().enumerate() {
+        if index != fixture.offline_index {
+            if !process.is_running() {
+                process.restart().await?;
+            }
+            process.wait_until_complete(TIMEOUT).await?;
         }
-        fixture.peers[index].wait_until_complete(TIMEOUT).await?;
     }
     let missing_bytes = saved_bytes * missing_record_count / saved_count + exclusive_bytes;
     Ok(Measurement {
-        binary: fixture.peers[fixture.returning_index].spec.binary.clone(),
-        case,
-        disturbance,
+        run,
         has_churn_event,
         missing_record_count,
         missing_bytes,
@@ -153,14 +161,14 @@ pub async fn measure_catch_up(
 /// Polls the returning peer until it is complete, and returns its cost and its record count then.
 async fn observe_catch_up(
     fixture: &mut Fixture,
-    disturbance: Disturbance,
+    run: &Run,
     started_at: Instant,
     halfway_count: u64,
 ) -> anyhow::Result<(Cost, u64)> {
     let mut cost = Cost::default();
-    let mut pending_disturbance = Some(disturbance);
-    let (sources, others) = fixture.peers.split_at_mut(fixture.returning_index);
-    let (sources, peer) = (&mut sources[1..], &mut others[0]);
+    let mut pending_disturbance = Some(run.disturbance);
+    let sources = &mut fixture.sources[1..];
+    let peer = &mut fixture.returning_peers[run.kind as usize].process;
     let initial_bytes_sent = read_bytes_sent(sources).await?;
     loop {
         let status = peer.client().get_status().await?;
@@ -187,7 +195,9 @@ async fn observe_catch_up(
                 let bytes_sent = read_bytes_sent(sources).await?;
                 let fastest_index = (0..sources.len())
                     .max_by_key(|&index| bytes_sent[index] - initial_bytes_sent[index]);
-                sources[fastest_index.context("there is no source")?].kill();
+                sources[fastest_index.context("there is no source")?]
+                    .process
+                    .kill();
             }
             _ => tokio::time::sleep(POLL_INTERVAL).await,
         }
@@ -206,20 +216,23 @@ async fn wait_for_replication(
         write_history.saved_bytes += byte_count;
         write_history.saved_ids.len()
     };
-    for index in (0..fixture.returning_index).filter(|&index| index != fixture.offline_index) {
+    for source in fixture.iter_online_sources() {
         let started_at = Instant::now();
-        while count_missing_records(fixture, index, saved_count).await? > 0 {
+        while count_missing_records(fixture, source, saved_count).await? > 0 {
             ensure!(
                 started_at.elapsed() < TIMEOUT,
-                "source {index} lacks saved records"
+                "the source in {} lacks saved records",
+                source.spec.data_directory.display()
             );
         }
     }
     Ok(())
 }
 
-async fn read_bytes_sent(sources: &[PeerProcess]) -> anyhow::Result<Vec<u64>> {
-    let read = async |source: &PeerProcess| {
+async fn read_bytes_sent(sources: &[Member]) -> anyhow::Result<Vec<u64>> {
+    let read = async |Member {
+                          process: source, ..
+                      }: &Member| {
         Ok(if source.is_running() {
             source.client().get_status().await?.bytes_sent
         } else {
@@ -232,10 +245,9 @@ async fn read_bytes_sent(sources: &[PeerProcess]) -> anyhow::Result<Vec<u64>> {
 /// The peer lists the hash of each record that it reads back from its disk. Fails if one is unknown.
 async fn count_missing_records(
     fixture: &Fixture,
-    peer_index: usize,
+    peer: &PeerProcess,
     saved_count: usize,
 ) -> anyhow::Result<usize> {
-    let peer = &fixture.peers[peer_index];
     peer.wait_until_complete(TIMEOUT).await?;
     let local_ids: HashSet<_> = peer.client().list_local_ids().await?.into_iter().collect();
     let mut write_history = fixture.writer.write_history.lock();
@@ -252,43 +264,30 @@ async fn count_missing_records(
 
 /// The online source after the offline one, never source 0, which takes the writes.
 fn get_next_source_index(fixture: &Fixture) -> usize {
-    1 + fixture.offline_index % (fixture.returning_index - 1)
+    1 + fixture.offline_index % (fixture.sources.len() - 1)
 }
 
-fn read_link_bytes(fixture: &Fixture) -> Option<u64> {
-    Some(
-        fixture
-            .shaper
-            .as_ref()?
-            .with_link(fixture.returning_index, |link| {
-                link.uplink.offered_bytes + link.downlink.offered_bytes
-            }),
-    )
+fn count_link_bytes(fixture: &Fixture, peer_index: usize) -> Option<u64> {
+    let host = fixture.returning_peers[peer_index].host.as_ref();
+    host.map(Host::count_link_bytes)
 }
 
-fn set_link_disturbance(
-    fixture: &Fixture,
-    disturbance: Disturbance,
-    is_active: bool,
-) -> anyhow::Result<()> {
-    let shaper = fixture
-        .shaper
-        .as_ref()
-        .context("this disturbance needs shaped links");
-    match disturbance {
+fn set_link_disturbance(fixture: &Fixture, run: &Run, is_active: bool) -> anyhow::Result<()> {
+    const MESSAGE: &str = "this --disturbance conflicts with --unshaped";
+    match run.disturbance {
         Disturbance::SlowSource => {
-            let factor = if is_active {
-                SLOW_SOURCE_FACTOR.recip()
-            } else {
-                SLOW_SOURCE_FACTOR
-            };
-            shaper?.with_link(get_next_source_index(fixture), |link| {
-                link.uplink.bits_per_second *= factor
-            });
+            let factor = SLOW_SOURCE_FACTOR.powi(if is_active { -1 } else { 1 });
+            let host = fixture.sources[get_next_source_index(fixture)]
+                .host
+                .as_ref();
+            host.context(MESSAGE)?
+                .with_link(|link| link.uplink.bits_per_second *= factor);
         }
-        Disturbance::PacketLoss => shaper?.with_link(fixture.returning_index, |link| {
-            link.loss_probability = if is_active { 0.01 } else { 0.0 }
-        }),
+        Disturbance::PacketLoss => {
+            let host = fixture.returning_peers[run.kind as usize].host.as_ref();
+            host.context(MESSAGE)?
+                .with_link(|link| link.loss_probability = if is_active { 0.01 } else { 0.0 });
+        }
         _ => {}
     }
     Ok(())

@@ -6,6 +6,7 @@ mod fixture;
 mod live_writer;
 mod measurement;
 pub mod pair;
+mod population;
 mod report;
 
 use std::path::PathBuf;
@@ -15,7 +16,8 @@ use serde::Serialize;
 
 use self::corpus::CorpusArguments;
 use self::fixture::Fixture;
-use crate::{link_shaper, roofline};
+use crate::network::{HostKind, Network, NetworkArguments};
+use crate::roofline;
 
 /// What the returning peer lacks. Each case also lacks the records of the cases before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
@@ -47,7 +49,7 @@ enum Disturbance {
     PacketLoss,
     /// The returning peer is killed halfway and restarted at once
     KilledHalfway,
-    /// A third of the online neighborhood returns at the same time
+    /// A peer of each of the four kinds returns at the same time
     MassReturn,
     /// For each missing record, the returning peer has one that no source has, so the counts are equal
     EqualCounts,
@@ -74,12 +76,19 @@ pub struct Arguments {
     /// Catch-ups per case and disturbance; a p99 is reported from 300 up
     #[arg(long = "runs", default_value_t = 5)]
     run_count: usize,
-    /// Use loopback speed instead of home links (20 Mbit/s up, 100 Mbit/s down, 80 ms round trip)
-    #[arg(long = "unshaped")]
+    /// The kinds of returning peer, each of which gets all runs [default: the shares of a home network]
+    #[arg(long = "kind", value_delimiter = ',')]
+    kinds: Vec<HostKind>,
+    /// Use loopback instead of NAT and home links (20 Mbit/s up, 100 Mbit/s down, 80 ms round trip)
+    #[arg(long = "unshaped", conflicts_with = "relay_count")]
     is_unshaped: bool,
     /// The sources online at any time
     #[arg(long = "sources", default_value_t = 8, value_parser = clap::value_parser!(u8).range(4..=60))]
     source_count: u8,
+    /// The online peers that stand for the rest of the ring: they hold almost none of the slice
+    #[arg(long = "bystanders", default_value_t = 24, default_value_if("is_unshaped", "true", "1"),
+        value_parser = clap::value_parser!(u8).range(1..=60))]
+    bystander_count: u8,
     /// The cores of the returning peer
     #[arg(long = "cores", default_value_t = 4)]
     core_count: usize,
@@ -97,13 +106,14 @@ pub struct Arguments {
     output: Option<PathBuf>,
     #[command(flatten)]
     corpus: CorpusArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    if !arguments.is_unshaped {
-        link_shaper::enter_network_namespace()?;
-    }
-    run_until_interrupted(run_cases(&arguments))
+    let start_network = || Network::start_on_one_machine(population::MAX_HOST_COUNT);
+    let network = (!arguments.is_unshaped).then(start_network).transpose()?;
+    run_until_interrupted(run_cases(&arguments, network))
 }
 
 /// Drops `benchmark` at SIGINT, which stops its peers and deletes their files.
@@ -118,20 +128,35 @@ fn run_until_interrupted(
     })
 }
 
-async fn run_cases(arguments: &Arguments) -> anyhow::Result<()> {
+async fn run_cases(arguments: &Arguments, network: Option<Network>) -> anyhow::Result<()> {
     let mut report = report::Report::create(arguments.output.as_deref())?;
-    let mut fixture = Fixture::build(arguments).await?;
+    let mut fixture = Fixture::build(arguments, network).await?;
     let idle_write_latencies = fixture.writer.take_latencies_ms();
     for &case in &arguments.cases {
         for &disturbance in &arguments.disturbances {
             for run_index in 0..arguments.run_count {
-                for binary in std::iter::once(&arguments.binary).chain(&arguments.compared_binaries)
-                {
-                    fixture.peers[fixture.returning_index].spec.binary = binary.clone();
-                    report.add_measurement(
-                        measurement::measure_catch_up(&mut fixture, case, disturbance, run_index)
-                            .await?,
-                    )?;
+                // Runs with different seeds can be pooled.
+                let seed_offset = arguments.corpus.seed as usize % 1000 * arguments.run_count;
+                let default_kinds = [HostKind::from_index(seed_offset + run_index)];
+                let kinds = match &arguments.kinds[..] {
+                    [] => &default_kinds,
+                    kinds => kinds,
+                };
+                for &kind in kinds {
+                    for binary in
+                        std::iter::once(&arguments.binary).chain(&arguments.compared_binaries)
+                    {
+                        let run = measurement::Run {
+                            binary: binary.clone(),
+                            case,
+                            disturbance,
+                            kind,
+                            index: run_index,
+                        };
+                        report.add_measurement(
+                            measurement::measure_catch_up(&mut fixture, run).await?,
+                        )?;
+                    }
                 }
             }
         }

@@ -25,8 +25,7 @@ impl Report {
 
     pub fn add_measurement(&mut self, measurement: Measurement) -> anyhow::Result<()> {
         let Measurement {
-            case,
-            disturbance,
+            run,
             missing_record_count,
             cost,
             ..
@@ -37,9 +36,10 @@ impl Report {
             ""
         };
         eprintln!(
-            "{} {}: {missing_record_count} records in {:.3} s{churn_note}",
-            get_name(case),
-            get_name(disturbance),
+            "{} {} {}: {missing_record_count} records in {:.3} s{churn_note}",
+            get_name(&run.case),
+            get_name(&run.disturbance),
+            get_name(&run.kind),
             cost.seconds
         );
         if let Some(output) = &mut self.output {
@@ -56,78 +56,90 @@ impl Report {
             compute_quantile(idle_write_latencies_ms, 0.99)
         );
         println!(
-            "| binary | case | disturbance | runs | missing | median s | p99 s | max s | records/s | first sync ms | CPU s | wire/raw | discovery B/record | max duplicates % | max MiB | writes | median write ms | p99 write ms |"
+            "| binary | case | disturbance | kind | runs | missing | median s | p99 s | max s | records/s | first sync ms | CPU s | wire/raw | discovery B/record | max duplicates % | max MiB | writes | median write ms | p99 write ms |"
         );
-        println!("|{}", "---|".repeat(18));
-        let get_key = |run: &Measurement| (run.case, run.disturbance as u8, run.binary.clone());
-        self.measurements.sort_by_key(get_key);
+        println!("|{}", "---|".repeat(19));
+        let get_key = |Measurement { run, .. }: &Measurement| {
+            (run.case, run.disturbance as u8, run.binary.clone())
+        };
+        self.measurements
+            .sort_by_key(|measurement| (get_key(measurement), measurement.run.kind));
         for runs in self
             .measurements
             .chunk_by(|left, right| get_key(left) == get_key(right))
         {
-            let write_latencies_ms = runs
-                .iter()
-                .flat_map(|run| run.write_latencies_ms.iter().copied());
-            let quantile = |fraction: f64, get_value: fn(&Measurement) -> f64| {
-                compute_quantile(runs.iter().map(get_value), fraction)
-            };
-            let format_seconds =
-                |fraction: f64| format!("{:.2}", quantile(fraction, |run| run.cost.seconds));
-            let cells = [
-                runs[0]
-                    .binary
-                    .file_name()
-                    .unwrap_or_default()
-                    .display()
-                    .to_string(),
-                get_name(&runs[0].case),
-                get_name(&runs[0].disturbance),
-                runs.len().to_string(),
-                quantile(0.5, |run| run.missing_record_count as f64).to_string(),
-                format_seconds(0.5),
-                if runs.len() >= MIN_RUNS_FOR_P99 {
-                    format_seconds(0.99)
-                } else {
-                    "-".into()
-                },
-                format_seconds(1.0),
-                format!(
-                    "{:.0}",
-                    quantile(0.5, |run| run.missing_record_count as f64
-                        / run.cost.seconds)
-                ),
-                format!(
-                    "{:.0}",
-                    quantile(0.5, |run| run
-                        .cost
-                        .first_sync_message_seconds
-                        .unwrap_or(f64::NAN)
-                        * 1e3)
-                ),
-                format!("{:.2}", quantile(0.5, |run| run.cost.cpu_seconds)),
-                format!(
-                    "{:.3}",
-                    quantile(0.5, |run| run.cost.wire_bytes as f64
-                        / run.missing_bytes as f64)
-                ),
-                format!(
-                    "{:.1}",
-                    quantile(0.5, |run| run.cost.discovery_bytes as f64
-                        / run.missing_record_count as f64)
-                ),
-                format!(
-                    "{:.2}",
-                    quantile(1.0, |run| 100.0 * run.cost.duplicate_record_count as f64
-                        / run.missing_record_count as f64)
-                ),
-                format!("{:.0}", quantile(1.0, |run| run.cost.peak_anonymous_mib)),
-                write_latencies_ms.clone().count().to_string(),
-                format!("{:.0}", compute_quantile(write_latencies_ms.clone(), 0.5)),
-                format!("{:.0}", compute_quantile(write_latencies_ms, 0.99)),
-            ];
-            println!("| {} |", cells.join(" | "));
+            print_row(runs, "all");
+            for runs in runs.chunk_by(|left, right| left.run.kind == right.run.kind) {
+                print_row(runs, &get_name(&runs[0].run.kind));
+            }
         }
     }
+}
+
+fn print_row(runs: &[Measurement], kind_name: &str) {
+    let write_latencies_ms = runs
+        .iter()
+        .flat_map(|run| run.write_latencies_ms.iter().copied());
+    let quantile = |fraction: f64, get_value: fn(&Measurement) -> f64| {
+        compute_quantile(runs.iter().map(get_value), fraction)
+    };
+    let format_seconds =
+        |fraction: f64| format!("{:.2}", quantile(fraction, |run| run.cost.seconds));
+    let cells = [
+        runs[0]
+            .run
+            .binary
+            .file_name()
+            .unwrap_or_default()
+            .display()
+            .to_string(),
+        get_name(&runs[0].run.case),
+        get_name(&runs[0].run.disturbance),
+        kind_name.into(),
+        runs.len().to_string(),
+        quantile(0.5, |run| run.missing_record_count as f64).to_string(),
+        format_seconds(0.5),
+        if runs.len() >= MIN_RUNS_FOR_P99 {
+            format_seconds(0.99)
+        } else {
+            "-".into()
+        },
+        format_seconds(1.0),
+        format!(
+            "{:.0}",
+            quantile(0.5, |run| run.missing_record_count as f64
+                / run.cost.seconds)
+        ),
+        format!(
+            "{:.0}",
+            quantile(0.5, |run| run
+                .cost
+                .first_sync_message_seconds
+                .unwrap_or(f64::NAN)
+                * 1e3)
+        ),
+        format!("{:.2}", quantile(0.5, |run| run.cost.cpu_seconds)),
+        format!(
+            "{:.3}",
+            quantile(0.5, |run| run.cost.wire_bytes as f64
+                / run.missing_bytes as f64)
+        ),
+        format!(
+            "{:.1}",
+            quantile(0.5, |run| run.cost.discovery_bytes as f64
+                / run.missing_record_count as f64)
+        ),
+        format!(
+            "{:.2}",
+            quantile(1.0, |run| 100.0 * run.cost.duplicate_record_count as f64
+                / run.missing_record_count as f64)
+        ),
+        format!("{:.0}", quantile(1.0, |run| run.cost.peak_anonymous_mib)),
+        write_latencies_ms.clone().count().to_string(),
+        format!("{:.0}", compute_quantile(write_latencies_ms.clone(), 0.5)),
+        format!("{:.0}", compute_quantile(write_latencies_ms, 0.99)),
+    ];
+    println!("| {} |", cells.join(" | "));
 }
 
 fn get_name(value: &impl clap::ValueEnum) -> String {

@@ -38,6 +38,7 @@ pub(super) struct Report {
     outside_partitions: Activity,
     during_partitions: Activity,
     idle_usage: Usage,
+    idle_public_usage: Usage,
     periods: Vec<Period>,
 }
 
@@ -55,6 +56,7 @@ impl Report {
         let load_start = run.plan.get_load_start();
         let (mut outside_partitions, mut during_partitions) = <(Activity, Activity)>::default();
         let (mut idle_usage, mut agreeing_round_count) = (Usage::default(), 0);
+        let mut idle_public_usage = Usage::default();
         let mut activities = BTreeMap::<i64, Activity>::new();
         for &(time, ref entry) in &run.entries {
             let start = get_start_time(run, time, entry);
@@ -71,6 +73,9 @@ impl Report {
             match entry {
                 Entry::Usage(usage) if time > run.plan.get_idle_start() => {
                     idle_usage.add_usage(*usage)
+                }
+                Entry::PublicUsage(usage) if time > run.plan.get_idle_start() => {
+                    idle_public_usage.add_usage(*usage)
                 }
                 Entry::Observed(Observation::Round {
                     record_count: 0, ..
@@ -123,6 +128,7 @@ impl Report {
             outside_partitions,
             during_partitions,
             idle_usage,
+            idle_public_usage,
             periods: periods.collect(),
         }
     }
@@ -163,6 +169,9 @@ impl Report {
             self.agreeing_round_count, self.max_agreeing_round_bytes
         );
         println!("Idle peer: {}", format_usage(self.idle_usage));
+        if self.idle_public_usage.peer_seconds > 0.0 {
+            println!("Idle public peer: {}", format_usage(self.idle_public_usage));
+        }
         self.print_judged_peers();
         self.print_violations();
     }

@@ -8,12 +8,12 @@ mod writes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use lumen::client::Client;
 use lumen_core::{PeerId, Timestamp};
@@ -21,11 +21,12 @@ use lumen_peer::NetworkChoice;
 use lumen_sim::checker::{DiskInspector, Observation};
 
 use crate::history::{Entry, History, Usage};
+use crate::network::{AddressPlan, MAX_RELAY_COUNT, Network, NetworkArguments, Tunnel, namespace};
 use crate::plan::{Plan, RecordGenerator, format_machine_name, get_true_time, sleep_until};
 use crate::summary::write_summary;
 
 /// The file in the founder's history directory that holds the ticket.
-const TICKET_FILE: &str = "ticket";
+pub const TICKET_FILE: &str = "ticket";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const HEARTBEATS_PER_USAGE_ENTRY: usize = 10;
 /// Peers keep running until this fraction of the convergence phase, while slower machines finish.
@@ -47,16 +48,18 @@ pub struct Arguments {
     /// The replication parameter of a new network
     #[arg(long, default_value_t = NetworkChoice::DEFAULT_REPLICATION)]
     replication: u8,
-    /// The UDP address of the first peer. The others use the following ports; port 0 picks free ones
-    #[arg(long, value_name = "IP:PORT")]
-    listen: SocketAddr,
+    /// The UDP address of every machine, in the order of their indexes. The emulated network's
+    /// packets pass between these, and --peer-count must be equal on all
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve_address,
+        required_unless_present = "listen")]
+    machines: Vec<SocketAddr>,
+    /// Emulate no network, and give the first peer this UDP address. The others use the following
+    /// ports; port 0 picks free ones
+    #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["machines", "relay_count"])]
+    listen: Option<SocketAddr>,
     /// The parent of the peers' data directories and logs
     #[arg(long)]
     data_directory: PathBuf,
-    /// Take over this machine's peers of the `lumen cluster` in --data-directory. --listen is then
-    /// the address of the cluster's first peer
-    #[arg(long)]
-    cluster: bool,
     /// The directory of the history and summary. To test power loss, put it on another file system:
     /// its fsyncs could hide a missing fsync of a peer
     #[arg(long)]
@@ -87,11 +90,19 @@ pub struct Arguments {
     binary: PathBuf,
     #[command(flatten, next_help_heading = "Plan, equal on all machines")]
     plan: Plan,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+fn resolve_address(text: &str) -> anyhow::Result<SocketAddr> {
+    (text.to_socket_addrs()?.find(SocketAddr::is_ipv4)).context("the host has no IPv4 address")
 }
 
 /// The state that the tasks of the command share.
 struct Machine {
     arguments: Arguments,
+    /// `None` with `--listen`.
+    network: Option<Network>,
     generator: RecordGenerator,
     history: History,
     /// The number of earlier runs of the command on this history.
@@ -104,6 +115,8 @@ struct Machine {
     unresolved_writes: RefCell<BTreeMap<u64, PeerId>>,
     inspector: Arc<tokio::sync::Mutex<DiskInspector>>,
     usage: Cell<Usage>,
+    /// The part of `usage` that belongs to the public peers of an emulated network.
+    public_usage: Cell<Usage>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -112,25 +125,52 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         "--machine-index must be less than --machine-count"
     );
     ensure!(
-        arguments
-            .listen
-            .port()
-            .checked_add(arguments.peer_count)
-            .is_some(),
+        (arguments.listen)
+            .is_none_or(|address| address.port().checked_add(arguments.peer_count).is_some()),
         "the port of --listen plus --peer-count exceeds 65535"
     );
     let history_directory = arguments.history_directory.clone();
     std::fs::create_dir_all(&history_directory)?;
+    let network = start_network(&arguments)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    runtime.block_on(Machine::open(arguments)?.run_plan())?;
+    runtime.block_on(Machine::open(arguments, network)?.run_plan())?;
     write_summary(&history_directory)
+}
+
+/// Starts this machine's part of the emulated network. The relays run on machine 0.
+fn start_network(arguments: &Arguments) -> anyhow::Result<Option<Network>> {
+    if arguments.listen.is_some() {
+        return Ok(None);
+    }
+    let (machine_index, machine_count) =
+        (arguments.machine_index as usize, arguments.machines.len());
+    ensure!(
+        machine_count == arguments.plan.machine_count as usize,
+        "--machines has {machine_count} addresses, but --machine-count is {}",
+        arguments.plan.machine_count
+    );
+    namespace::acquire_root()?;
+    let port = arguments.machines[machine_index].port();
+    let tunnel = Tunnel {
+        socket: UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
+            .with_context(|| format!("cannot bind port {port} of --machines"))?,
+        machine_addresses: arguments.machines.clone(),
+    };
+    let peer_count = usize::from(arguments.peer_count);
+    let plan = AddressPlan::new(machine_index, machine_count, peer_count + MAX_RELAY_COUNT)?;
+    let mut network = Network::start(plan, Some(tunnel))?;
+    if machine_index == 0 {
+        let host_indexes = peer_count..peer_count + usize::from(arguments.network.relay_count);
+        network.start_relays(host_indexes, &arguments.binary, &arguments.data_directory)?;
+    }
+    Ok(Some(network))
 }
 
 impl Machine {
     /// Opens the history. After a crash, records that its online peers went offline at its end.
-    fn open(arguments: Arguments) -> anyhow::Result<Self> {
+    fn open(arguments: Arguments, network: Option<Network>) -> anyhow::Result<Self> {
         let (mut online_ids, mut unresolved_writes) = (BTreeSet::new(), BTreeMap::new());
         let (mut restart_count, mut last_time) = (0, Timestamp::MIN);
         let history = History::open(&arguments.history_directory, |time, entry| {
@@ -176,6 +216,8 @@ impl Machine {
             unresolved_writes: RefCell::new(unresolved_writes),
             inspector: Arc::default(),
             usage: Cell::default(),
+            public_usage: Cell::default(),
+            network,
             arguments,
         })
     }
@@ -222,6 +264,7 @@ impl Machine {
                 self.history.sync_file().await?;
             }
             self.record_entry(Entry::Usage(self.usage.take()))?;
+            self.record_entry(Entry::PublicUsage(self.public_usage.take()))?;
         }
     }
 

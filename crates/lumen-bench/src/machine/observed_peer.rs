@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{Machine, TICKET_FILE};
 use crate::history::{Entry, Usage};
+use crate::network::{Host, HostKind};
 use crate::plan::{format_machine_name, get_true_time, sleep_until};
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 
@@ -34,6 +35,8 @@ pub(super) struct ObservedPeer<'a> {
     machine: &'a Machine,
     slot_index: u16,
     spec: PeerSpec,
+    /// `None` without an emulated network.
+    host: Option<Host>,
     /// The identity on the disk. A file in the history directory keeps it across a power loss.
     peer_id: Option<PeerId>,
     process: Option<PeerProcess>,
@@ -53,51 +56,60 @@ struct Samples {
 }
 
 impl<'a> ObservedPeer<'a> {
-    pub fn new(machine: &'a Machine, slot_index: u16) -> Self {
+    pub fn new(machine: &'a Machine, slot_index: u16) -> anyhow::Result<Self> {
         let arguments = &machine.arguments;
-        let peer_index = if arguments.cluster {
-            u32::from(slot_index) * arguments.plan.machine_count + arguments.machine_index
-        } else {
-            slot_index.into()
-        };
         let cluster_spec = ClusterSpec {
-            first_port: Some(arguments.listen.port()).filter(|port| *port != 0),
+            first_port: arguments
+                .listen
+                .map(|address| address.port())
+                .filter(|port| *port != 0),
             extra_arguments: vec![format!("--clock-offset-ms={}", machine.clock_offset_ms)],
             ..ClusterSpec::new(&arguments.binary, &arguments.data_directory)
         };
         let mut spec = PeerSpec {
             machine_id: format_machine_name(arguments.machine_index),
             new_network_replication: Some(arguments.replication),
-            ..cluster_spec.build_peer_spec(peer_index as usize)
+            ..cluster_spec.build_peer_spec(slot_index.into())
         };
-        spec.listen_address.set_ip(arguments.listen.ip());
+        if let Some(address) = arguments.listen {
+            spec.listen_address.set_ip(address.ip());
+        }
+        let host = create_host(machine, slot_index.into(), &mut spec)?;
         let stored_id = std::fs::read_to_string(get_peer_id_path(machine, slot_index));
         let peer_id = stored_id.ok().and_then(|text| text.parse().ok());
-        Self {
+        Ok(Self {
+            host,
             machine,
             slot_index,
             spec,
             peer_id,
             process: None,
             samples: Samples::default(),
-        }
+        })
+    }
+
+    /// Moves a peer behind NAT to another network. A public peer keeps its address.
+    pub fn change_address(&self) -> anyhow::Result<()> {
+        let host = self.host.as_ref();
+        host.filter(|host| host.kind != HostKind::Public)
+            .map_or(Ok(()), Host::change_address)
     }
 
     pub fn directory(&self) -> &Path {
         &self.spec.data_directory
     }
 
-    /// Starts the process, unless it runs. Without a ticket, it founds the network.
+    /// Starts the process. Without a ticket, it founds the network.
     pub async fn start_process(&mut self) -> anyhow::Result<()> {
         self.spec.ticket = self.choose_ticket().await;
         let started_at = get_true_time();
-        self.process = Some(PeerProcess::adopt_or_start(self.spec.clone()).await?);
+        self.process = Some(PeerProcess::start(self.spec.clone()).await?);
         if self.spec.ticket.is_none() {
             let ticket = self.get_process()?.client().create_ticket().await?;
-            std::fs::write(
-                self.machine.arguments.history_directory.join(TICKET_FILE),
-                &ticket,
-            )?;
+            // Readers of the file must not see a part of the ticket.
+            let path = self.machine.arguments.history_directory.join(TICKET_FILE);
+            std::fs::write(path.with_extension("tmp"), &ticket)?;
+            std::fs::rename(path.with_extension("tmp"), path)?;
             println!("{ticket}");
             self.machine.ticket.set(ticket)?;
         }
@@ -322,23 +334,58 @@ impl<'a> ObservedPeer<'a> {
         let pid = self.get_process()?.pid().context("the peer has exited")?;
         let (cpu_seconds, anonymous_mib) =
             (read_cpu_seconds(pid)?, read_anonymous_mib(pid)? as f32);
-        let sample = (Instant::now(), cpu_seconds, status.bytes_sent);
+        let bytes_sent = self.host.as_ref().map_or(status.bytes_sent, |host| {
+            host.with_link(|link| link.uplink.offered_bytes)
+        });
+        let sample = (Instant::now(), cpu_seconds, bytes_sent);
         if let Some((time, previous_cpu_seconds, previous_bytes_sent)) =
             self.samples.usage.replace(sample)
         {
-            let (peer_seconds, mut usage) =
-                (time.elapsed().as_secs_f32(), self.machine.usage.get());
-            usage.add_usage(Usage {
-                peer_seconds,
-                cpu_seconds: (cpu_seconds - previous_cpu_seconds) as f32,
-                bytes_sent: status.bytes_sent.saturating_sub(previous_bytes_sent) as f32,
-                anonymous_mib_seconds: anonymous_mib * peer_seconds,
-                max_anonymous_mib: anonymous_mib,
-            });
-            self.machine.usage.set(usage);
+            let peer_seconds = time.elapsed().as_secs_f32();
+            let add_sample = |mut usage: Usage| {
+                usage.add_usage(Usage {
+                    peer_seconds,
+                    cpu_seconds: (cpu_seconds - previous_cpu_seconds) as f32,
+                    bytes_sent: bytes_sent.saturating_sub(previous_bytes_sent) as f32,
+                    anonymous_mib_seconds: anonymous_mib * peer_seconds,
+                    max_anonymous_mib: anonymous_mib,
+                });
+                usage
+            };
+            self.machine.usage.update(add_sample);
+            if self.host.as_ref().map(|host| host.kind) == Some(HostKind::Public) {
+                self.machine.public_usage.update(add_sample);
+            }
         }
         Ok(())
     }
+}
+
+/// Creates the slot's host in the emulated network, if there is one, and makes `spec` run on it.
+fn create_host(
+    machine: &Machine,
+    slot_index: usize,
+    spec: &mut PeerSpec,
+) -> anyhow::Result<Option<Host>> {
+    let (arguments, Some(network)) = (&machine.arguments, &machine.network) else {
+        return Ok(None);
+    };
+    let peer_index =
+        arguments.machine_index as usize * usize::from(arguments.peer_count) + slot_index;
+    let kind = arguments
+        .network
+        .resolve_kind(HostKind::from_index(peer_index));
+    // After a power loss, a NAT router has a new address.
+    let generation = match kind {
+        HostKind::Public => 0,
+        _ => machine.restart_count,
+    };
+    let host = network.add_host(slot_index, kind, generation)?;
+    host.configure_peer(spec);
+    if peer_index == 0 {
+        spec.extra_arguments.extend(network.list_relay_options());
+    }
+    Ok(Some(host))
 }
 
 fn get_peer_id_path(machine: &Machine, slot_index: u16) -> PathBuf {

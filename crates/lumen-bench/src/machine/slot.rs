@@ -1,4 +1,4 @@
-//! One port and data directory of a machine, and the churn and faults of the peers that use them.
+//! One host and data directory of a machine, and the churn and faults of the peers that use them.
 
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub(super) async fn run_slot(
     let mut slot = Slot {
         machine,
         index: slot_index,
-        peer: ObservedPeer::new(machine, slot_index),
+        peer: ObservedPeer::new(machine, slot_index)?,
         rng: machine.create_rng(&format!("slot {slot_index}")),
     };
     if let Err(error) = slot.run_peers().await {
@@ -127,17 +127,20 @@ impl Slot<'_> {
         match fault {
             Fault::Suspension => {
                 peer.suspend_process()?;
+                peer.change_address()?;
                 sleep_until(end).await;
                 return peer.resume_process().await;
             }
             Fault::Restart => {
                 peer.kill_process()?;
                 peer.inspect_disk().await?;
+                peer.change_address()?;
                 sleep_until(end).await;
             }
             Fault::Replacement => {
                 peer.kill_process()?;
                 peer.destroy_disk()?;
+                peer.change_address()?;
             }
             Fault::OldDisk => {
                 peer.kill_process()?;

@@ -1,0 +1,310 @@
+//! The Internet between the hosts: it moves IP packets between their TUN devices.
+//!
+//! Each packet passes the sender's uplink queue, a fixed delay and the receiver's downlink queue.
+//! A packet for another machine's host passes through a UDP tunnel after the delay.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tun_rs::SyncDevice;
+
+use super::addresses::AddressPlan;
+
+pub(super) const MTU: usize = 1500;
+const UDP_PROTOCOL: u8 = 17;
+const TCP_PROTOCOL: u8 = 6;
+const UDP_HEADER_BYTES: usize = 8;
+/// A queue drops a packet that would wait longer than this.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
+const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
+/// The nice value of the shaper's threads, so that busy peers do not add to the delay.
+const THREAD_PRIORITY: i32 = -15;
+
+/// One direction of a host's link.
+#[derive(Clone, Copy)]
+pub struct Queue {
+    /// The rate, which counts IP, UDP and TCP headers.
+    pub bits_per_second: f64,
+    /// The UDP and TCP payload offered to the queue, dropped packets included.
+    pub offered_bytes: u64,
+    pub offered_packet_count: u64,
+    idle_at: Instant,
+}
+
+impl Queue {
+    fn new(bits_per_second: f64) -> Self {
+        Self {
+            bits_per_second,
+            offered_bytes: 0,
+            offered_packet_count: 0,
+            idle_at: Instant::now(),
+        }
+    }
+
+    fn count_packet(&mut self, header: &Header) {
+        self.offered_bytes += header.payload_bytes as u64;
+        self.offered_packet_count += 1;
+    }
+
+    /// Returns when the packet leaves the queue, or `None` if it is dropped.
+    fn enqueue_packet(&mut self, arrival: Instant, packet_bytes: usize) -> Option<Instant> {
+        if self.idle_at > arrival + MAX_QUEUE_DELAY {
+            return None;
+        }
+        self.idle_at = self.idle_at.max(arrival)
+            + Duration::from_secs_f64(packet_bytes as f64 * 8.0 / self.bits_per_second);
+        Some(self.idle_at)
+    }
+}
+
+/// A host's link: by default 20 Mbit/s up, 100 Mbit/s down and no random loss.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub uplink: Queue,
+    pub downlink: Queue,
+    /// The probability of losing a packet, in each direction.
+    pub loss_probability: f64,
+    /// Packets from or to an earlier address of the host are dropped.
+    pub(super) public_address: Ipv4Addr,
+    /// Whether the router silently drops UDP.
+    pub(super) is_udp_blocked: bool,
+}
+
+impl Link {
+    pub(super) fn new(public_address: Ipv4Addr, is_udp_blocked: bool) -> Self {
+        Self {
+            uplink: Queue::new(20e6),
+            downlink: Queue::new(100e6),
+            loss_probability: 0.0,
+            public_address,
+            is_udp_blocked,
+        }
+    }
+}
+
+/// The fields of an IPv4 packet that the shaper uses.
+#[derive(Clone, Copy)]
+struct Header {
+    source: Ipv4Addr,
+    destination: Ipv4Addr,
+    is_udp: bool,
+    payload_bytes: usize,
+}
+
+impl Header {
+    fn parse_packet(packet: &[u8]) -> Option<Self> {
+        let fixed: &[u8; 20] = packet.first_chunk().filter(|bytes| bytes[0] >> 4 == 4)?;
+        let segment = packet.get(usize::from(fixed[0] & 15) * 4..)?;
+        let header_bytes = match fixed[9] {
+            TCP_PROTOCOL => usize::from(segment.get(12)? >> 4) * 4,
+            _ => UDP_HEADER_BYTES,
+        };
+        Some(Self {
+            source: Ipv4Addr::new(fixed[12], fixed[13], fixed[14], fixed[15]),
+            destination: Ipv4Addr::new(fixed[16], fixed[17], fixed[18], fixed[19]),
+            is_udp: fixed[9] == UDP_PROTOCOL,
+            payload_bytes: segment.len().saturating_sub(header_bytes),
+        })
+    }
+}
+
+enum NextHop {
+    /// The destination's downlink, or the tunnel to its machine.
+    Downlink(Header),
+    Device(Arc<SyncDevice>),
+}
+
+struct State {
+    /// By host index.
+    hosts: BTreeMap<usize, (Link, Arc<SyncDevice>)>,
+    /// Keyed by due time and sequence number.
+    packets: BTreeMap<(Instant, u64), (Vec<u8>, NextHop)>,
+    next_sequence_number: u64,
+    is_shaping: bool,
+    rng: ChaCha8Rng,
+}
+
+/// The UDP socket to the shapers of the other machines.
+pub struct Tunnel {
+    pub socket: UdpSocket,
+    /// The address of each machine's socket, by machine index.
+    pub machine_addresses: Vec<SocketAddr>,
+}
+
+/// Runs for the rest of the process.
+pub(super) struct Shaper {
+    plan: AddressPlan,
+    tunnel: Option<Tunnel>,
+    state: Mutex<State>,
+    packet_added: Condvar,
+}
+
+impl Shaper {
+    pub fn start(plan: AddressPlan, tunnel: Option<Tunnel>) -> Arc<Self> {
+        let shaper = Arc::new(Self {
+            plan,
+            tunnel,
+            state: Mutex::new(State {
+                hosts: BTreeMap::new(),
+                packets: BTreeMap::new(),
+                next_sequence_number: 0,
+                is_shaping: true,
+                rng: ChaCha8Rng::seed_from_u64(0),
+            }),
+            packet_added: Condvar::new(),
+        });
+        shaper.spawn_thread(Self::deliver_packets);
+        shaper.spawn_thread(Self::receive_from_tunnel);
+        shaper
+    }
+
+    pub fn add_host(self: &Arc<Self>, host_index: usize, link: Link, device: SyncDevice) {
+        let device = Arc::new(device);
+        let host = (link, device.clone());
+        self.state.lock().hosts.insert(host_index, host);
+        self.spawn_thread(move |shaper| shaper.receive_from_host(host_index, &device));
+    }
+
+    pub fn with_link<T>(&self, host_index: usize, access: impl FnOnce(&mut Link) -> T) -> T {
+        let mut state = self.state.lock();
+        let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
+        access(link)
+    }
+
+    pub fn set_shaping(&self, is_shaping: bool) {
+        self.state.lock().is_shaping = is_shaping;
+    }
+
+    fn spawn_thread(self: &Arc<Self>, run_loop: impl FnOnce(&Self) + Send + 'static) {
+        let shaper = self.clone();
+        std::thread::spawn(move || {
+            // Only root may raise a priority.
+            let thread_id = Some(rustix::thread::gettid());
+            let _ = rustix::process::setpriority_process(thread_id, THREAD_PRIORITY);
+            run_loop(&shaper);
+        });
+    }
+
+    fn receive_from_host(&self, host_index: usize, device: &SyncDevice) {
+        let mut buffer = [0; MTU];
+        while let Ok(length) = device.recv(&mut buffer) {
+            let packet = &buffer[..length];
+            let Some(header) = Header::parse_packet(packet) else {
+                continue;
+            };
+            let mut guard = self.state.lock();
+            let state = &mut *guard;
+            let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
+            link.uplink.count_packet(&header);
+            if header.source != link.public_address
+                || (header.is_udp && link.is_udp_blocked)
+                || state.rng.random_bool(link.loss_probability)
+            {
+                continue;
+            }
+            if !state.is_shaping {
+                self.route_packet(&mut guard, Instant::now(), packet.to_vec(), header);
+            } else if let Some(departure) = link.uplink.enqueue_packet(Instant::now(), length) {
+                let due_at = departure + ONE_WAY_DELAY;
+                self.schedule_packet(state, due_at, packet.to_vec(), NextHop::Downlink(header));
+            }
+        }
+    }
+
+    fn receive_from_tunnel(&self) {
+        let Some(tunnel) = &self.tunnel else { return };
+        let mut buffer = [0; MTU];
+        while let Ok(length) = tunnel.socket.recv(&mut buffer) {
+            let packet = &buffer[..length];
+            if let Some(header) = Header::parse_packet(packet) {
+                let mut state = self.state.lock();
+                self.enter_downlink(&mut state, Instant::now(), packet.to_vec(), header);
+            }
+        }
+    }
+
+    fn schedule_packet(&self, state: &mut State, due_at: Instant, packet: Vec<u8>, hop: NextHop) {
+        let key = (due_at, state.next_sequence_number);
+        state.next_sequence_number += 1;
+        state.packets.insert(key, (packet, hop));
+        if state.packets.keys().next() == Some(&key) {
+            self.packet_added.notify_one();
+        }
+    }
+
+    fn deliver_packets(&self) {
+        let mut state = self.state.lock();
+        loop {
+            let Some(entry) = state.packets.first_entry() else {
+                self.packet_added.wait(&mut state);
+                continue;
+            };
+            let (due_at, _) = *entry.key();
+            if due_at > Instant::now() {
+                self.packet_added.wait_until(&mut state, due_at);
+                continue;
+            }
+            match entry.remove() {
+                (packet, NextHop::Downlink(header)) => {
+                    self.route_packet(&mut state, due_at, packet, header);
+                }
+                (packet, NextHop::Device(device)) => write_packet(&mut state, &device, &packet),
+            }
+        }
+    }
+
+    fn route_packet(
+        &self,
+        state: &mut MutexGuard<State>,
+        arrival: Instant,
+        packet: Vec<u8>,
+        header: Header,
+    ) {
+        match (self.plan.find_host(header.destination), &self.tunnel) {
+            (Some((machine_index, _)), Some(tunnel))
+                if machine_index != self.plan.machine_index =>
+            {
+                let address = tunnel.machine_addresses[machine_index];
+                // A failure, as in a partition, is a lost packet.
+                let _ = MutexGuard::unlocked(state, || tunnel.socket.send_to(&packet, address));
+            }
+            _ => self.enter_downlink(state, arrival, packet, header),
+        }
+    }
+
+    fn enter_downlink(
+        &self,
+        guard: &mut MutexGuard<State>,
+        arrival: Instant,
+        packet: Vec<u8>,
+        header: Header,
+    ) {
+        let state = &mut **guard;
+        let Some((link, device)) = (self.plan.find_host(header.destination))
+            .and_then(|(_, host_index)| state.hosts.get_mut(&host_index))
+            .filter(|(link, _)| link.public_address == header.destination)
+        else {
+            return;
+        };
+        link.downlink.count_packet(&header);
+        if (header.is_udp && link.is_udp_blocked) || state.rng.random_bool(link.loss_probability) {
+            return;
+        }
+        let device = device.clone();
+        if !state.is_shaping {
+            write_packet(guard, &device, &packet);
+        } else if let Some(departure) = link.downlink.enqueue_packet(arrival, packet.len()) {
+            self.schedule_packet(state, departure, packet, NextHop::Device(device));
+        }
+    }
+}
+
+/// The kernel processes the packet within the write, so the lock is released meanwhile.
+fn write_packet(state: &mut MutexGuard<State>, device: &SyncDevice, packet: &[u8]) {
+    MutexGuard::unlocked(state, || device.send(packet)).expect("the TUN device stays writable");
+}
