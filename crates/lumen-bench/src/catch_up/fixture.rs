@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::corpus::Corpus;
 use super::live_writer::Writer;
 use super::pair::open_store;
-use super::population::{Member, Population};
+use super::population::{MAX_HOST_COUNT, Member, Population};
 use super::{Arguments, Case};
 use crate::network::Network;
 
@@ -32,7 +32,7 @@ pub struct Fixture {
     pub sources: Vec<Member>,
     /// One for each kind of host, in the order of the kinds.
     pub returning_peers: Vec<Member>,
-    _bystanders: Vec<Member>,
+    bystanders: Vec<Member>,
     /// The one source that churn currently keeps offline.
     pub offline_index: usize,
     pub writer: Writer,
@@ -54,23 +54,23 @@ impl Fixture {
                 .unwrap_or_else(std::env::temp_dir),
         )?;
         eprintln!("building the network in {}", directory.path().display());
-        // Loading the corpus through home links would take an hour.
-        let set_shaping = |network: &Option<Network>, is_shaping| {
-            network
-                .iter()
-                .for_each(|network| network.set_shaping(is_shaping));
-        };
-        set_shaping(&network, false);
-        let population = Population::build(arguments, network.as_mut(), directory.path()).await?;
+        if let Some(network) = &mut network {
+            let relay_count = usize::from(arguments.network.relay_count);
+            let host_indexes = MAX_HOST_COUNT - relay_count..MAX_HOST_COUNT;
+            network.start_relays(host_indexes, &arguments.binary, directory.path())?;
+            // Loading the corpus through home links would take half an hour.
+            network.set_shaping(false);
+        }
+        let population = Population::build(arguments, network.as_ref(), directory.path()).await?;
         let mut fixture = Self {
             _live_writes: JoinSet::new(),
             writer: Writer::new(population.sources[0].process.client().clone()),
             offline_index: population.sources.len() - 1,
             sources: population.sources,
             returning_peers: population.returning_peers,
-            _bystanders: population.bystanders,
+            bystanders: Vec::new(),
             corpus: Corpus::new(arguments.corpus.clone())?,
-            network,
+            network: None,
             directory,
         };
         for (index, member) in fixture.returning_peers.iter().enumerate() {
@@ -78,6 +78,7 @@ impl Fixture {
             std::fs::rename(data_directory, fixture.get_state_template(index))?;
         }
         fixture.load_corpus(arguments).await?;
+        fixture.bystanders = (population.bystanders.start_members(&fixture.sources)).await?;
         fixture.sources[fixture.offline_index].process.kill();
         let online_count = usize::from(arguments.source_count + arguments.bystander_count);
         for source in fixture.iter_online_sources() {
@@ -85,7 +86,7 @@ impl Fixture {
                 .wait_for_status(TIMEOUT, |status| status.neighbor_count < online_count)
                 .await?;
         }
-        set_shaping(&fixture.network, true);
+        fixture.network = network.inspect(|network| network.set_shaping(true));
         if arguments.write_rate > 0.0 {
             fixture._live_writes.spawn(
                 fixture

@@ -28,13 +28,19 @@ pub struct Member {
     pub host: Option<Host>,
 }
 
-pub struct Population {
+pub struct Population<'a> {
     /// One more than are online at any time.
     pub sources: Vec<Member>,
     /// Stopped, one for each [`HostKind`], in its order.
     pub returning_peers: Vec<Member>,
+    pub bystanders: Bystanders<'a>,
+}
+
+/// They are stopped while the corpus is loaded, which would fill their disks.
+pub struct Bystanders<'a> {
     /// The first founded the network, and is the contact in the returning peers' ticket.
-    pub bystanders: Vec<Member>,
+    survivors: Vec<Member>,
+    builder: Builder<'a>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,62 +50,91 @@ enum Role {
     Returning(HostKind),
 }
 
-impl Population {
-    /// Forms a network, kills the returning peers, replaces four in five of the others, and gives the
-    /// rest new addresses if they are behind NAT. The founder stays, as the only remembered peer
-    /// that is certain to be public: a real peer also remembers public peers beyond its neighbors.
+impl<'a> Population<'a> {
+    /// Forms a network, kills the returning peers, and replaces four in five of the others. The
+    /// founder stays, as the only remembered peer that is certain to be public: a real peer also
+    /// remembers public peers beyond its neighbors.
     pub async fn build(
-        arguments: &Arguments,
-        network: Option<&mut Network>,
+        arguments: &'a Arguments,
+        network: Option<&'a Network>,
         directory: &Path,
     ) -> anyhow::Result<Self> {
         let source_count = usize::from(arguments.source_count) + 1;
         let bystander_count = usize::from(arguments.bystander_count);
         let mut builder = Builder::new(arguments, network, directory)?;
-        let mut bystanders = builder.start_members([Role::Bystander]).await?;
-        builder.ticket = Some(bystanders[0].process.client().create_ticket().await?);
+        let mut survivors = builder.start_members([Role::Bystander]).await?;
+        builder.ticket = Some(survivors[0].process.client().create_ticket().await?);
         let mut sources = builder
             .start_members(vec![Role::Source; source_count])
             .await?;
         let roles = vec![Role::Bystander; bystander_count - 1];
-        bystanders.extend(builder.start_members(roles).await?);
+        survivors.extend(builder.start_members(roles).await?);
         let roles = HostKind::value_variants()
             .iter()
             .copied()
             .map(Role::Returning);
         let mut returning_peers = builder.start_members(roles).await?;
-        wait_for_neighbors(sources.iter().chain(&bystanders).chain(&returning_peers)).await?;
+        wait_for_neighbors(sources.iter().chain(&survivors).chain(&returning_peers)).await?;
         for member in &mut returning_peers {
             member.process.kill();
         }
 
         let mut departing = sources.split_off(source_count.div_ceil(SURVIVOR_PERIOD));
-        departing.extend(bystanders.split_off(bystander_count.div_ceil(SURVIVOR_PERIOD)));
-        for Member { process, host } in sources.iter_mut().chain(&mut bystanders) {
-            if let Some(host) = host.as_ref().filter(|host| host.kind != HostKind::Public) {
-                process.terminate().await?;
-                host.change_address()?;
-                process.restart().await?;
-                process.wait_until_complete(TIMEOUT).await?;
+        departing.extend(survivors.split_off(bystander_count.div_ceil(SURVIVOR_PERIOD)));
+        for source in &mut sources {
+            source.process.terminate().await?;
+            source.restart_at_new_address().await?;
+        }
+        // The sources need a public peer while the bystanders are stopped.
+        let new_count = source_count - sources.len();
+        while !(builder.kind_index..builder.kind_index + new_count)
+            .any(|index| HostKind::from_index(index) == HostKind::Public)
+        {
+            builder.kind_index += 1;
+        }
+        sources.extend(builder.start_members(vec![Role::Source; new_count]).await?);
+        for members in [&mut departing, &mut survivors] {
+            for members in members.chunks_mut(CONCURRENT_JOIN_COUNT) {
+                try_join_all(members.iter_mut().map(|member| member.process.terminate())).await?;
             }
         }
-        let roles = vec![Role::Source; source_count - sources.len()];
-        sources.extend(builder.start_members(roles).await?);
-        let roles = vec![Role::Bystander; bystander_count - bystanders.len()];
-        bystanders.extend(builder.start_members(roles).await?);
-        for members in departing.chunks_mut(CONCURRENT_JOIN_COUNT) {
-            try_join_all(members.iter_mut().map(|member| member.process.terminate())).await?;
-        }
-        wait_for_neighbors(sources.iter().chain(&bystanders)).await?;
-        for (role, members) in [("sources", &sources), ("bystanders", &bystanders)] {
-            let hosts = members.iter().filter_map(|member| member.host.as_ref());
-            eprintln!("{role}: {:?}", Vec::from_iter(hosts.map(|host| host.kind)));
-        }
+        wait_for_neighbors(sources.iter()).await?;
         Ok(Self {
             sources,
             returning_peers,
-            bystanders,
+            bystanders: Bystanders { survivors, builder },
         })
+    }
+}
+
+impl Bystanders<'_> {
+    /// Restarts the survivors, and adds new peers in place of the others.
+    pub async fn start_members(mut self, sources: &[Member]) -> anyhow::Result<Vec<Member>> {
+        let mut members = self.survivors;
+        try_join_all(members.iter_mut().map(Member::restart_at_new_address)).await?;
+        let new_count = usize::from(self.builder.arguments.bystander_count) - members.len();
+        members.extend(
+            self.builder
+                .start_members(vec![Role::Bystander; new_count])
+                .await?,
+        );
+        wait_for_neighbors(sources.iter().chain(&members)).await?;
+        for (role, members) in [("sources", sources), ("bystanders", &members)] {
+            let hosts = members.iter().filter_map(|member| member.host.as_ref());
+            eprintln!("{role}: {:?}", Vec::from_iter(hosts.map(|host| host.kind)));
+        }
+        Ok(members)
+    }
+}
+
+impl Member {
+    /// Only a host behind NAT gets a new address.
+    async fn restart_at_new_address(&mut self) -> anyhow::Result<()> {
+        self.host
+            .as_ref()
+            .map_or(Ok(()), Host::change_nat_address)?;
+        self.process.restart().await?;
+        self.process.wait_until_complete(TIMEOUT).await.map(drop)
     }
 }
 
@@ -122,6 +157,8 @@ struct Builder<'a> {
     spec: ClusterSpec,
     ticket: Option<String>,
     next_host_index: usize,
+    /// Selects the kind of the next host. The seed varies the kinds of the sources.
+    kind_index: usize,
     returning_cores: Vec<usize>,
     /// The other peers stand for other machines, so they avoid the returning peer's cores.
     other_cores: Vec<usize>,
@@ -130,14 +167,9 @@ struct Builder<'a> {
 impl<'a> Builder<'a> {
     fn new(
         arguments: &'a Arguments,
-        mut network: Option<&'a mut Network>,
+        network: Option<&'a Network>,
         directory: &Path,
     ) -> anyhow::Result<Self> {
-        if let Some(network) = &mut network {
-            let relay_count = usize::from(arguments.network.relay_count);
-            let host_indexes = MAX_HOST_COUNT - relay_count..MAX_HOST_COUNT;
-            network.start_relays(host_indexes, &arguments.binary, directory)?;
-        }
         let returning_cores =
             Vec::from_iter(arguments.first_core..arguments.first_core + arguments.core_count);
         let allowed_cores = sched_getaffinity(None)?;
@@ -146,13 +178,14 @@ impl<'a> Builder<'a> {
         let online_count = arguments.source_count + 1 + arguments.bystander_count;
         Ok(Self {
             arguments,
-            network: network.map(|network| &*network),
+            network,
             spec: ClusterSpec {
                 replication: 2 * online_count + HostKind::value_variants().len() as u8,
                 ..ClusterSpec::new(&arguments.binary, directory)
             },
             ticket: None,
             next_host_index: 0,
+            kind_index: arguments.corpus.seed as usize % 1000,
             returning_cores,
             other_cores,
         })
@@ -179,11 +212,12 @@ impl<'a> Builder<'a> {
         let index = self.next_host_index;
         self.next_host_index += 1;
         let (mut kind, mut cores) = (HostKind::Public, &self.other_cores);
-        // The founder is public. The seed varies the kinds of the sources.
+        // The founder is public.
         if let Role::Returning(returning_kind) = role {
             (kind, cores) = (returning_kind, &self.returning_cores);
         } else if index > 0 {
-            kind = HostKind::from_index(index + self.arguments.corpus.seed as usize % 1000);
+            kind = HostKind::from_index(self.kind_index);
+            self.kind_index += 1;
         }
         // Three peers in seven have no offset, so network time stays near the writer's clock.
         let clock_offset_ms = match role {

@@ -90,9 +90,7 @@ impl<'a> ObservedPeer<'a> {
 
     /// Moves a peer behind NAT to another network. A public peer keeps its address.
     pub fn change_address(&self) -> anyhow::Result<()> {
-        let host = self.host.as_ref();
-        host.filter(|host| host.kind != HostKind::Public)
-            .map_or(Ok(()), Host::change_address)
+        self.host.as_ref().map_or(Ok(()), Host::change_nat_address)
     }
 
     pub fn directory(&self) -> &Path {

@@ -91,6 +91,18 @@ impl Network {
         self.shaper.set_shaping(is_shaping);
     }
 
+    /// Starts counting the payload that any host of this machine sends, if the packet is from or to
+    /// one of `hosts`. A packet that is forwarded between two of them thus counts for both hops.
+    pub fn start_capture(&self, hosts: &[&Host]) {
+        let addresses = hosts.iter().map(|host| host.get_public_address());
+        self.shaper.start_capture(addresses.collect());
+    }
+
+    /// Returns and resets that count.
+    pub fn take_captured_bytes(&self) -> u64 {
+        self.shaper.take_captured_bytes()
+    }
+
     /// Starts a relay on a new host for each of `host_indexes`, with its key under `directory`.
     pub fn start_relays(
         &mut self,

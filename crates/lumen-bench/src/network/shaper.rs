@@ -126,6 +126,9 @@ struct State {
     packets: BTreeMap<(Instant, u64), (Vec<u8>, NextHop)>,
     next_sequence_number: u64,
     is_shaping: bool,
+    /// Each packet from or to one of these addresses counts once in `captured_bytes`.
+    captured_addresses: Vec<Ipv4Addr>,
+    captured_bytes: u64,
     rng: ChaCha8Rng,
 }
 
@@ -154,6 +157,8 @@ impl Shaper {
                 packets: BTreeMap::new(),
                 next_sequence_number: 0,
                 is_shaping: true,
+                captured_addresses: Vec::new(),
+                captured_bytes: 0,
                 rng: ChaCha8Rng::seed_from_u64(0),
             }),
             packet_added: Condvar::new(),
@@ -180,6 +185,15 @@ impl Shaper {
         self.state.lock().is_shaping = is_shaping;
     }
 
+    pub fn start_capture(&self, addresses: Vec<Ipv4Addr>) {
+        let mut state = self.state.lock();
+        (state.captured_addresses, state.captured_bytes) = (addresses, 0);
+    }
+
+    pub fn take_captured_bytes(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().captured_bytes)
+    }
+
     fn spawn_thread(self: &Arc<Self>, run_loop: impl FnOnce(&Self) + Send + 'static) {
         let shaper = self.clone();
         std::thread::spawn(move || {
@@ -201,6 +215,11 @@ impl Shaper {
             let state = &mut *guard;
             let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
             link.uplink.count_packet(&header);
+            if (state.captured_addresses.iter())
+                .any(|address| [header.source, header.destination].contains(address))
+            {
+                state.captured_bytes += header.payload_bytes as u64;
+            }
             if header.source != link.public_address
                 || (header.is_udp && link.is_udp_blocked)
                 || state.rng.random_bool(link.loss_probability)

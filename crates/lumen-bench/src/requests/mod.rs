@@ -1,4 +1,6 @@
-//! Measures the datagrams, CPU time and latency of single writes and reads at an 80 ms round trip.
+//! Measures the packets, CPU time and latency of single writes and reads in a home network.
+
+mod rounds;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -30,6 +32,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const AUTHOR_GROUP_SIZE: usize = 40;
 /// A `kill` step kills one peer in this many.
 const KILL_PERIOD: usize = 20;
+const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,8 +50,16 @@ pub struct Arguments {
     settling_seconds: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// OPERATION:SECONDS@REQUESTS_PER_SECOND, with write, read, absent, or kill (5% of the peers, then
-    /// write). Costs per request exclude the rates of the latest step without requests
+    /// After the steps, suspend this many peers behind NAT for a minute, wake them on other networks
+    /// and time a write through each
+    #[arg(long = "wake-ups", default_value_t = 0)]
+    wake_up_count: usize,
+    /// Finally, count the bytes of this many rounds in agreement for each two kinds of peer
+    #[arg(long = "rounds", default_value_t = 0)]
+    round_count: usize,
+    /// OPERATION:SECONDS@REQUESTS_PER_SECOND, with write, read, absent, kill (5% of the peers, then
+    /// write) or kill-public (half of the public peers, then write). Costs per request exclude the
+    /// rates of the latest step without requests
     #[arg(default_values = ["write:30@0", "write:40@15", "read:30@15", "absent:30@5"])]
     steps: Vec<Step>,
     #[command(flatten)]
@@ -61,6 +72,13 @@ enum Operation {
     Read,
     Absent,
     Kill,
+    KillPublic,
+}
+
+impl Operation {
+    fn is_write(self) -> bool {
+        !matches!(self, Self::Read | Self::Absent)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +112,8 @@ struct Usage {
     datagrams_per_second: f64,
     cores: f64,
     max_memory_mib: f64,
+    /// The mean of the peers, then of the public ones, then the maximum.
+    sent_bytes_per_second: [f64; 3],
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -131,6 +151,14 @@ async fn run_steps(arguments: &Arguments, mut network: Network) -> anyhow::Resul
         if step.requests_per_second == 0 {
             idle_usage = usage;
         }
+    }
+    if arguments.wake_up_count > 0 {
+        generator.measure_wake_ups(arguments.wake_up_count).await?;
+    }
+    if arguments.round_count > 0 {
+        sleep(Duration::from_secs(arguments.settling_seconds)).await;
+        let peers = generator.cluster.peers.iter().zip(&generator.hosts);
+        rounds::measure_rounds(&network, peers, arguments.round_count, &mut generator.rng).await?;
     }
     Ok(())
 }
@@ -193,6 +221,7 @@ async fn start_cluster(
 
 struct LoadGenerator {
     cluster: LocalCluster,
+    /// In the order of the cluster's peers.
     hosts: Vec<Host>,
     workload: Workload,
     rng: ChaCha8Rng,
@@ -202,11 +231,18 @@ struct LoadGenerator {
 impl LoadGenerator {
     /// Starts the requests on schedule, whatever the response times.
     async fn run_step(&mut self, step: Step) -> anyhow::Result<(Usage, JoinSet<Outcome>)> {
-        if step.operation == Operation::Kill {
-            let peers = &mut self.cluster.peers;
-            peers.truncate(peers.len() - peers.len() / KILL_PERIOD);
-        }
+        let survivor_count = self.hosts.len() - self.hosts.len() / KILL_PERIOD;
+        let mut public_count = 0;
+        self.kill_peers(|index, kind| {
+            public_count += usize::from(kind == HostKind::Public);
+            match step.operation {
+                Operation::Kill => index >= survivor_count,
+                Operation::KillPublic => kind == HostKind::Public && public_count % 2 == 1,
+                _ => false,
+            }
+        });
         let (started_at, duration) = (Instant::now(), Duration::from_secs(step.seconds.into()));
+        let initial_sent_bytes = self.list_sent_bytes();
         let initial_datagrams = self.count_sent_packets();
         let initial_cpu_seconds: f64 = self.read_usage(read_cpu_seconds)?.iter().sum();
         let request_count = step.seconds * step.requests_per_second;
@@ -219,12 +255,62 @@ impl LoadGenerator {
         sleep_until(started_at + duration).await;
         let seconds = started_at.elapsed().as_secs_f64();
         let cpu_seconds: f64 = self.read_usage(read_cpu_seconds)?.iter().sum();
+        let rates = Vec::from_iter(
+            (self.list_sent_bytes().into_iter().zip(initial_sent_bytes))
+                .map(|(bytes, initial_bytes)| (bytes - initial_bytes) as f64 / seconds),
+        );
+        let public_rates = Vec::from_iter(
+            (rates.iter().zip(&self.hosts))
+                .filter_map(|(rate, host)| (host.kind == HostKind::Public).then_some(*rate)),
+        );
+        let compute_mean = |values: &[f64]| values.iter().sum::<f64>() / values.len() as f64;
         let usage = Usage {
+            sent_bytes_per_second: [
+                compute_mean(&rates),
+                compute_mean(&public_rates),
+                compute_quantile(rates, 1.0),
+            ],
             datagrams_per_second: (self.count_sent_packets() - initial_datagrams) as f64 / seconds,
             cores: (cpu_seconds - initial_cpu_seconds) / seconds,
             max_memory_mib: compute_quantile(self.read_usage(read_anonymous_mib)?, 1.0),
         };
         Ok((usage, requests))
+    }
+
+    /// Kills the peers for which `is_selected` holds, given their index and kind.
+    fn kill_peers(&mut self, mut is_selected: impl FnMut(usize, HostKind) -> bool) {
+        for index in (0..self.hosts.len()).rev() {
+            if is_selected(index, self.hosts[index].kind) {
+                self.cluster.peers.remove(index);
+                self.hosts.remove(index);
+            }
+        }
+    }
+
+    async fn measure_wake_ups(&mut self, peer_count: usize) -> anyhow::Result<()> {
+        let peers = self.cluster.peers.iter().zip(&self.hosts);
+        let peers = peers.filter(|(_, host)| host.kind != HostKind::Public);
+        let peers = Vec::from_iter(peers.take(peer_count));
+        for (peer, host) in &peers {
+            peer.suspend()?;
+            host.change_address()?;
+        }
+        sleep(SUSPENSION_DURATION).await;
+        for (peer, host) in peers {
+            let record_index = self.rng.random::<u32>().into();
+            let record = self.workload.generate_record(record_index, get_true_time());
+            peer.resume()?;
+            match send_request(peer.client().clone(), Operation::Write, record).await {
+                Ok(latency_ms) => println!("{:?} wake-up: saved in {latency_ms:.0} ms", host.kind),
+                Err(name) => println!("{:?} wake-up: {name}", host.kind),
+            }
+        }
+        Ok(())
+    }
+
+    fn list_sent_bytes(&self) -> Vec<u64> {
+        let count_bytes = |host: &Host| host.with_link(|link| link.uplink.offered_bytes);
+        self.hosts.iter().map(count_bytes).collect()
     }
 
     fn count_sent_packets(&self) -> u64 {
@@ -247,7 +333,7 @@ impl LoadGenerator {
             let record_index = self.rng.random::<u32>().into();
             self.workload.generate_record(record_index, get_true_time())
         };
-        if matches!(operation, Operation::Write | Operation::Kill) {
+        if operation.is_write() {
             peer_index -= peer_index % AUTHOR_GROUP_SIZE;
             let group_size = AUTHOR_GROUP_SIZE.min(peers.len() - peer_index);
             peer_index += draw_zipf_index(&mut self.rng, group_size);
@@ -260,7 +346,7 @@ impl LoadGenerator {
 async fn send_request(client: Client, operation: Operation, record: VerifiedRecord) -> Outcome {
     let get_code = |error: ClientError| error.code().unwrap_or("no_response").to_owned();
     let started_at = Instant::now();
-    if matches!(operation, Operation::Write | Operation::Kill) {
+    if operation.is_write() {
         let records = [record.bytes().clone()];
         let results = client.write_records(&records, WRITE_TIMEOUT).await;
         let status = &results.map_err(get_code)?[0].status;
@@ -287,12 +373,15 @@ fn print_step(step: Step, usage: Usage, idle_usage: Usage, outcomes: Vec<Outcome
         usage.cores,
         usage.max_memory_mib
     );
+    let [mean, public_mean, max] = usage.sent_bytes_per_second.map(|rate| rate / 1e3);
+    print!("; {mean:.2} kB/s sent per peer, {public_mean:.2} per public peer, at most {max:.2}");
     let latencies = Vec::from_iter(outcomes.iter().flatten().copied());
     if !latencies.is_empty() {
         let rate = latencies.len() as f64 / f64::from(step.seconds);
-        let [p50, p99] = [0.5, 0.99].map(|fraction| compute_quantile(latencies.clone(), fraction));
+        let [p50, p99, max] =
+            [0.5, 0.99, 1.0].map(|fraction| compute_quantile(latencies.clone(), fraction));
         print!(
-            "; {rate:.1}/s succeeded, p50 {p50:.0} ms, p99 {p99:.0} ms, each {:.1} datagrams and {:.1} ms of CPU",
+            "; {rate:.1}/s succeeded, p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms, each {:.1} datagrams and {:.1} ms of CPU",
             (usage.datagrams_per_second - idle_usage.datagrams_per_second) / rate,
             (usage.cores - idle_usage.cores) * 1e3 / rate
         );
