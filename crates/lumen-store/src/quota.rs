@@ -83,6 +83,16 @@ impl Store {
             + catalog.outbox.len() as u64 * RECEIPT_RESERVE_BYTES
     }
 
+    /// The bytes that new records and their overhead may take now, under the quota and, once it has
+    /// been full, on the disk.
+    pub fn get_room_bytes(&self) -> u64 {
+        let catalog = self.catalog.read();
+        let used_bytes =
+            self.get_directory_bytes(&catalog) + self.get_metadata_growth_bytes(&catalog);
+        let disk_room_bytes = self.get_capacity_bytes().saturating_sub(used_bytes);
+        self.get_available_bytes(&catalog).min(disk_room_bytes)
+    }
+
     /// The part of the quota that new records may take.
     pub(crate) fn get_available_bytes(&self, catalog: &Catalog) -> u64 {
         let reserved_bytes = self.get_metadata_growth_bytes(catalog)

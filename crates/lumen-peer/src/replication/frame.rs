@@ -20,8 +20,10 @@ pub struct Request {
     pub is_probe: bool,
     /// The round covers the part of this range that lies in the responder's slice.
     pub range: AddressRange,
-    /// The first reconciliation message; empty in a handoff.
+    /// The first reconciliation message. In a handoff it is empty, or the [`Offer`] of a probe.
     pub message: Bytes,
+    /// Whether the initiator has so little room that it selects from offers also in a catch-up.
+    pub is_low_on_space: bool,
 }
 
 /// Why the initiator runs the round.
@@ -57,7 +59,7 @@ impl Purpose {
 impl Request {
     /// Whether both sides offer IDs and send only the records that are then requested.
     pub fn uses_offers(&self) -> bool {
-        !self.is_fallback && self.purpose != Purpose::CatchUp
+        !self.is_fallback && (self.purpose != Purpose::CatchUp || self.is_low_on_space)
     }
 }
 
@@ -72,7 +74,7 @@ pub struct Acceptance {
     /// The parts of the range in which the responder lacked the history before its snapshot, each
     /// with the network time at which a holder of the history was last seen.
     pub ranges_without_history: Vec<(AddressRange, Timestamp)>,
-    /// The reply to [`Request::message`]; empty in a handoff.
+    /// The reply to [`Request::message`]. In a handoff it is empty, or the [`Selection`] of a probe.
     pub message: Bytes,
 }
 
@@ -92,16 +94,52 @@ pub enum Refusal {
 pub enum Frame {
     /// A message of `lumen_sync::Round`.
     Reconciliation(Bytes),
-    /// IDs of records that the sender can send.
-    Offer(Vec<IdPrefix>),
-    /// One bit per ID of the oldest unanswered offer, least significant first; 1 requests the record.
-    Selection(Vec<u8>),
+    /// Records that the sender can send.
+    Offer(Offer),
+    /// The answer to the oldest unanswered offer.
+    Selection(Selection),
     /// Records that the receiver lacks.
     Batch(Batch),
     /// No reconciliation message, offer or batch follows.
     EndOfRecords,
     /// The sender's result.
     Summary(Summary),
+}
+
+/// The ID of each offered record, and an upper bound of its size.
+pub type Offer = Vec<(IdPrefix, u32)>;
+
+/// The answer to an [`Offer`]. The receiver has the other records, or
+/// outside a handoff is about to get them in another round.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Selection {
+    /// The records to send.
+    pub requested: Bitmap,
+    /// The records that the receiver lacks and has no room for.
+    pub declined: Bitmap,
+}
+
+/// One bit per offered record, least significant first. Omitted bytes are 0.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Bitmap(Vec<u8>);
+
+impl Bitmap {
+    /// Sets the bit at `index`.
+    pub fn insert(&mut self, index: usize) {
+        self.0.resize(self.0.len().max(index / 8 + 1), 0);
+        self.0[index / 8] |= 1 << (index % 8);
+    }
+
+    /// Whether the bit at `index` is set.
+    pub fn contains(&self, index: usize) -> bool {
+        (self.0.get(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+    }
+
+    /// The `items` whose bits are set.
+    pub fn select_items<T: Copy>(&self, items: &[T]) -> impl Iterator<Item = T> {
+        let indices = (0..items.len()).filter(|&index| self.contains(index));
+        indices.map(|index| items[index])
+    }
 }
 
 /// Compressed records.

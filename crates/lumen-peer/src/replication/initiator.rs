@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
-use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter};
-use lumen_sync::{RegionIndex, Round, RoundInput, RoundOptions};
+use lumen_net::{
+    MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter, decode_message, encode_message,
+};
+use lumen_store::StoreError;
+use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
-use super::frame::{Acceptance, Frame, Purpose, Request, Response};
+use super::frame::{Acceptance, Frame, Purpose, Request, Response, Selection};
 use super::monitor::RoundMonitor;
-use super::session::{Entries, Role, Session, create_round_input};
+use super::session::{Entries, MAX_INGEST_BYTES, Role, Session, create_offer, create_round_input};
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
@@ -19,9 +22,16 @@ use lumen_core::ranges::{clip_chunks, merge_ranges};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
+/// The offer of this many records fits in a request.
+pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 
-/// The chunks, the ranges without history and the time bound of a [`RoundOutcome`].
-type RemoteState = (Vec<Chunk>, Vec<(AddressRange, Timestamp)>, Timestamp);
+/// The chunks, the ranges without history, the time bound and the declined IDs of a [`RoundOutcome`].
+type RemoteState = (
+    Vec<Chunk>,
+    Vec<(AddressRange, Timestamp)>,
+    Timestamp,
+    Vec<IdPrefix>,
+);
 
 /// The parameters of a round that this peer starts.
 pub(super) struct Initiator<'a> {
@@ -52,6 +62,32 @@ impl Initiator<'_> {
         omitted_ids: Vec<IdPrefix>,
     ) -> Result<Option<RoundOutcome>, SyncError> {
         let result = Box::pin(self.send_probe(omitted_ids)).await.transpose();
+        result.map(|result| self.record_result(result)).transpose()
+    }
+
+    /// Offers the `entries` of a handoff in one short request. `None` if the remote peer requests one.
+    pub async fn probe_offer(
+        &self,
+        entries: &[IndexEntry],
+    ) -> Result<Option<RoundOutcome>, SyncError> {
+        let probe = async {
+            let request = Request {
+                is_probe: true,
+                ..self.create_request(false, encode_message(&create_offer(entries))?.into())
+            };
+            let acceptance = self.send_short_request(&request).await??;
+            let selection: Selection = decode_message(&acceptance.message)?;
+            let declined_entries = selection.declined.select_items(entries);
+            let is_final = selection.requested.select_items(entries).next().is_none();
+            Ok(is_final.then(|| RoundOutcome {
+                report: self.create_report(&TrafficMeter::default(), 1),
+                remote_chunks: clip_chunks(&acceptance.chunks, &[self.range]),
+                remote_ranges_without_history: acceptance.ranges_without_history,
+                time_bound: Timestamp::MAX,
+                declined_ids: declined_entries.map(|entry| entry.id).collect(),
+            }))
+        };
+        let result = probe.await.transpose();
         result.map(|result| self.record_result(result)).transpose()
     }
 
@@ -101,18 +137,23 @@ impl Initiator<'_> {
         omitted_ids: Vec<IdPrefix>,
     ) -> Result<Option<RoundOutcome>, SyncError> {
         let (round, request) = self.create_probe(omitted_ids).await;
+        let response = self.send_short_request(&request).await?;
+        self.evaluate_probe(round, &request, response).await
+    }
+
+    async fn send_short_request(&self, request: &Request) -> Result<Response, NetError> {
         self.monitor.start_waiting();
-        let response: Response = (self.replication.network)
+        let response = (self.replication.network)
             .send_short_request(
                 &self.peer.address,
                 Service::Sync,
-                &request,
+                request,
                 EXPECTED_PROBE_RESPONSE_BYTES,
                 PROBE_TIMEOUT,
             )
             .await?;
         self.monitor.stop_waiting();
-        self.evaluate_probe(round, &request, response).await
+        Ok(response)
     }
 
     async fn evaluate_probe(
@@ -129,6 +170,7 @@ impl Initiator<'_> {
             remote_chunks: clip_chunks(&acceptance.chunks, round.covered_ranges()),
             remote_ranges_without_history: acceptance.ranges_without_history,
             time_bound: round.time_bound(),
+            declined_ids: Vec::new(),
         };
         (session.with_round(|round| round.is_agreed().then(|| create_outcome(round)))).await
     }
@@ -176,12 +218,13 @@ impl Initiator<'_> {
                 .reconcile_range(&mut stream, true, &mut round_trips)
                 .await;
         }
-        let (remote_chunks, remote_ranges_without_history, time_bound) = result?;
+        let (remote_chunks, remote_ranges_without_history, time_bound, declined_ids) = result?;
         Ok(RoundOutcome {
             report: self.create_report(&meter, round_trips),
             remote_chunks,
             remote_ranges_without_history,
             time_bound,
+            declined_ids,
         })
     }
 
@@ -231,6 +274,7 @@ impl Initiator<'_> {
             is_probe: false,
             range: self.range,
             message,
+            is_low_on_space: self.replication.store.get_room_bytes() < MAX_INGEST_BYTES as u64,
         }
     }
 
@@ -287,29 +331,33 @@ impl Initiator<'_> {
                 )
             })
             .await?;
-        let chunks = if is_agreed {
+        let (chunks, declined_ids) = if is_agreed {
             if let Some(message) = step.message.take() {
                 stream
                     .sender
                     .send_message(&Frame::Reconciliation(message.into()))
                     .await?;
             }
-            acceptance.chunks
+            (acceptance.chunks, Vec::new())
         } else {
             session.queue_step(step).await?;
             let end = session
                 .exchange_frames(stream, &mut std::iter::empty(), None)
                 .await?;
             *round_trips += end.round_trips;
-            if end.own_summary.digest != end.remote_summary.digest {
+            if end.own.has_declined {
+                return Err(StoreError::Full.into());
+            }
+            if end.own.summary.digest != end.remote_summary.digest {
                 return Err(SyncError::DigestMismatch);
             }
-            end.remote_summary.chunks
+            (end.remote_summary.chunks, end.own.declined_ids)
         };
         Ok((
             clip_chunks(&chunks, &covered_ranges),
             acceptance.ranges_without_history,
             time_bound,
+            declined_ids,
         ))
     }
 
@@ -332,6 +380,7 @@ impl Initiator<'_> {
             clip_chunks(&end.remote_summary.chunks, &ranges),
             acceptance.ranges_without_history,
             Timestamp::MAX,
+            end.own.declined_ids,
         ))
     }
 }

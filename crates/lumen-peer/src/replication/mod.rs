@@ -18,13 +18,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
-use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RecordError, Timestamp};
+use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
 use lumen_store::StoreError;
 use lumen_sync::{RegionIndex, RoundError};
 use parking_lot::Mutex;
 pub(crate) use responder::handle_stream;
-pub(crate) use rounds::{run_background_round, run_probed_round, run_round, sync_with_peer};
+pub(crate) use rounds::{run_background_round, run_round, sync_with_peer};
 use serde::{Deserialize, Serialize};
 pub use statistics::{RegionProgress, ReplicationStatus, SegmentProgress};
 use tokio::sync::Notify;
@@ -97,6 +97,8 @@ pub(crate) struct RoundOutcome {
     pub remote_ranges_without_history: Vec<(AddressRange, Timestamp)>,
     /// Records with later timestamps were not compared.
     pub time_bound: Timestamp,
+    /// The records that the remote peer still lacks, because it has no room for them.
+    pub declined_ids: Vec<IdPrefix>,
 }
 
 /// What a round does.
@@ -107,7 +109,8 @@ pub(crate) enum RoundKind {
     /// Repairs both ways and leaves nothing out.
     Full,
     /// Sends what the remote peer lacks of this snapshot, and downloads nothing. On success it
-    /// durably holds every record of the snapshot within `RoundOutcome::remote_chunks`.
+    /// durably holds every record of the snapshot within `RoundOutcome::remote_chunks`, except
+    /// the `RoundOutcome::declined_ids`.
     Handoff(RegionIndex),
 }
 

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{ChunkState, Slice, Timestamp};
-use lumen_net::{FairQuota, NetError, Stream};
+use lumen_net::{FairQuota, NetError, Stream, decode_message, encode_message};
 use lumen_sync::Round;
 use tokio::time::timeout;
 
 use super::SyncError;
 use super::frame::{Acceptance, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response};
 use super::monitor::RoundMonitor;
-use super::session::{Role, Session, create_round_input};
+use super::session::{Role, Session, answer_probe, create_round_input};
 use crate::replication::Replication;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -106,6 +106,9 @@ async fn serve_round(
         if !request.is_probe {
             session.queue_step(step).await?;
         }
+    } else if request.is_probe {
+        let selection = answer_probe(replication, &decode_message(&request.message)?);
+        message = Some(encode_message(&selection)?);
     }
     let acceptance = Acceptance {
         chunks: session.get_chunks_since(version),

@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::frame::Purpose;
-use super::initiator::Initiator;
+use super::initiator::{Initiator, MAX_PROBE_RECORD_COUNT};
 use super::monitor::RoundMonitor;
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
@@ -30,8 +30,8 @@ enum Probe {
     Datagrams,
 }
 
-/// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. Reports
-/// success to `SliceManager::record_round`.
+/// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
+/// comes first, so that agreement needs no connection. Reports success to `SliceManager::record_round`.
 pub(crate) async fn run_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
@@ -44,31 +44,12 @@ pub(crate) async fn run_round(
         range,
         kind,
         &RoundMonitor::new(),
-        Probe::None,
-    )
-    .await
-}
-
-/// Like a `Full` [`run_round`], with a probe first, so that agreement needs no connection.
-pub(crate) async fn run_probed_round(
-    replication: &Arc<Replication>,
-    peer: &PeerRecord,
-    range: AddressRange,
-) -> Result<RoundOutcome, SyncError> {
-    let monitor = RoundMonitor::new();
-    run_monitored_round(
-        replication,
-        peer,
-        range,
-        RoundKind::Full,
-        &monitor,
         Probe::Exchange,
     )
     .await
 }
 
-/// Like [`run_round`], with short timeouts, for callers that can turn to another holder. A probe
-/// comes first, so that agreement needs no connection.
+/// Like [`run_round`], with short timeouts, for callers that can turn to another holder.
 pub(crate) async fn run_background_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
@@ -76,15 +57,11 @@ pub(crate) async fn run_background_round(
     kind: RoundKind,
 ) -> Option<RoundOutcome> {
     let monitor = RoundMonitor::new();
-    let probe = match kind {
-        RoundKind::Handoff(_) => Probe::None,
-        _ => Probe::Exchange,
-    };
     let stall_timeout = BACKGROUND_STALL_TIMEOUT
         + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
     tokio::select! {
         biased;
-        result = run_monitored_round(replication, peer, range, kind, &monitor, probe) => result.ok(),
+        result = run_monitored_round(replication, peer, range, kind, &monitor, Probe::Exchange) => result.ok(),
         () = monitor.wait_for_stall(stall_timeout) => {
             replication.membership.report_unreachable(peer.peer_id());
             None
@@ -115,17 +92,26 @@ async fn run_monitored_round(
         monitor,
     };
     let has_path = replication.network.has_datagram_path(&peer.address);
-    let outcome = match probe {
-        Probe::Datagrams if has_path => Box::pin(initiator.probe_before_dialing()).await?,
-        Probe::Exchange if has_path => match initiator.probe_agreement(Vec::new()).await? {
-            Some(outcome) => outcome,
-            None => initiator.run_round(handoff_snapshot).await?,
-        },
-        _ => initiator.run_round(handoff_snapshot).await?,
+    let probed_outcome = match (probe, handoff_snapshot) {
+        _ if !has_path => None,
+        (Probe::Datagrams, _) => Some(Box::pin(initiator.probe_before_dialing()).await?),
+        (Probe::Exchange, None) => initiator.probe_agreement(Vec::new()).await?,
+        (Probe::Exchange, Some(snapshot))
+            if snapshot.count_range(range) <= MAX_PROBE_RECORD_COUNT =>
+        {
+            let entries = Vec::from_iter(snapshot.iter_range(range));
+            Box::pin(initiator.probe_offer(&entries)).await?
+        }
+        _ => None,
     };
-    replication
-        .slice
-        .record_round(version, peer.peer_id(), &kind, &outcome);
+    let outcome = match probed_outcome {
+        Some(outcome) => outcome,
+        None => initiator.run_round(handoff_snapshot).await?,
+    };
+    // A handoff proves only that the remote peer has this peer's records.
+    if handoff_snapshot.is_none() || outcome.declined_ids.is_empty() {
+        (replication.slice).record_round(version, peer.peer_id(), &kind, &outcome);
+    }
     Ok(outcome)
 }
 

@@ -155,6 +155,9 @@ async fn collect_confirmations(
         else {
             continue;
         };
+        if !outcome.declined_ids.is_empty() {
+            continue;
+        }
         let counted = outcome.remote_chunks.iter().filter(|chunk| {
             chunk.state == ChunkState::Complete && peer.machine_id != node.config.machine_id
         });

@@ -14,7 +14,7 @@ use super::observations::ObservationTimes;
 use super::protocol::request_history;
 use crate::membership::{Neighborhood, PeerRecord};
 use crate::node::Node;
-use crate::replication::run_probed_round;
+use crate::replication::{RoundKind, run_round};
 use lumen_core::ranges::{
     iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries, subtract_ranges,
 };
@@ -324,7 +324,7 @@ async fn reconcile_with_holder(
         round_ranges = vec![slice.range()];
     }
     for range in round_ranges {
-        let outcome = run_probed_round(&node.replication, peer, range)
+        let outcome = run_round(&node.replication, peer, range, RoundKind::Full)
             .await
             .ok()?;
         node.slice.get_reconciliation_time(version, &outcome)?;

@@ -234,7 +234,12 @@ impl MockHolder {
                 Behavior::Garbage => sender.send_frame(&self.create_batch()).await?,
                 Behavior::EndlessOffers => {
                     sender
-                        .send_message(&Frame::Offer(create_random_ids(&self.simulation, 64)))
+                        .send_message(&Frame::Offer(
+                            create_random_ids(&self.simulation, 64)
+                                .into_iter()
+                                .map(|id| (id, 0))
+                                .collect(),
+                        ))
                         .await?
                 }
                 behavior => {

@@ -100,13 +100,13 @@ async fn serve_round(
         let frame = match behavior {
             Behavior::Stall => continue,
             Behavior::Split => &Frame::Reconciliation(Bytes::from_static(SPLIT_MESSAGE)),
-            Behavior::Offer => &Frame::Offer(create_ids(64).collect()),
+            Behavior::Offer => &Frame::Offer(create_ids(64).map(|id| (id, 0)).collect()),
             Behavior::Repeat => &repeated_batch,
             Behavior::Sign { payload_bytes } => &create_batch(&create_record(payload_bytes)),
             Behavior::OfferAndSign => {
                 let record = create_record(8000);
                 if request.uses_offers() {
-                    let offer = Frame::Offer(vec![record.id().prefix()]);
+                    let offer = Frame::Offer(vec![(record.id().prefix(), 0)]);
                     stream.sender.send_message(&offer).await?;
                     while !matches!(
                         stream.receiver.receive_message(MAX_FRAME_BYTES).await?,

@@ -57,7 +57,12 @@ fn record_that_one_peer_offers_and_withholds_arrives_from_another() {
             let mut stream = start_round(&mock, &address, Purpose::Gossip, input)
                 .await
                 .unwrap();
-            let offer = Frame::Offer(withheld.iter().map(|record| record.id().prefix()).collect());
+            let offer = Frame::Offer(
+                withheld
+                    .iter()
+                    .map(|record| (record.id().prefix(), 0))
+                    .collect(),
+            );
             tokio::spawn(async move {
                 let _receiver = stream.receiver;
                 while stream.sender.send_message(&offer).await.is_ok() {

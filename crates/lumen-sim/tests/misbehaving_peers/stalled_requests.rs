@@ -25,7 +25,7 @@ async fn occupy_round(mock: &MockPeer, address: &PeerAddress) -> Result<(), NetE
             sleep(Duration::from_secs(1)).await;
             stream
                 .sender
-                .send_message(&Frame::Offer(vec![IdPrefix([0; 16]); 128]))
+                .send_message(&Frame::Offer(vec![(IdPrefix([0; 16]), 0); 128]))
                 .await?;
         }
     };

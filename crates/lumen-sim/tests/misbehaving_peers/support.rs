@@ -53,6 +53,7 @@ pub async fn start_round(
         purpose,
         is_fallback: false,
         is_probe: false,
+        is_low_on_space: false,
         range,
         message: message.into(),
     };

@@ -47,6 +47,7 @@ impl MockInitiator {
             purpose: Purpose::Handoff,
             is_fallback: false,
             is_probe: false,
+            is_low_on_space: false,
             range,
             message: Bytes::new(),
         };

@@ -19,16 +19,18 @@ use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, mpsc};
 
+pub(super) use self::offers::answer_probe;
+pub(super) use self::send_queue::create_offer;
 use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
 use super::SyncError;
-use super::frame::{Purpose, Request, Summary};
+use super::frame::{Offer, Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
 use crate::replication::Replication;
 use crate::slice::SliceVersion;
 use lumen_core::ranges::clip_chunks;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
-const MAX_INGEST_BYTES: usize = 8 << 20;
+pub(super) const MAX_INGEST_BYTES: usize = 8 << 20;
 /// Jobs run in order of submission, so these two limits bound how many jobs of rounds can be ahead
 /// of a write or a read.
 const MAX_ENCODE_JOBS: usize = 4;
@@ -104,15 +106,26 @@ pub(super) struct Session {
     monitor: Arc<RoundMonitor>,
     send_queue: Mutex<SendQueue>,
     send_queue_changed: Notify,
+    /// Signals that this side's `EndOfRecords` is sent, so all of its offers are answered.
+    records_ended: Notify,
     /// The first failure among the batches, which are ingested by separate tasks.
     ingest_error: Mutex<Option<SyncError>>,
 }
 
 /// How the exchange of frames ended.
 pub(super) struct SessionEnd {
-    pub own_summary: Summary,
+    pub own: OwnResult,
     pub remote_summary: Summary,
     pub round_trips: u32,
+}
+
+/// What one side knows when it sends its summary.
+pub(super) struct OwnResult {
+    pub summary: Summary,
+    /// Whether this side lacks a record for which it had no room.
+    pub has_declined: bool,
+    /// The records for which the other side had no room. The digest leaves them out.
+    pub declined_ids: Vec<IdPrefix>,
 }
 
 impl Session {
@@ -137,6 +150,7 @@ impl Session {
             round: round.map(|round| Arc::new(AsyncMutex::new(round))),
             monitor: monitor.clone(),
             send_queue_changed: Notify::new(),
+            records_ended: Notify::new(),
             ingest_error: Mutex::default(),
         })
     }
@@ -151,14 +165,14 @@ impl Session {
         version: Option<SliceVersion>,
     ) -> Result<SessionEnd, SyncError> {
         let (offer_sender, offer_receiver) = mpsc::channel(MAX_UNANSWERED_OFFERS);
-        let (own_summary, (remote_summary, round_trips), ()) = try_join3(
+        let (own, (remote_summary, round_trips), ()) = try_join3(
             self.create_summary(offer_receiver, version),
             receiver::receive_frames(self, &mut stream.receiver, offer_sender),
             sender::send_frames(self, &mut stream.sender, entries),
         )
         .await?;
         Ok(SessionEnd {
-            own_summary,
+            own,
             remote_summary,
             round_trips,
         })
@@ -167,11 +181,19 @@ impl Session {
     /// Queues the summary once the remote side's records have ended and all of them are durable.
     async fn create_summary(
         &self,
-        offers: mpsc::Receiver<Vec<IdPrefix>>,
+        offers: mpsc::Receiver<Offer>,
         version: Option<SliceVersion>,
-    ) -> Result<Summary, SyncError> {
-        offers::answer_offers(self, offers).await;
+    ) -> Result<OwnResult, SyncError> {
+        let has_declined = offers::answer_offers(self, offers).await;
         self.check_ingest()?;
+        if self.send_queue.lock().uses_offers() {
+            self.records_ended.notified().await;
+        }
+        let declined_entries = self.send_queue.lock().take_declined_entries();
+        let declined_ids = Vec::from_iter(declined_entries.iter().map(|entry| entry.id));
+        if self.round.is_some() && !declined_ids.is_empty() {
+            (self.withhold_records(declined_entries, Withheld::All)).await?;
+        }
         let summary = Summary {
             digest: self.with_round(Round::compute_final_digest).await.ok(),
             chunks: version
@@ -179,7 +201,11 @@ impl Session {
                 .unwrap_or_default(),
         };
         self.update_send_queue(|queue| queue.add_summary(summary.clone()));
-        Ok(summary)
+        Ok(OwnResult {
+            summary,
+            has_declined,
+            declined_ids,
+        })
     }
 
     /// Runs the state machine on a compute thread.

@@ -1,15 +1,18 @@
-//! Selects the offered records that neither a push nor another round is about to deliver.
+//! Selects the offered records that fit the store, and that neither a push nor another round is
+//! about to deliver.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lumen_core::IdPrefix;
+use lumen_store::REPLICA_OVERHEAD_BYTES;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
-use crate::replication::frame::Purpose;
+use crate::replication::Replication;
+use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 
 /// How long after the snapshots a gossip round lets pushes arrive before it requests a record.
 const PUSH_GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -77,15 +80,71 @@ impl Drop for ClaimOwner<'_> {
     }
 }
 
+/// Takes the records of `missing_ids` from `room_bytes`, and removes and returns those that do not fit.
+fn decline_records(
+    replication: &Replication,
+    offer: &Offer,
+    missing_ids: &mut BTreeSet<IdPrefix>,
+    room_bytes: &mut u64,
+) -> Bitmap {
+    let mut declined = Bitmap::default();
+    let mut addresses = Vec::new();
+    for (index, (id, byte_count)) in offer.iter().enumerate() {
+        if !missing_ids.contains(id) {
+            continue;
+        }
+        match room_bytes.checked_sub(u64::from(*byte_count) + REPLICA_OVERHEAD_BYTES) {
+            Some(remaining_bytes) => *room_bytes = remaining_bytes,
+            None => {
+                declined.insert(index);
+                addresses.push(id.address());
+                missing_ids.remove(id);
+            }
+        }
+    }
+    if !addresses.is_empty() {
+        replication.slice.report_unstored_records(addresses);
+    }
+    declined
+}
+
+fn create_selection(
+    offer: &Offer,
+    requested_ids: &BTreeSet<IdPrefix>,
+    declined: Bitmap,
+) -> Selection {
+    let mut requested = Bitmap::default();
+    (0..offer.len())
+        .filter(|&index| requested_ids.contains(&offer[index].0))
+        .for_each(|index| requested.insert(index));
+    Selection {
+        requested,
+        declined,
+    }
+}
+
+/// Answers the offer of a handoff's probe.
+pub(in crate::replication) fn answer_probe(replication: &Replication, offer: &Offer) -> Selection {
+    let index = replication.store.get_index();
+    let ids = offer.iter().map(|(id, _)| *id);
+    let mut missing_ids = ids.filter(|id| index.get(id).is_none()).collect();
+    let room_bytes = &mut replication.store.get_room_bytes();
+    let declined = decline_records(replication, offer, &mut missing_ids, room_bytes);
+    create_selection(offer, &missing_ids, declined)
+}
+
 /// Answers offers until `offers` closes, then waits until the records that were received, or left
 /// to other sessions, are durable. If one of the latter never arrives, the final digests differ.
-pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<Vec<IdPrefix>>) {
+/// Returns whether a record was declined.
+pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<Offer>) -> bool {
+    let mut room_bytes = session.replication.store.get_room_bytes();
+    let mut has_declined = false;
     let grace_end = Instant::now() + PUSH_GRACE_PERIOD;
     let claims = &session.resources().claims;
     let owner = ClaimOwner::new(claims);
     let mut deferred_ids = BTreeSet::new();
-    while let Some(ids) = offers.recv().await {
-        let mut missing_ids: BTreeSet<IdPrefix> = ids.iter().copied().collect();
+    while let Some(offer) = offers.recv().await {
+        let mut missing_ids = BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
         remove_stored_ids(session, &mut missing_ids).await;
         if session.purpose == Purpose::Gossip
             && !missing_ids.is_empty()
@@ -97,6 +156,13 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
         if deferred_ids.len() >= MAX_CLAIM_COUNT {
             remove_stored_ids(session, &mut deferred_ids).await;
         }
+        let declined = decline_records(
+            &session.replication,
+            &offer,
+            &mut missing_ids,
+            &mut room_bytes,
+        );
+        has_declined |= declined.select_items(&offer).next().is_some();
         // A handoff has no digest that would reveal a record that another session failed to fetch.
         if session.purpose != Purpose::Handoff && deferred_ids.len() < MAX_CLAIM_COUNT {
             let foreign_ids = owner.claim_ids(&missing_ids, |id| {
@@ -105,8 +171,8 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
             missing_ids.retain(|id| !foreign_ids.contains(id));
             deferred_ids.extend(foreign_ids);
         }
-        let flags: Vec<bool> = ids.iter().map(|id| missing_ids.contains(id)).collect();
-        session.update_send_queue(|queue| queue.add_selection(&flags));
+        let selection = create_selection(&offer, &missing_ids, declined);
+        session.update_send_queue(|queue| queue.add_selection(&offer, selection));
     }
     session.monitor.wait_for_ingest().await;
     // Two sessions can each wait for the other's claims, so release before waiting.
@@ -118,6 +184,7 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
         let _ = timeout(CLAIM_TIMEOUT, owners.wait_for(are_released)).await;
         remove_stored_ids(session, &mut deferred_ids).await;
     }
+    has_declined
 }
 
 /// Moves the IDs that the store holds from `ids` into the session's final digest.

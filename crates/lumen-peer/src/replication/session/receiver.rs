@@ -12,7 +12,7 @@ use super::Session;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::{IngestSource, IngestedRecord};
 use crate::replication::SyncError;
-use crate::replication::frame::{Batch, Frame, Purpose, Summary};
+use crate::replication::frame::{Batch, Frame, Offer, Purpose, Summary};
 
 /// The least memory reserved for a batch, which bounds the number of ingest tasks.
 const MIN_RESERVED_BYTES: u32 = 16 << 10;
@@ -22,7 +22,7 @@ const MIN_RESERVED_BYTES: u32 = 16 << 10;
 pub(super) async fn receive_frames(
     session: &Arc<Session>,
     receiver: &mut FrameReceiver,
-    offer_sender: mpsc::Sender<Vec<IdPrefix>>,
+    offer_sender: mpsc::Sender<Offer>,
 ) -> Result<(Summary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let mut remote_summary = None;
@@ -56,11 +56,13 @@ pub(super) async fn receive_frames(
                 let step = session.handle_message(message).await?;
                 session.queue_step(step).await?;
             }
-            (Frame::Offer(ids), Some(offer_sender)) => {
-                ids.iter().try_for_each(|id| session.check_range(*id))?;
-                count_snapshot_records(ids.len())?;
-                session.count_discovery_bytes(size_of_val(&ids[..]));
-                if ids.len() > MAX_OFFER_ID_COUNT || offer_sender.try_send(ids).is_err() {
+            (Frame::Offer(offer), Some(offer_sender)) => {
+                offer
+                    .iter()
+                    .try_for_each(|(id, _)| session.check_range(*id))?;
+                count_snapshot_records(offer.len())?;
+                session.count_discovery_bytes(size_of_val(&offer[..]));
+                if offer.len() > MAX_OFFER_ID_COUNT || offer_sender.try_send(offer).is_err() {
                     return Err(SyncError::from_violation("too many offered IDs"));
                 }
             }
@@ -87,8 +89,8 @@ pub(super) async fn receive_frames(
                 }
                 offer_sender = None;
             }
-            (Frame::Selection(bitmap), _) => {
-                session.update_send_queue(|queue| queue.handle_selection(&bitmap))?
+            (Frame::Selection(selection), _) => {
+                session.update_send_queue(|queue| queue.handle_selection(&selection))?
             }
             (Frame::Summary(summary), _) if remote_summary.is_none() => {
                 remote_summary = Some(summary)

@@ -7,7 +7,7 @@ use lumen_sync::{IndexEntry, RoundStep};
 
 use super::Entries;
 use crate::replication::SyncError;
-use crate::replication::frame::{Frame, Summary};
+use crate::replication::frame::{Frame, Offer, Selection, Summary};
 
 pub(super) const MAX_OFFER_ID_COUNT: usize = 2048;
 pub(super) const MAX_UNANSWERED_OFFERS: usize = 8;
@@ -20,6 +20,11 @@ const RECORD_BYTES_PER_STEP: usize = 512 << 10;
 /// A conforming remote side never causes this many unsent frames.
 const MAX_CONTROL_FRAMES: usize = 4 * MAX_UNANSWERED_OFFERS;
 
+pub(in crate::replication) fn create_offer(entries: &[IndexEntry]) -> Offer {
+    let describe = |entry: &IndexEntry| (entry.id, Store::get_size_bound(entry) as u32);
+    entries.iter().map(describe).collect()
+}
+
 #[derive(Default)]
 pub(super) struct SendQueue {
     uses_offers: bool,
@@ -28,6 +33,8 @@ pub(super) struct SendQueue {
     unoffered_entries: VecDeque<IndexEntry>,
     unanswered_offers: VecDeque<Vec<IndexEntry>>,
     unsent_entries: VecDeque<IndexEntry>,
+    /// The offered records that the remote side has no room for.
+    declined_entries: Vec<IndexEntry>,
     /// The records that this side has selected and not yet received.
     requested_count: usize,
     batched_bytes: usize,
@@ -60,13 +67,10 @@ impl SendQueue {
         self.batched_bytes_since_step = 0;
     }
 
-    /// Queues the answer to an offer, with one flag per offered ID.
-    pub fn add_selection(&mut self, flags: &[bool]) {
-        self.requested_count += flags.iter().filter(|is_selected| **is_selected).count();
-        let pack_byte =
-            |bits: &[bool]| bits.iter().rfold(0, |byte, bit| byte << 1 | u8::from(*bit));
-        self.control_frames
-            .push_back(Frame::Selection(flags.chunks(8).map(pack_byte).collect()));
+    /// Queues the answer to `offer`.
+    pub fn add_selection(&mut self, offer: &Offer, selection: Selection) {
+        self.requested_count += selection.requested.select_items(offer).count();
+        self.control_frames.push_back(Frame::Selection(selection));
     }
 
     /// Fails if the remote side sends more records than were selected from its offers.
@@ -88,18 +92,16 @@ impl SendQueue {
     }
 
     /// Queues the records that the remote side selected from the oldest unanswered offer.
-    pub fn handle_selection(&mut self, bitmap: &[u8]) -> Result<(), SyncError> {
-        let offer = self
-            .unanswered_offers
-            .pop_front()
-            .filter(|offer| offer.len().div_ceil(8) == bitmap.len())
+    pub fn handle_selection(&mut self, selection: &Selection) -> Result<(), SyncError> {
+        let offer = (self.unanswered_offers.pop_front())
             .ok_or_else(|| SyncError::from_violation("a selection matches no offer"))?;
-        let selected = offer
-            .into_iter()
-            .enumerate()
-            .filter(|(index, _)| bitmap[index / 8] >> (index % 8) & 1 == 1);
-        self.unsent_entries.extend(selected.map(|(_, entry)| entry));
+        (self.unsent_entries).extend(selection.requested.select_items(&offer));
+        (self.declined_entries).extend(selection.declined.select_items(&offer));
         Ok(())
+    }
+
+    pub fn take_declined_entries(&mut self) -> Vec<IndexEntry> {
+        std::mem::take(&mut self.declined_entries)
     }
 
     /// Fails if the remote side keeps sending without reading the replies.
@@ -143,9 +145,9 @@ impl SendQueue {
         if offer.is_empty() {
             return None;
         }
-        let ids = offer.iter().map(|entry| entry.id).collect();
+        let frame = Frame::Offer(create_offer(&offer));
         self.unanswered_offers.push_back(offer);
-        Some(Frame::Offer(ids))
+        Some(frame)
     }
 
     /// The entries of the next batch, and the number that remain after it.

@@ -49,7 +49,8 @@ pub(super) async fn send_frames(
         };
         sender.send_message(&frame).await?;
         match &frame {
-            Frame::Offer(ids) => session.count_discovery_bytes(size_of_val(&ids[..])),
+            Frame::Offer(offer) => session.count_discovery_bytes(size_of_val(&offer[..])),
+            Frame::EndOfRecords => session.records_ended.notify_one(),
             Frame::Batch(batch) => count_batch(session, batch),
             _ => {}
         }
