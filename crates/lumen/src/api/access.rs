@@ -49,7 +49,12 @@ async fn run_request(
         .request_permits
         .try_acquire()
         .map_err(|_| ApiError::Overloaded)?;
-    Ok(next.run(request).await)
+    // The result of a request that has changed something must reach its client.
+    let has_effect = !request.method().is_safe();
+    let response = next.run(request).await;
+    (state.body_budgets.responses)
+        .charge_response(response, has_effect)
+        .await
 }
 
 pub(super) fn get_bearer_token(headers: &HeaderMap) -> Result<&str, ApiError> {

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use lumen_core::RecordId;
 use serde::de::DeserializeOwned;
-use tokio::sync::SemaphorePermit;
 
 use super::ApiState;
+use super::body_budget::Reservation;
 use super::error::ApiError;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -51,22 +51,25 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for IdSegme
 }
 
 /// Reads a body of at most `max_bytes`. A declared length beyond that is refused before any byte
-/// is read. The body counts against the API's memory bound until the permit is dropped.
+/// is read. The body counts against the API's memory bound until the reservation is dropped.
 pub(super) async fn read_body(
     state: &ApiState,
     body: Body,
     max_bytes: usize,
-) -> Result<(Bytes, SemaphorePermit<'_>), ApiError> {
+) -> Result<(Bytes, Reservation), ApiError> {
     let byte_count = body.size_hint().upper().unwrap_or(max_bytes as u64);
     if byte_count > max_bytes as u64 {
         return Err(ApiError::BodyTooLarge { max_bytes });
     }
-    let permit = state
-        .body_byte_permits
-        .try_acquire_many(byte_count as u32)
-        .map_err(|_| ApiError::Overloaded)?;
+    let reservation = state
+        .body_budgets
+        .requests
+        .reserve_bytes(byte_count, false)?;
     match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-        Ok(Ok(collected)) => Ok((collected.to_bytes(), permit)),
+        Ok(Ok(collected)) => {
+            reservation.finish_transfer();
+            Ok((collected.to_bytes(), reservation))
+        }
         Ok(Err(error)) if error.is::<LengthLimitError>() => {
             Err(ApiError::BodyTooLarge { max_bytes })
         }

@@ -1,6 +1,7 @@
 //! The HTTP API of a peer.
 
 mod access;
+mod body_budget;
 mod control;
 mod error;
 mod extract;
@@ -36,8 +37,6 @@ use self::error::ApiError;
 
 /// The most authenticated requests in progress. Further ones get `overloaded`.
 const MAX_CONCURRENT_REQUESTS: usize = 2048;
-/// The most request body bytes in memory. A request that would exceed it gets `overloaded`.
-const MAX_BUFFERED_BODY_BYTES: usize = 4 * MAX_BATCH_BODY_BYTES;
 
 /// What the handlers share.
 pub(crate) struct ApiState {
@@ -52,7 +51,7 @@ pub(crate) struct ApiState {
     /// Cancelled to end the process.
     shutdown: CancellationToken,
     request_permits: Semaphore,
-    body_byte_permits: Semaphore,
+    body_budgets: body_budget::BodyBudgets,
     id_listing_permits: Arc<Semaphore>,
     /// Each batch of the current session holds a read lock.
     write_session: tokio::sync::RwLock<Option<u32>>,
@@ -136,7 +135,7 @@ pub(crate) fn build_router(
         index_scan_lock: Default::default(),
         shutdown,
         request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
-        body_byte_permits: Semaphore::new(MAX_BUFFERED_BODY_BYTES),
+        body_budgets: Default::default(),
         write_session: Default::default(),
         id_listing_permits: Arc::new(Semaphore::new(local_ids::MAX_CONCURRENT_LISTINGS)),
     });

@@ -11,7 +11,11 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use tokio_io_timeout::TimeoutWriter;
+use tokio_util::io::{InspectReader, InspectWriter};
 use tokio_util::sync::CancellationToken;
+
+use super::body_budget::{CONNECTION, ClientConnection};
 
 /// Further connections wait in the listen queue.
 const MAX_CONNECTIONS: u32 = 4096;
@@ -19,6 +23,8 @@ const MAX_CONNECTIONS: u32 = 4096;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Closes a connection that sends no complete request head.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Closes a connection whose client does not read its response.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the rest of a refused body is discarded. Closing at once would reset the connection
 /// before a client that is still sending has read the error.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,9 +43,11 @@ pub(crate) async fn serve_connections(
         while let Ok(permit) = permits.clone().acquire_owned().await {
             match listener.accept().await {
                 Ok((stream, _)) => {
-                    let connection = serve_connection(stream, router.clone(), shutdown.clone());
+                    let client = ClientConnection::new();
+                    let serving = serve_connection(stream, router.clone(), shutdown.clone());
                     tokio::spawn(async move {
-                        connection.await;
+                        let serving = CONNECTION.scope(client.clone(), serving);
+                        client.eviction.run_until_cancelled(serving).await;
                         drop(permit);
                     });
                 }
@@ -59,12 +67,17 @@ pub(crate) async fn serve_connections(
 async fn serve_connection(mut stream: TcpStream, router: Router, shutdown: CancellationToken) {
     let _ = stream.set_nodelay(true);
     {
+        let client = CONNECTION.get();
+        let record_transfer = |bytes: &[u8]| client.record_transfer(bytes.len());
+        let reader = InspectReader::new(&mut stream, record_transfer);
+        let mut io = TimeoutWriter::new(InspectWriter::new(reader, record_transfer));
+        io.set_timeout(Some(WRITE_TIMEOUT));
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(IDLE_TIMEOUT)
                 .max_buf_size(MAX_BUFFER_BYTES)
-                .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+                .serve_connection(TokioIo::new(Box::pin(io)), TowerToHyperService::new(router))
         );
         match shutdown.run_until_cancelled(connection.as_mut()).await {
             Some(Ok(())) => {}

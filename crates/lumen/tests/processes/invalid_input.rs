@@ -10,6 +10,7 @@ use lumen::cluster::poll_until;
 use lumen_core::{MAX_PAYLOAD_BYTES, append_to_record_stream};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::support::*;
 
@@ -240,11 +241,12 @@ async fn other_sites_and_host_names_are_refused_even_with_the_token() -> Result<
     Ok(())
 }
 
-/// Announces a batch without sending it, and returns the connection and the first status line.
+/// Announces a batch and sends it slowly, but fast enough to avoid an eviction. Returns the task
+/// that owns the connection, and the first status line.
 async fn announce_batch(
     client: &Client,
     byte_count: usize,
-) -> Result<(BufReader<TcpStream>, String)> {
+) -> Result<(AbortOnDropHandle<()>, String)> {
     let mut stream = BufReader::new(TcpStream::connect(client.address()).await?);
     let head = format!(
         "POST /v1/records/batch HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n\
@@ -254,7 +256,12 @@ async fn announce_batch(
     stream.write_all(head.as_bytes()).await?;
     let mut status_line = String::new();
     stream.read_line(&mut status_line).await?;
-    Ok((stream, status_line))
+    let sending = tokio::spawn(async move {
+        while stream.write_all(&[0; 64 << 10]).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        }
+    });
+    Ok((AbortOnDropHandle::new(sending), status_line))
 }
 
 #[tokio::test]

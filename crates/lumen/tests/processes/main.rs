@@ -15,4 +15,5 @@ mod promises;
 mod recovery;
 mod restart_settings;
 mod run;
+mod stalled_clients;
 mod support;
