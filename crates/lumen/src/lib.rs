@@ -8,6 +8,7 @@ pub mod commands;
 pub mod data_directory;
 pub mod export;
 pub mod import;
+pub mod import_log;
 mod payload;
 mod record_file;
 mod ring_walk;

@@ -32,7 +32,7 @@ pub(super) async fn check_health() -> Json<serde_json::Value> {
 /// Describe this peer.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The status", body = PeerStatus)))]
 pub(super) async fn get_status(state: SharedState) -> Json<PeerStatus> {
-    Json(state.peer.get_status())
+    Json(state.get_status())
 }
 
 /// Create a ticket with which another peer can join.

@@ -15,7 +15,7 @@ const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
     responses((status = 200, description = "The metrics", body = String, content_type = "text/plain")),
 )]
 pub(super) async fn get_metrics(state: SharedState) -> impl IntoResponse {
-    let status = state.peer.get_status();
+    let status = state.get_status();
     let (store, sync) = (&status.store, &status.sync);
     let complete_chunks = status
         .chunks

@@ -5,12 +5,15 @@ mod body_budget;
 mod control;
 mod error;
 mod extract;
+mod import_form;
+mod imports;
 mod local_ids;
 mod metrics;
 mod own_records;
 mod page;
 mod page_sessions;
 mod reads;
+mod recent_writes;
 mod regions;
 mod server;
 mod types;
@@ -23,7 +26,8 @@ use std::sync::Arc;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use lumen_net::Executor;
-use lumen_peer::Peer;
+use lumen_peer::{Peer, PeerStatus};
+use lumen_store::StateFiles;
 pub(crate) use server::serve_connections;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -46,6 +50,7 @@ pub(crate) struct ApiState {
     token: String,
     page_sessions: page_sessions::PageSessions,
     uploads: uploads::UploadSlot,
+    imports: imports::ImportLog,
     /// Limits the index scans for the web page to one thread.
     index_scan_lock: Arc<tokio::sync::Mutex<()>>,
     /// Cancelled to end the process.
@@ -55,6 +60,15 @@ pub(crate) struct ApiState {
     id_listing_permits: Arc<Semaphore>,
     /// Each batch of the current session holds a read lock.
     write_session: tokio::sync::RwLock<Option<u32>>,
+}
+
+impl ApiState {
+    /// The peer's status, with a problem for each unfinished import.
+    fn get_status(&self) -> PeerStatus {
+        let mut status = self.peer.get_status();
+        status.problems.extend(self.imports.list_problems());
+        status
+    }
 }
 
 type SharedState = axum::extract::State<Arc<ApiState>>;
@@ -72,6 +86,8 @@ fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(own_records::sum_write_ids))
         .routes(routes!(own_records::look_up_writes))
         .routes(routes!(own_records::start_write_session))
+        .routes(routes!(imports::record_import))
+        .routes(routes!(imports::update_import))
         .routes(routes!(local_ids::list_local_ids))
         .routes(routes!(control::create_invite))
         .routes(routes!(control::sync_with_peer))
@@ -92,6 +108,10 @@ fn build_page_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(control::list_peers))
         .routes(routes!(control::measure_coverage))
         .routes(routes!(regions::get_region_map))
+        .routes(routes!(recent_writes::list_recent_writes))
+        .routes(routes!(imports::list_imports))
+        .routes(routes!(imports::dismiss_import))
+        .routes(routes!(import_form::list_import_options))
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::get_upload))
         .routes(routes!(uploads::start_import))
@@ -123,11 +143,13 @@ pub(crate) fn build_router(
     executor: Arc<dyn Executor>,
     data_directory: PathBuf,
     token: String,
+    state_files: StateFiles,
     shutdown: CancellationToken,
 ) -> Router {
     let state = Arc::new(ApiState {
         peer,
         executor,
+        imports: imports::ImportLog::load(state_files),
         data_directory,
         token,
         page_sessions: Default::default(),
@@ -139,6 +161,7 @@ pub(crate) fn build_router(
         write_session: Default::default(),
         id_listing_permits: Arc::new(Semaphore::new(local_ids::MAX_CONCURRENT_LISTINGS)),
     });
+    tokio::spawn(imports::watch_pending_imports(state.clone()));
     let page_access = middleware::from_fn_with_state(state.clone(), access::admit_page_request);
     Router::from(build_described_routes())
         .route("/openapi.json", get(describe_api))

@@ -22,6 +22,8 @@ pub const RECORD_STREAM_MEDIA_TYPE: &str = "application/vnd.lumen.record-stream"
 pub const NEXT_CURSOR_HEADER: &str = "lumen-next-cursor";
 /// The header with the uncovered ranges as a JSON array, when a page is a record stream.
 pub const UNCOVERED_RANGES_HEADER: &str = "lumen-uncovered-ranges";
+/// The header with the ID of an import that has been recorded.
+pub(crate) const IMPORT_ID_HEADER: &str = "lumen-import-id";
 
 /// Why a request or a record was refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,7 +11,6 @@ use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use lumen_core::{MAX_FUTURE_OFFSET, Timestamp};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::Serialize;
 use tokio::io::AsyncWriteExt;
@@ -22,11 +21,10 @@ use utoipa::ToSchema;
 use super::error::ApiError;
 use super::extract::{IdSegment, read_body};
 use super::{ApiState, ErrorResponse, SharedState};
-use crate::client::Client;
-use crate::import::{FileSummary, ImportOptions, ImportReport, import_rows, validate_file};
+use crate::import::{FileSummary, ImportOptions, ImportReport, Question, run_import};
 
 const MAX_UPLOAD_BYTES: usize = 1 << 30;
-const MAX_OPTIONS_BYTES: usize = 16 << 10;
+const MAX_OPTIONS_BYTES: usize = 256 << 10;
 /// An upload fails after this long without a byte.
 const UPLOAD_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A file is deleted this long after its upload or its latest import.
@@ -61,6 +59,7 @@ struct Upload {
     /// Has no name, so that even a killed peer leaves no copy of private columns.
     file: Arc<File>,
     import: ImportState,
+    options: Option<ImportOptions>,
     progress: ProgressBar,
     /// `None` during an import.
     expiry_timer: Option<AbortOnDropHandle<()>>,
@@ -72,6 +71,7 @@ impl Upload {
         Json(UploadStatus {
             id: self.id,
             import: self.import.clone(),
+            options: self.options.clone(),
             phase: self.progress.message(),
             phase_fraction: self.progress.position() as f64 / step_count as f64,
         })
@@ -84,6 +84,9 @@ pub(super) struct UploadStatus {
     id: u32,
     #[serde(flatten)]
     import: ImportState,
+    /// The options of the latest import.
+    #[schema(value_type = Option<Object>)]
+    options: Option<ImportOptions>,
     /// What a running import is doing.
     phase: String,
     /// The finished part of the phase, from 0 to 1.
@@ -99,11 +102,12 @@ enum ImportState {
         #[schema(value_type = Object)]
         summary: FileSummary,
         #[schema(value_type = Object)]
-        report: ImportReport,
+        report: Option<ImportReport>,
+        /// The entry in `GET /v1/imports`; null after a dry run.
+        import_id: Option<u32>,
     },
-    Failed {
-        message: String,
-    },
+    #[schema(value_type = Object)]
+    Failed(Question),
 }
 
 /// Upload a file of up to 1 GiB for import. It replaces the previous upload, and publishes nothing.
@@ -124,6 +128,7 @@ pub(super) async fn create_upload(
         file: Arc::new(receive_file(body, MAX_UPLOAD_BYTES).await?),
         id: rand::random(),
         import: ImportState::Uploaded,
+        options: None,
         progress: ProgressBar::hidden(),
         expiry_timer: Some(start_expiry_timer(Arc::downgrade(&state))),
     };
@@ -168,6 +173,7 @@ pub(super) async fn start_import(
     let guard = state.uploads.start_work()?;
     let mut upload = state.uploads.lock_upload(id)?;
     upload.import = ImportState::Running;
+    upload.options = Some(options.clone());
     upload.progress = ProgressBar::hidden();
     upload.expiry_timer = None;
     let (state, file, progress) = (
@@ -177,11 +183,9 @@ pub(super) async fn start_import(
     );
     // A separate task, so that closing the page does not interrupt the publication.
     tokio::spawn(async move {
-        let result = import_file(&state.data_directory, &file, &options, &progress).await;
+        let result = import_file(&state, &file, &options, &progress).await;
         if let Ok(mut upload) = state.uploads.lock_upload(id) {
-            upload.import = result.unwrap_or_else(|error| ImportState::Failed {
-                message: format!("{error:#}"),
-            });
+            upload.import = result;
             upload.expiry_timer = Some(start_expiry_timer(Arc::downgrade(&state)));
             // Released before the result is visible, so that the client can start the next import.
             drop(guard);
@@ -226,26 +230,23 @@ async fn receive_file(body: Body, max_bytes: usize) -> Result<File, ApiError> {
 }
 
 async fn import_file(
-    data_directory: &Path,
+    state: &ApiState,
     file: &File,
     options: &ImportOptions,
     progress: &ProgressBar,
-) -> anyhow::Result<ImportState> {
-    let client = Client::from_data_directory(data_directory)?;
-    let now = Timestamp(client.get_status().await?.network_time_us);
+) -> ImportState {
     let path = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
-    let validated_file = tokio::task::block_in_place(|| {
-        validate_file(
-            &path,
-            options,
-            now.saturating_add(MAX_FUTURE_OFFSET),
-            progress,
-        )
-    })?;
-    Ok(ImportState::Finished {
-        summary: validated_file.summary.clone(),
-        report: import_rows(&client, data_directory, validated_file, options, progress).await?,
-    })
+    match run_import(&state.data_directory, &path, options, progress).await {
+        Ok(result) => ImportState::Finished {
+            summary: result.summary,
+            report: result.report,
+            import_id: state
+                .imports
+                .find_latest_upload()
+                .filter(|_| !options.dry_run),
+        },
+        Err(error) => ImportState::Failed(Question::from_error(&error)),
+    }
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! A typed client of the HTTP API. It connects directly, never through a proxy.
 
+mod imports;
 mod response;
 
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ use lumen_peer::replication::SyncReport;
 use lumen_store::ScrubReport;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::imports::ImportLease;
 pub use self::response::ClientError;
 use self::response::{
     allow_not_found, parse_error, parse_page_headers, parse_record_page, require_success,

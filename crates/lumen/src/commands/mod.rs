@@ -8,6 +8,7 @@ mod export;
 mod format;
 mod get;
 mod import;
+mod imports;
 mod input;
 mod invite;
 mod key;
@@ -69,6 +70,8 @@ enum Command {
     Get(get::Arguments),
     /// Save each row of a file as a record
     Import(import::Arguments),
+    /// List the recent and the unfinished imports
+    Imports(imports::Arguments),
     /// Write the network's records as JSON Lines, CSV or a backup
     Export(export::Arguments),
     /// Show this peer's state and problems
@@ -110,6 +113,7 @@ impl Command {
             Self::Put(arguments) => put::run_command(context, arguments).await,
             Self::Get(arguments) => get::run_command(context, arguments).await,
             Self::Import(arguments) => import::run_command(context, arguments).await,
+            Self::Imports(arguments) => imports::run_command(context, arguments).await,
             Self::Export(arguments) => export::run_command(context, arguments).await,
             Self::Status => status::run_command(context).await,
             Self::Open(arguments) => open::run_command(context, arguments).await,

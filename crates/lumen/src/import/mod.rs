@@ -1,7 +1,7 @@
 //! Publishes each row of a file as one record.
 //!
 //! Publication cannot be undone, so it has two steps. [`validate_file`] reads the whole file into a
-//! temporary file of payloads. [`import_rows`] compares those with the author's earlier records,
+//! temporary file of payloads. `import_rows` compares those with the author's earlier records,
 //! and signs and saves the new ones.
 
 mod archive;
@@ -34,7 +34,7 @@ mod tests;
 mod validation;
 
 pub use options::*;
-pub use publication::{import_rows, run_import};
+pub use publication::run_import;
 pub use question::*;
 pub(crate) use stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
 pub use summary::*;

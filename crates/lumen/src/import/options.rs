@@ -6,7 +6,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 /// How to read and publish a file. An absent value is inferred, and an ambiguous file is an error.
-#[derive(Clone, Debug, Default, Deserialize, clap::Args)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 pub struct ImportOptions {
     /// Validate the file and count its new rows, but publish nothing
@@ -80,7 +80,7 @@ pub enum ImportFormat {
 }
 
 /// The order of day and month in a numeric date that ends with the year.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum DateOrder {
     /// 31/01/2024
@@ -90,7 +90,7 @@ pub enum DateOrder {
 }
 
 /// The treatment of `private_*` columns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum PrivateColumns {
     /// Publish the rows without them
@@ -100,7 +100,7 @@ pub enum PrivateColumns {
 }
 
 /// The treatment of rows that differ from published ones only in spelling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum SimilarRows {
     /// Count them as already published
@@ -110,7 +110,7 @@ pub enum SimilarRows {
 }
 
 /// Where an import looks for the author's earlier records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum DuplicateCheck {
     /// The records written through this peer
@@ -120,7 +120,7 @@ pub enum DuplicateCheck {
 }
 
 /// The character between cells, in descending order of precedence for inference.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 #[repr(u8)]
 pub enum Separator {
@@ -139,7 +139,7 @@ pub enum Separator {
 }
 
 /// The meaning of a double quote at the start of a cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Quotes {
     /// It encloses the cell, as in RFC 4180

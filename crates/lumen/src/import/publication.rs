@@ -17,12 +17,13 @@ use tokio::task::block_in_place;
 
 use super::comparison::create_plan;
 use super::outline_cache::OutlineCache;
-use super::submission::{Publication, submit_entries};
+use super::submission::submit_entries;
 use super::{
     ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB, ValidatedFile,
-    validate_file,
+    start_phase, validate_file,
 };
 use crate::client::{Client, ClientError};
+use crate::import_log::ImportRecorder;
 
 const LOCK_FILE: &str = "import-lock";
 
@@ -40,6 +41,35 @@ pub async fn run_import(
         Err(ClientError::NotRunning(_)) if options.dry_run => None,
         client => Some(client?),
     };
+    let recorder = match &client {
+        Some(client) if !options.dry_run => {
+            Some(ImportRecorder::start(client, path, options, progress).await?)
+        }
+        _ => None,
+    };
+    let result = import_file(
+        client,
+        recorder.as_ref(),
+        data_directory,
+        path,
+        options,
+        progress,
+    )
+    .await;
+    if let Some(recorder) = recorder {
+        recorder.finish(&result).await;
+    }
+    result
+}
+
+async fn import_file(
+    client: Option<Client>,
+    recorder: Option<&ImportRecorder>,
+    data_directory: &Path,
+    path: &Path,
+    options: &ImportOptions,
+    progress: &ProgressBar,
+) -> anyhow::Result<ImportResult> {
     let now = Timestamp(match &client {
         Some(client) => client.get_status().await?.network_time_us,
         None => jiff::Timestamp::now().as_microsecond(),
@@ -52,7 +82,9 @@ pub async fn run_import(
         })?;
     let summary = file.summary.clone();
     let report = match &client {
-        Some(client) => Some(import_rows(client, data_directory, file, options, progress).await?),
+        Some(client) => {
+            Some(import_rows(client, recorder, data_directory, file, options, progress).await?)
+        }
         None => None,
     };
     Ok(ImportResult {
@@ -64,8 +96,9 @@ pub async fn run_import(
 
 /// Signs and saves the rows of `file` that the author has not published. `client` belongs to the
 /// peer that runs in `data_directory`. Needs a multi-threaded runtime.
-pub async fn import_rows(
+async fn import_rows(
     client: &Client,
+    recorder: Option<&ImportRecorder>,
     data_directory: &Path,
     file: ValidatedFile,
     options: &ImportOptions,
@@ -115,10 +148,10 @@ pub async fn import_rows(
         });
     }
     if let Some((_lock, session)) = lock_and_session {
-        let publication = Publication {
-            file_path: file.path,
-            report,
-        };
+        start_phase(progress, "Saving", report.new_count as u64);
+        if let Some(recorder) = recorder {
+            recorder.start_publication(&file.entries, report).await?;
+        }
         let create_records = move |entries| match &mut signer {
             Some(signer) => signer.sign_new_rows(entries),
             None => Ok(entries),
@@ -126,7 +159,6 @@ pub async fn import_rows(
         report.pending_count += submit_entries(
             client,
             session,
-            &publication,
             BufReader::new(file.entries),
             create_records,
             progress,

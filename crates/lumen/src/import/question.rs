@@ -121,7 +121,7 @@ impl fmt::Display for Question {
 }
 
 /// Quotes text from the file, so that a shell and a terminal take it literally.
-fn format_argument(value: &Value) -> String {
+pub(crate) fn format_argument(value: &Value) -> String {
     let is_plain = |character: char| character.is_alphanumeric() || "-_./,".contains(character);
     match value {
         Value::Array(values) => Vec::from_iter(values.iter().map(format_argument)).join(","),

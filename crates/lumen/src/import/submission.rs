@@ -1,7 +1,6 @@
 //! Sends batches of records to the peer.
 
 use std::io::{self, BufRead};
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,6 @@ use lumen_core::MIN_RECORD_BYTES;
 use lumen_peer::REQUIRED_MACHINE_COUNT;
 use tokio::sync::mpsc;
 
-use super::{ImportReport, start_phase};
 use crate::api::{WriteSession, WriteStatus};
 use crate::client::{Client, ClientError, retry_while_overloaded};
 use crate::record_file::read_entry;
@@ -28,15 +26,6 @@ const STARTUP_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the time that a peer takes to shrink its slice, hand the rest off and compact its files.
 const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
 const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What an import is about to submit.
-#[expect(dead_code, reason = "the peer does not record imports yet")]
-pub(super) struct Publication {
-    /// The canonical path or the name of an upload; empty for stdin.
-    pub file_path: PathBuf,
-    /// Its `pending_count` covers only the rows that were already published.
-    pub report: ImportReport,
-}
 
 /// Appends the entries for one request to `batch`, which stays empty at the end of the file.
 pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> io::Result<()> {
@@ -55,12 +44,10 @@ pub(super) fn read_batch(reader: &mut impl BufRead, batch: &mut Vec<Bytes>) -> i
 pub(super) async fn submit_entries(
     client: &Client,
     session: WriteSession,
-    publication: &Publication,
     mut entries: impl BufRead + Send + 'static,
     mut create_records: impl FnMut(Vec<Bytes>) -> anyhow::Result<Vec<Bytes>> + Send + 'static,
     progress: &ProgressBar,
 ) -> anyhow::Result<usize> {
-    start_phase(progress, "Saving", publication.report.new_count as u64);
     let (sender, mut receiver) = mpsc::channel(1);
     let producer = tokio::task::spawn_blocking(move || {
         loop {

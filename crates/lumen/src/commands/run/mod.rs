@@ -103,6 +103,7 @@ pub(super) async fn run_command(
         executor,
         directory.clone(),
         token,
+        StateFiles::new(file_system.clone()),
         shutdown.clone(),
     );
     let api_publication = retry_with_reserve(&*file_system, || {

@@ -1,0 +1,207 @@
+//! The import log: its state file and its handlers.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures::StreamExt;
+use lumen_core::Timestamp;
+use lumen_peer::Problem;
+use lumen_store::{StateFiles, StoreError};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use super::error::ApiError;
+use super::extract::{IdSegment, read_body};
+use super::{ApiState, ErrorResponse, IMPORT_ID_HEADER, SharedState};
+use crate::import_log::entries::ImportEntries;
+use crate::import_log::{ImportList, ImportSource, ImportState, ImportUpdate};
+
+/// The value of the state file is the JSON text of [`ImportEntries`].
+const STATE_FILE: &str = "imports";
+const STATE_FORMAT_VERSION: u16 = 1;
+const MAX_BODY_BYTES: usize = 1 << 20;
+const PENDING_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(super) struct ImportLog {
+    entries: Mutex<ImportEntries>,
+    /// Locked from the serialization of the entries until they are durable, which orders the writes.
+    files: Mutex<StateFiles>,
+}
+
+impl ImportLog {
+    /// Blocks. A damaged file gives an empty log: no record depends on it.
+    pub fn load(files: StateFiles) -> Self {
+        let read_entries = || {
+            let text = files.read_value::<String>(STATE_FILE, STATE_FORMAT_VERSION)?;
+            anyhow::Ok(serde_json::from_str(text.as_deref().unwrap_or("[]"))?)
+        };
+        let mut entries: ImportEntries = read_entries().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read the import log; repeat any import that may be unfinished");
+            ImportEntries::default()
+        });
+        entries.interrupt_imports();
+        for problem in entries.iter_problems() {
+            tracing::warn!(code = %problem.code, "{}", problem.message);
+        }
+        Self {
+            entries: entries.into(),
+            files: files.into(),
+        }
+    }
+
+    pub fn list_problems(&self) -> Vec<Problem> {
+        self.entries.lock().iter_problems().collect()
+    }
+
+    /// The ID of the latest import from the web page.
+    pub fn find_latest_upload(&self) -> Option<u32> {
+        let entries = self.entries.lock();
+        let mut uploads = entries
+            .as_slice()
+            .iter()
+            .filter(|entry| entry.source.is_upload);
+        uploads.next().map(|entry| entry.id)
+    }
+}
+
+async fn write_log(state: &Arc<ApiState>) -> Result<(), StoreError> {
+    let job_state = state.clone();
+    let job = move || {
+        let files = job_state.imports.files.lock();
+        let text = serde_json::json!(*job_state.imports.entries.lock()).to_string();
+        files.write_value(STATE_FILE, STATE_FORMAT_VERSION, &text)
+    };
+    state.executor.run_disk_job(job).await
+}
+
+/// Returns whether an import became saved.
+fn update_pending_counts(state: &ApiState) -> bool {
+    let mut entries = state.imports.entries.lock();
+    // Read under the lock, so that the count includes the writes of every ended import.
+    entries.limit_pending_counts(state.peer.store().get_statistics().pending_write_count)
+}
+
+/// Notices that an import is saved also while nobody asks, before later writes are pending.
+pub(super) async fn watch_pending_imports(state: Arc<ApiState>) {
+    loop {
+        tokio::time::sleep(PENDING_CHECK_INTERVAL).await;
+        let _ = list_imports(axum::extract::State(state.clone())).await;
+    }
+}
+
+/// List the recent and the unfinished imports, from the page and from the command line.
+#[utoipa::path(get, path = "/v1/imports", responses((status = 200, description = "The imports", body = ImportList)))]
+pub(super) async fn list_imports(state: SharedState) -> Json<ImportList> {
+    if update_pending_counts(&state) {
+        // After a failure, the next start finds the import saved again.
+        let state = state.0.clone();
+        tokio::spawn(async move { write_log(&state).await });
+    }
+    Json(ImportList {
+        imports: state.imports.entries.lock().as_slice().into(),
+    })
+}
+
+/// Ends a running import when its connection closes.
+struct Lease {
+    state: Arc<ApiState>,
+    id: u32,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        // The stored entry needs no change: a running import is loaded as unfinished.
+        let mut entries = self.state.imports.entries.lock();
+        entries.change_state(self.id, ImportState::Running, ImportState::Unfinished);
+    }
+}
+
+/// Record the start of an import. The response has the header `Lumen-Import-Id` and a body that never
+/// ends. If the connection closes before an outcome is reported, the import is unfinished.
+#[utoipa::path(
+    post, path = "/v1/imports", request_body = ImportSource,
+    responses(
+        (status = 200, description = "The import is recorded"),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn record_import(
+    state: SharedState,
+    body: Body,
+) -> Result<impl IntoResponse, ApiError> {
+    let source = read_json_body(&state, body).await?;
+    let now = Timestamp(state.peer.get_status().network_time_us);
+    let id = state.imports.entries.lock().start_import(source, now);
+    let lease = Lease {
+        state: state.0.clone(),
+        id,
+    };
+    write_log(&state).await?;
+    let body = futures::stream::pending::<Result<Bytes, Infallible>>()
+        .take_until(state.shutdown.clone().cancelled_owned())
+        .inspect(move |_| {
+            let _held_until_the_connection_closes = &lease;
+        });
+    Ok((
+        [(IMPORT_ID_HEADER, id.to_string())],
+        Body::from_stream(body),
+    ))
+}
+
+/// Record the progress or the outcome of an import.
+#[utoipa::path(
+    put, path = "/v1/imports/{id}", params(("id" = u32, Path, description = "The import ID")),
+    request_body = ImportUpdate,
+    responses(
+        (status = 204, description = "The counts and the outcome are durable"),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn update_import(
+    state: SharedState,
+    IdSegment(id): IdSegment<u32>,
+    body: Body,
+) -> Result<StatusCode, ApiError> {
+    let update: ImportUpdate = read_json_body(&state, body).await?;
+    // A concurrent report may have brought the plan, which must be durable before this one returns.
+    let is_publication_start =
+        update.progress.plan.is_some() && update.progress.published_count == 0;
+    let has_changed = state.imports.entries.lock().apply_update(id, update);
+    if has_changed || is_publication_start {
+        write_log(&state).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Give up an unfinished import, so that it is no longer a problem. Its records stay published.
+#[utoipa::path(
+    post, path = "/v1/imports/{id}/dismiss", params(("id" = u32, Path, description = "The import ID")),
+    responses(
+        (status = 200, description = "The imports", body = ImportList),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn dismiss_import(
+    state: SharedState,
+    IdSegment(id): IdSegment<u32>,
+) -> Result<Json<ImportList>, ApiError> {
+    let (from, to) = (ImportState::Unfinished, ImportState::Dismissed);
+    if !state.imports.entries.lock().change_state(id, from, to) {
+        return Err(ApiError::NotFound(format!(
+            "no unfinished import has the ID {id}; `lumen imports` lists them"
+        )));
+    }
+    write_log(&state).await?;
+    Ok(list_imports(state).await)
+}
+
+async fn read_json_body<T: DeserializeOwned>(state: &ApiState, body: Body) -> Result<T, ApiError> {
+    serde_json::from_slice(&read_body(state, body, MAX_BODY_BYTES).await?.0)
+        .map_err(|error| ApiError::InvalidRequest(format!("invalid request body: {error}")))
+}

@@ -1,0 +1,79 @@
+//! `lumen imports`.
+
+use indicatif::HumanCount;
+
+use super::format::format_fields;
+use super::{Context, Outcome};
+use crate::import_log::{ImportEntry, ImportList, ImportState};
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    /// Give up this unfinished import, so that it is no longer a problem
+    #[arg(long, value_name = "ID")]
+    dismiss: Option<u32>,
+}
+
+pub(super) async fn run_command(
+    context: &Context,
+    arguments: Arguments,
+) -> anyhow::Result<Outcome> {
+    let client = context.create_client()?;
+    let list = match arguments.dismiss {
+        Some(id) => client.dismiss_import(id).await?,
+        None => client.list_imports().await?,
+    };
+    context.print_result(&list, format_imports)?;
+    Ok(Outcome::Success)
+}
+
+fn format_imports(list: &ImportList) -> String {
+    if list.imports.is_empty() {
+        return "This peer has recorded no import.".into();
+    }
+    Vec::from_iter(list.imports.iter().rev().map(format_import)).join("\n\n")
+}
+
+fn format_import(entry: &ImportEntry) -> String {
+    let options = entry.source.options.iter().map(|(name, value)| {
+        let flag = format!("--{}", name.replace('_', "-"));
+        match value {
+            serde_json::Value::Bool(_) => flag,
+            _ => format!("{flag} {}", crate::import::format_argument(value)),
+        }
+    });
+    let fields = [
+        (
+            "Import",
+            format!("{}, {}", entry.id, entry.format_start_time()),
+        ),
+        ("File", entry.source.file_name.clone()),
+        ("Options", Vec::from_iter(options).join(" ")),
+        ("State", describe_state(entry)),
+        (
+            "Error",
+            entry.error.clone().unwrap_or_default().replace('\n', " "),
+        ),
+    ];
+    format_fields(fields.into_iter().filter(|(_, text)| !text.is_empty()))
+}
+
+fn describe_state(entry: &ImportEntry) -> String {
+    let progress = entry.describe_progress();
+    let counts = entry.progress.plan.as_ref().map_or(String::new(), |plan| {
+        let (new_count, duplicate_count) =
+            (HumanCount(plan.new_count), HumanCount(plan.duplicate_count));
+        format!("{new_count} new rows, {duplicate_count} already published")
+    });
+    match entry.state {
+        ImportState::Running => format!("running: {progress}"),
+        ImportState::Pending => format!(
+            "pending: {counts}; up to {} are not yet on 3 other machines",
+            HumanCount(entry.pending_count)
+        ),
+        ImportState::Saved => format!("saved: {counts}"),
+        ImportState::Refused => format!("refused: {progress}"),
+        ImportState::Unfinished => format!("unfinished: {progress}. Import the file again."),
+        ImportState::Continued => "continued by a later import".into(),
+        ImportState::Dismissed => format!("dismissed: {progress}"),
+    }
+}

@@ -1,0 +1,107 @@
+//! What the peer remembers of imports from the command line.
+
+use std::process::Stdio;
+
+use anyhow::Result;
+use lumen::client::Client;
+use lumen::cluster::poll_until;
+use lumen::import_log::{ImportEntry, ImportState};
+
+use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, get_stdout};
+
+async fn wait_for_import(
+    client: &Client,
+    is_expected: impl Fn(&ImportEntry) -> bool,
+) -> Result<ImportEntry> {
+    poll_until("the state of the import", TIMEOUT, || async {
+        let latest = client.list_imports().await?.imports.into_iter().next();
+        Ok(latest.filter(&is_expected))
+    })
+    .await
+}
+
+/// Starts an import at peer 0, which cannot save it, and waits until it publishes.
+async fn start_import(cluster: &TestCluster, path: &str) -> Result<std::process::Child> {
+    let child = std::process::Command::new(BINARY)
+        .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
+        .args(["import", path, "--source", "the marsh"])
+        .stderr(Stdio::null())
+        .spawn()?;
+    wait_for_import(cluster.get_client(0), |entry| {
+        entry.state == ImportState::Running && entry.progress.plan.is_some()
+    })
+    .await?;
+    Ok(child)
+}
+
+#[tokio::test]
+async fn interrupted_import_is_a_problem_until_it_is_repeated_or_dismissed() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let directory = tempfile::tempdir()?;
+    let [monday, tuesday] = [("monday", "Ardea"), ("tuesday", "Otis")].map(|(name, species)| {
+        let path = directory.path().join(format!("{name}.csv"));
+        std::fs::write(&path, format!("species,count\n{species},1\n{species},2\n")).unwrap();
+        path.to_str().unwrap().to_owned()
+    });
+    let mut child = start_import(&cluster, &monday).await?;
+    child.kill()?;
+    child.wait()?;
+    wait_for_import(cluster.get_client(0), |entry| {
+        entry.state == ImportState::Unfinished
+    })
+    .await?;
+    let mut child = start_import(&cluster, &tuesday).await?;
+    cluster.peers[0].kill();
+    assert!(!child.wait()?.success());
+    cluster.peers[0].restart().await?;
+
+    let run_command = |arguments: &[&str]| get_stdout(&mut cluster.build_command(0, arguments));
+    let status = run_command(&["status"]);
+    for expected in ["monday.csv", "tuesday.csv", "of 2 rows", "--dismiss 2"] {
+        assert!(status.contains(expected), "{status}");
+    }
+    assert!(run_command(&["imports"]).contains("--source 'the marsh'"));
+
+    let arguments = ["import", &monday, "--source", "the marsh"];
+    assert_failure(&mut cluster.build_command(0, &arguments), 4, "pending");
+    let status = run_command(&["status"]);
+    assert!(!status.contains("monday.csv") && status.contains("tuesday.csv"));
+    run_command(&["imports", "--dismiss", "2"]);
+    let arguments = ["imports", "--dismiss", "3"];
+    assert_failure(
+        &mut cluster.build_command(0, &arguments),
+        3,
+        "no unfinished",
+    );
+
+    cluster.peers[0].kill();
+    cluster.peers[0].restart().await?;
+    let imports = cluster.get_client(0).list_imports().await?.imports;
+    assert_eq!(
+        Vec::from_iter(imports.iter().map(|entry| entry.state)),
+        [
+            ImportState::Pending,
+            ImportState::Dismissed,
+            ImportState::Continued
+        ]
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn import_log_of_version_1_opens() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    cluster.peers[0].terminate().await?;
+    let file_system = lumen_store::OsFileSystem::open(cluster.get_data_directory(0))?;
+    let text = r#"[{"id": 7, "started_at_us": 1800000000000000, "state": "running",
+        "file_name": "list.csv", "file_bytes": 9, "is_upload": true, "options": {},
+        "phase": "Saving", "phase_fraction": 0.25, "published_count": 77683, "pending_count": 0,
+        "plan": {"rows_digest": "00", "new_count": 300000, "duplicate_count": 0}, "error": null}]"#;
+    lumen_store::StateFiles::new(file_system).write_value("imports", 1, &text)?;
+    cluster.peers[0].restart().await?;
+    let status = get_stdout(&mut cluster.build_command(0, &["status"]));
+    let expected =
+        "\"list.csv\" from 2027-01-15 08:00 UTC is unfinished: at least 77,683 of 300,000";
+    assert!(status.contains(expected), "{status}");
+    Ok(())
+}
