@@ -7,9 +7,11 @@ use lumen_core::{
     PeerId, Record, VerifiedRecord, append_to_record_stream, split_record_stream, verify_batch,
 };
 use lumen_fuzz::{create_records, write_seeds};
-use lumen_net::{MAX_BATCH_BYTES, NetworkSecret, PeerAddress, Ticket, decode_batch, encode_batch};
+use lumen_net::{
+    MAX_BATCH_BYTES, NetworkSecret, PeerAddress, Ticket, TicketError, decode_batch, encode_batch,
+};
 
-const TICKET_PREFIX: &str = "lumen1";
+const TICKET_PREFIX: &str = "lumen2";
 const TICKET_CHECKSUM_BYTES: usize = 4;
 
 libfuzzer_sys::fuzz_target!(init: write_seeds("codecs", create_seeds()), |input: &[u8]| {
@@ -18,6 +20,7 @@ libfuzzer_sys::fuzz_target!(init: write_seeds("codecs", create_seeds()), |input:
         [1, batch @ ..] => check_batch(batch),
         [2, text @ ..] => check_ticket(&String::from_utf8_lossy(text)),
         [3, body @ ..] => check_ticket(&encode_ticket_body(body)),
+        [4, body @ ..] => check_ticket(&format!("lumen1{}", BASE32_DNSSEC.encode(&append_checksum(body)))),
         _ => {}
     }
 });
@@ -53,17 +56,22 @@ fn check_batch(batch: &[u8]) {
 
 fn check_ticket(text: &str) {
     if let Ok(ticket) = text.parse::<Ticket>() {
-        assert_eq!(ticket.to_string().parse(), Ok(ticket));
+        // A ticket of version 1 can exceed the length limit of version 2.
+        match ticket.to_string().parse() {
+            Err(TicketError::Malformed) => assert!(text.len() > 4000),
+            result => assert_eq!(result, Ok(ticket)),
+        }
     }
 }
 
+fn append_checksum(body: &[u8]) -> Vec<u8> {
+    let checksum = blake3::hash(body);
+    [body, &checksum.as_bytes()[..TICKET_CHECKSUM_BYTES]].concat()
+}
+
 fn encode_ticket_body(body: &[u8]) -> String {
-    let bytes = [
-        body,
-        &blake3::hash(body).as_bytes()[..TICKET_CHECKSUM_BYTES],
-    ]
-    .concat();
-    format!("{TICKET_PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+    let text = bs58::encode(append_checksum(body)).into_string();
+    format!("{TICKET_PREFIX}{text}")
 }
 
 fn create_seeds() -> Vec<Vec<u8>> {
@@ -81,8 +89,8 @@ fn create_seeds() -> Vec<Vec<u8>> {
     }
     .to_string()
     .into_bytes();
-    let mut body = BASE32_DNSSEC
-        .decode(&ticket[TICKET_PREFIX.len()..])
+    let mut body = bs58::decode(&ticket[TICKET_PREFIX.len()..])
+        .into_vec()
         .unwrap();
     body.truncate(body.len() - TICKET_CHECKSUM_BYTES);
     assert_eq!(encode_ticket_body(&body).as_bytes(), ticket);

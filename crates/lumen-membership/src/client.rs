@@ -24,7 +24,6 @@ impl Membership {
         let needs_dial = self.needs_dial(address);
         // Decided beforehand, because the fallback from a blocked port is no queuing delay.
         let uses_open_connection = !needs_dial && !self.network.has_datagram_path(address);
-        let is_first_contact = !self.network.is_recent_peer(&address.peer_id);
         let (sent_at, known_length) =
             self.update_state(|state| (state.now, state.view.known_range().length()));
         let expected_bytes = request.estimate_response_bytes(address.peer_id, known_length);
@@ -45,14 +44,12 @@ impl Membership {
         let response: Response = result?;
         self.update_state(|state| {
             state.add_clock_sample(address.peer_id, response.machine, response.clock, sent_at);
-            if !address.socket_addresses.is_empty() || !address.relay_urls.is_empty() {
+            if address.has_route() {
                 state.add_contact(Contact {
                     address: address.clone(),
                     age_seconds: 0,
+                    uptime_seconds: 0,
                 });
-            }
-            if is_first_contact {
-                state.contacts.add_reachable(address);
             }
             state.last_message_at = state.now;
         });

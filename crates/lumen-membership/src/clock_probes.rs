@@ -3,41 +3,31 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::message::Request;
 use super::state::State;
+use super::timing::{HEARTBEAT_INTERVAL, SLOW_ROUND_TRIP};
 use super::view::Member;
 use super::{Membership, PeerRecord};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
-const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const INITIAL_PING_COUNT: usize = 4;
 const PING_COUNT: usize = 8;
-const PING_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(super) async fn run_clock_probe_loop(membership: Arc<Membership>) {
-    loop {
-        sleep(CHECK_INTERVAL).await;
-        membership.confirm_network_time().await;
-    }
-}
 
 impl Membership {
     /// Returns at once if the own samples support the median of the view. Otherwise samples further
-    /// machines until they do, for at most [`PING_TIMEOUT`].
+    /// machines until they do, for at most [`SLOW_ROUND_TRIP`].
     pub(super) async fn confirm_network_time(&self) {
         let is_confirmed = || self.update_state(|state| state.time.is_confirmed());
         if is_confirmed() {
             return;
         }
         let mut probed_at = self.clocks_probed_at.lock().await;
-        if probed_at.is_some_and(|time| time.elapsed() < MIN_PROBE_INTERVAL) {
+        if probed_at.is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL) {
             return;
         }
         *probed_at = Some(Instant::now());
@@ -45,7 +35,11 @@ impl Membership {
             !state.time.has_matching_sample(member.machine, member.clock)
         });
         let records = (self.environment).with_rng(|rng| records.sample(rng, PING_COUNT));
-        let _ = timeout(PING_TIMEOUT, self.ping_peers_until(records, is_confirmed)).await;
+        let _ = timeout(
+            SLOW_ROUND_TRIP,
+            self.ping_peers_until(records, is_confirmed),
+        )
+        .await;
     }
 
     /// Samples other machines until network time has a median.
@@ -75,7 +69,7 @@ impl Membership {
         is_finished: impl Fn() -> bool,
     ) {
         let mut pings: FuturesUnordered<_> = (records.iter())
-            .map(|record| self.send_request(&record.address, &Request::Ping, PING_TIMEOUT))
+            .map(|record| self.send_request(&record.address, &Request::Ping, SLOW_ROUND_TRIP))
             .collect();
         while !is_finished() && pings.next().await.is_some() {}
     }

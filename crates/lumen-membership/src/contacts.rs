@@ -1,45 +1,43 @@
-//! The addresses that a peer remembers across restarts.
+//! The addresses that a peer remembers across restarts. No I/O.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use lumen_core::{Address, PeerId, Timestamp};
 use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
-use super::partition::{MachinePositions, Suspicion};
-use super::record::truncate_address;
-use super::routing::get_ring_distance;
+use crate::partition::{MachinePositions, Suspicion};
+use crate::public_contacts::PublicContacts;
+use crate::record::truncate_address;
+use crate::routing::get_ring_distance;
 
-pub(super) const MAX_DISTANT_CONTACTS: usize = 24;
-const MAX_NEIGHBOR_CONTACTS: usize = 64;
-const MAX_EVICTED_CONTACTS: usize = 64;
+/// The neighbors that are stored beyond the online ones. After a long partition with much churn,
+/// one of them can be the only address of the other ring.
+const MAX_FORMER_NEIGHBORS: usize = 112;
+/// Bounds the stored neighbors, and so the period in which each is probed.
+const MAX_NEIGHBORS: usize = 128;
 const MAX_TICKET_CONTACTS: usize = 32;
-const MAX_PUBLIC_CONTACTS: usize = 8;
 const MAX_LOST_CONTACTS: usize = 24;
 const MAX_RELAYS: usize = 8;
-/// The nearest remembered neighbors are dialed first: they are the likely sources of a catch-up.
+/// The nearest remembered neighbors are contacted first: they are the likely sources of a catch-up.
 const FIRST_NEIGHBOR_SEEDS: usize = 26;
-const FIRST_TICKET_SEEDS: usize = 4;
-const FIRST_DISTANT_SEEDS: usize = 2;
-/// The seeds that discovery dials at the same time.
-pub(super) const SEED_BATCH_SIZE: usize =
-    FIRST_NEIGHBOR_SEEDS + FIRST_TICKET_SEEDS + FIRST_DISTANT_SEEDS;
+/// The contacts of the newest ticket.
+pub(super) const FIRST_TICKET_SEEDS: usize = 4;
+/// If a fifth of the public contacts remain, one return in 2,000 finds none of these.
+pub(super) const FIRST_PUBLIC_SEEDS: usize = 34;
+/// The seeds that discovery contacts at the same time.
+pub const SEED_BATCH_SIZE: usize = FIRST_NEIGHBOR_SEEDS + FIRST_TICKET_SEEDS + FIRST_PUBLIC_SEEDS;
 
+/// The value of the contacts file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Contacts {
     /// The neighbors when the neighborhood was last known, nearest first, then earlier ones.
     pub neighbors: Vec<PeerAddress>,
-    /// The peers that `neighbors` has evicted, newest first. After a long partition with much churn,
-    /// one of them can be the only address of the other ring.
-    #[serde(skip)]
-    pub evicted: Vec<PeerAddress>,
-    /// A sample of the routing table.
-    pub distant: Vec<PeerAddress>,
+    pub public: PublicContacts,
     /// The contacts of tickets, newest first. Failures never evict them.
     pub from_tickets: Vec<PeerAddress>,
-    /// The first peers that accepted a dial from this one. Failures never evict them.
-    pub public: Vec<PeerAddress>,
     /// Neighbors that went offline without an announcement, newest first.
     pub lost: Vec<PeerAddress>,
     /// Neighbors lost in a suspected partition. Ordinary churn does not evict them.
@@ -52,33 +50,29 @@ pub(super) struct Contacts {
     pub suspicion: Option<(Suspicion, Duration)>,
     /// The network time at which the neighborhood was last known.
     pub updated_at: Timestamp,
+    /// The latest public socket address of this peer.
+    pub own_socket_address: Option<SocketAddr>,
+    /// The time online minus the time offline at that address, at `updated_at`.
+    pub own_uptime_seconds: u32,
 }
 
 /// Puts `newest` before the other peers of `list`, and keeps the first `max_count`.
 fn prepend_addresses(list: &mut Vec<PeerAddress>, newest: Vec<PeerAddress>, max_count: usize) {
     let older = std::mem::replace(list, newest);
     list.extend(older);
-    remove_duplicates(list);
+    let mut peer_ids = BTreeSet::new();
+    list.retain(|address| peer_ids.insert(address.peer_id));
     list.truncate(max_count);
     list.shrink_to_fit();
 }
 
-fn remove_duplicates(list: &mut Vec<PeerAddress>) {
-    let mut peer_ids = BTreeSet::new();
-    list.retain(|address| peer_ids.insert(address.peer_id));
-}
-
 impl Contacts {
     pub fn add_ticket(&mut self, ticket: &Ticket, own_id: PeerId) {
-        let others = ticket
-            .contacts
-            .iter()
-            .filter(|address| address.peer_id != own_id);
         // A later ticket can list an older address, so it does not replace the stored one.
-        let addresses = others
+        let addresses = (ticket.contacts.iter())
+            .filter(|address| address.peer_id != own_id)
             .map(|address| {
-                let stored = self.find_ticket_contact(address.peer_id).unwrap_or(address);
-                merge_addresses(stored.clone(), Some(address))
+                merge_addresses(address.clone(), self.find_ticket_contact(address.peer_id))
             })
             .collect();
         prepend_addresses(&mut self.from_tickets, addresses, MAX_TICKET_CONTACTS);
@@ -95,38 +89,12 @@ impl Contacts {
         }
     }
 
-    /// Records a successful dial. A peer that needs no relay replaces one that has one.
-    pub fn add_reachable(&mut self, address: &PeerAddress) {
-        let is_listed = self
-            .public
-            .iter()
-            .any(|known| known.peer_id == address.peer_id);
-        if is_listed || address.socket_addresses.is_empty() {
-            return;
-        }
-        if self.public.len() < MAX_PUBLIC_CONTACTS {
-            self.public.push(address.clone());
-        } else if address.relay_urls.is_empty()
-            && let Some(relayed) = self
-                .public
-                .iter_mut()
-                .find(|known| !known.relay_urls.is_empty())
-        {
-            *relayed = address.clone();
-        }
-    }
-
     pub fn add_lost(&mut self, addresses: Vec<PeerAddress>, is_mass_loss: bool) {
         prepend_addresses(&mut self.lost, addresses, MAX_LOST_CONTACTS);
         if is_mass_loss {
             // Half of the list remains for an earlier partition that has not healed.
-            let newest = self
-                .lost
-                .iter()
-                .take(MAX_LOST_CONTACTS / 2)
-                .cloned()
-                .collect();
-            prepend_addresses(&mut self.partitioned, newest, MAX_LOST_CONTACTS);
+            let newest = self.lost.iter().take(MAX_LOST_CONTACTS / 2).cloned();
+            prepend_addresses(&mut self.partitioned, newest.collect(), MAX_LOST_CONTACTS);
         }
     }
 
@@ -153,35 +121,25 @@ impl Contacts {
     /// Records that a peer is online in the own ring at `address`.
     pub fn record_return(&mut self, address: &PeerAddress) {
         self.remove_lost(address.peer_id);
-        for known in self.from_tickets.iter_mut().chain(&mut self.public) {
-            if known.peer_id == address.peer_id {
-                known.clone_from(address);
-            }
+        if let Some(known) =
+            (self.from_tickets.iter_mut()).find(|known| known.peer_id == address.peer_id)
+        {
+            known.clone_from(address);
         }
     }
 
-    /// Records the current neighbors and distant peers, and the relays that they use.
-    pub fn set_online_peers(
-        &mut self,
-        own_position: Address,
-        mut neighbors: Vec<PeerAddress>,
-        distant: Vec<PeerAddress>,
-    ) {
+    /// Records the current neighbors, and the relays that they use.
+    pub fn set_neighbors(&mut self, own_position: Address, mut neighbors: Vec<PeerAddress>) {
         neighbors.sort_by_cached_key(|address| {
             get_ring_distance(own_position, address.peer_id.position())
         });
         self.prefer_relays(neighbors.iter().flat_map(|address| &address.relay_urls));
-        let online_count = neighbors.len();
-        prepend_addresses(&mut self.neighbors, neighbors, usize::MAX);
-        let evicted = (self.neighbors.iter()).skip(online_count.max(MAX_NEIGHBOR_CONTACTS));
-        prepend_addresses(
-            &mut self.evicted,
-            evicted.cloned().collect(),
-            MAX_EVICTED_CONTACTS,
-        );
-        self.neighbors.truncate(MAX_NEIGHBOR_CONTACTS);
-        self.neighbors.shrink_to_fit();
-        prepend_addresses(&mut self.distant, distant, MAX_DISTANT_CONTACTS);
+        let max_count = MAX_NEIGHBORS.min(neighbors.len() + MAX_FORMER_NEIGHBORS);
+        prepend_addresses(&mut self.neighbors, neighbors, max_count);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.neighbors.is_empty() && self.from_tickets.is_empty()
     }
 
     /// Whether this peer remembers a neighbor. False after the loss of the contacts file.
@@ -199,33 +157,34 @@ impl Contacts {
         (self.neighbors.iter().take(FIRST_NEIGHBOR_SEEDS)).any(|address| address.peer_id == peer_id)
     }
 
-    /// Every contact, in the order in which discovery dials them.
-    pub fn list_seeds(&self) -> Vec<PeerAddress> {
-        let lists = [
+    /// The contacts in the order in which discovery asks them. `max_public_count` limits those that
+    /// are only in the list of public peers.
+    pub fn list_seeds(&self, own_position: Address, max_public_count: usize) -> Vec<PeerAddress> {
+        let mut peer_ids = BTreeSet::new();
+        let mut seeds = Vec::new();
+        let mut add_seeds = |addresses: &mut dyn Iterator<Item = &PeerAddress>, max_count| {
+            let unlisted = addresses.filter(|address| peer_ids.insert(address.peer_id));
+            // Either the ticket or the own observation can be the newer source.
+            seeds.extend(unlisted.take(max_count).map(|address| {
+                let from_ticket = self.find_ticket_contact(address.peer_id);
+                merge_addresses(from_ticket.unwrap_or(address).clone(), Some(address))
+            }));
+        };
+        let mut public = self.public.iter_seeds(own_position);
+        let first_public_count = max_public_count.min(FIRST_PUBLIC_SEEDS);
+        add_seeds(&mut self.neighbors.iter(), FIRST_NEIGHBOR_SEEDS);
+        add_seeds(&mut self.from_tickets.iter(), FIRST_TICKET_SEEDS);
+        add_seeds(&mut public, first_public_count);
+        for list in [
             &self.from_tickets,
-            &self.public,
-            &self.neighbors,
-            &self.distant,
             &self.partitioned,
+            &self.neighbors,
             &self.lost,
-        ];
-        let mut seeds: Vec<_> = (self.neighbors.iter().take(FIRST_NEIGHBOR_SEEDS))
-            .chain(self.from_tickets.iter().take(FIRST_TICKET_SEEDS))
-            .chain(self.distant.iter().take(FIRST_DISTANT_SEEDS))
-            .chain(lists.into_iter().flatten())
-            .cloned()
-            .collect();
-        remove_duplicates(&mut seeds);
+        ] {
+            add_seeds(&mut list.iter(), usize::MAX);
+        }
+        add_seeds(&mut public, max_public_count - first_public_count);
         seeds
-            .into_iter()
-            .map(|seed| self.add_ticket_addresses(seed))
-            .collect()
-    }
-
-    /// Adds what a ticket says about the same peer, because either source can be the newer one.
-    fn add_ticket_addresses(&self, seed: PeerAddress) -> PeerAddress {
-        let preferred = self.find_ticket_contact(seed.peer_id);
-        merge_addresses(seed, preferred)
     }
 
     fn find_ticket_contact(&self, peer_id: PeerId) -> Option<&PeerAddress> {
@@ -233,13 +192,16 @@ impl Contacts {
     }
 }
 
-/// Puts the socket addresses and relays of `preferred` before those of `address`.
-fn merge_addresses(mut address: PeerAddress, preferred: Option<&PeerAddress>) -> PeerAddress {
-    if let Some(preferred) = preferred {
-        (address.socket_addresses).retain(|socket| !preferred.socket_addresses.contains(socket));
-        (address.socket_addresses).splice(..0, preferred.socket_addresses.iter().copied());
-        (address.relay_urls).retain(|url| !preferred.relay_urls.contains(url));
-        (address.relay_urls).splice(..0, preferred.relay_urls.iter().cloned());
+/// Appends the routes of `other` that `address` lacks.
+fn merge_addresses(mut address: PeerAddress, other: Option<&PeerAddress>) -> PeerAddress {
+    fn append_missing<T: Clone + PartialEq>(list: &mut Vec<T>, others: &[T]) {
+        let missing = Vec::from_iter(others.iter().filter(|item| !list.contains(item)).cloned());
+        list.extend(missing);
+    }
+    if let Some(other) = other {
+        append_missing(&mut address.socket_addresses, &other.socket_addresses);
+        append_missing(&mut address.relay_urls, &other.relay_urls);
+        append_missing(&mut address.introducers, &other.introducers);
     }
     truncate_address(address)
 }

@@ -4,27 +4,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
-use lumen_core::{Address, AddressRange, PeerId};
+use futures::{Stream, StreamExt};
+use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
 use lumen_net::{PeerAddress, Service};
 use rand::RngExt;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
-use super::contacts::SEED_BATCH_SIZE;
+use super::contacts::{FIRST_PUBLIC_SEEDS, SEED_BATCH_SIZE};
 use super::extent::find_missing_address;
-use super::message::{Entry, Query, Request, Scope};
+use super::message::{Entry, Query, Reply, Request, Scope};
 use super::persistence::repair_contacts;
-use super::search::{QUERY_TIMEOUT, Referrer, Search};
+use super::probes::copy_lost_contacts;
+use super::record::{is_address_bounded, is_public};
+use super::search::{Referrer, Search, SeedResponse};
+use super::server::MAX_NEAREST_CONTACTS;
 use super::state::{Source, State};
+use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
+use super::view::JOINING_PERIOD;
 
-const SEED_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUERY_COUNT: usize = 64;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The delay after a failed search doubles from this to [`JOINING_PERIOD`].
+const MIN_RETRY_DELAY: Duration = SLOW_ROUND_TRIP.checked_div(4).unwrap();
 /// While no contact answers, the sockets are renewed after every this many searches.
 const SEARCHES_PER_REBIND: u32 = 3;
 /// If a ring exists, this many searches must fail before a gap in it counts as empty.
@@ -107,7 +110,7 @@ async fn maintain_known_range(membership: &Arc<Membership>, generation: u64) {
             .environment
             .with_rng(|rng| rng.random_range(0.5..1.0));
         let _ = timeout(
-            delay.min(MAX_RETRY_DELAY).mul_f64(jitter),
+            delay.min(JOINING_PERIOD).mul_f64(jitter),
             membership.request_signal.notified(),
         )
         .await;
@@ -122,12 +125,20 @@ fn find_next_target(state: &mut State) -> Option<(Address, AddressRange)> {
 
 /// Reports the neighborhood as known once network time is available. The seeds usually have
 /// supplied it, but a ticket may list only one machine.
-async fn finish_discovery(membership: &Membership, generation: u64) {
+async fn finish_discovery(membership: &Arc<Membership>, generation: u64) {
     membership.sample_initial_clocks().await;
     membership.update_state(|state| {
-        if state.view_generation == generation {
-            state.finish_discovery();
+        if state.view_generation != generation {
+            return;
         }
+        if state.contacts.is_first_join_pending()
+            && state.view.known_range().length() >= RING_LENGTH / 4
+        {
+            let copying =
+                copy_lost_contacts(membership.clone(), state.contacts.from_tickets.clone());
+            membership.environment.executor.spawn_detached(copying);
+        }
+        state.finish_discovery();
     });
 }
 
@@ -146,11 +157,20 @@ async fn search_range(
     // If no stored contact is valid, a probe of the ring is the only way into it.
     search.asks_requesters = known_range.is_empty() && failure_count > 0;
     search.exclude_peers(responder_ids);
-    search.add_local_candidates();
-    let mut seeds = Vec::new();
-    if known_range.is_empty() || failure_count > 0 {
-        seeds = membership.update_state(|state| state.contacts.list_seeds());
+    let (own_position, is_discovered) =
+        membership.update_state(|state| (state.own.position, state.is_discovered));
+    if !is_discovered && !known_range.is_empty() && responder_ids.len() == 1 {
+        // The first view lacks only a few peers. A responder halfway to its end adds those in one
+        // round trip, where one at the end would send half a view.
+        let offset = target.wrapping_sub(own_position).cast_signed() / 2;
+        search.preferred_position = own_position.wrapping_add_signed(offset);
     }
+    search.add_local_candidates();
+    let mut seeds = membership.update_state(|state| match (known_range, failure_count) {
+        (AddressRange::EMPTY, _) => state.contacts.list_seeds(own_position, usize::MAX),
+        (_, 0) => Vec::new(),
+        _ => state.contacts.list_seeds(own_position, FIRST_PUBLIC_SEEDS),
+    });
     if membership.update_state(|state| !state.contacts.has_joined()) {
         // All new peers share the contacts of a ticket. Each asks the one nearest to its own
         // position, and others only as hedges.
@@ -159,7 +179,7 @@ async fn search_range(
         }
     }
     let answer = search
-        .find_answer_with_seeds(contact_seeds(membership, seeds))
+        .find_answer_with_seeds(contact_seeds(membership, seeds, target, failure_count == 0))
         .await;
     if let Some(answer) = answer {
         responder_ids.insert(0, answer.responder_id);
@@ -212,52 +232,95 @@ fn find_unclaimed_range(
         })
 }
 
-/// Contacts `seeds` in batches and yields each one as it responds, so that no query waits for an
-/// offline peer. Dropping the stream cancels the batches that have not started.
+/// Contacts `seeds` in batches and yields each response, so that no query waits for an offline
+/// peer. Dropping the stream cancels the batches that have not started.
+///
+/// With `is_first_attempt`, each seed also names the peers nearest to `target`. The likely sources of
+/// the catch-up are dialed, so that their handshakes overlap the transfer of the view.
 fn contact_seeds(
     membership: &Arc<Membership>,
     seeds: Vec<PeerAddress>,
-) -> impl Stream<Item = PeerAddress> {
+    target: Address,
+    is_first_attempt: bool,
+) -> impl Stream<Item = SeedResponse> {
     let contacts = FuturesUnordered::new();
     for (index, address) in seeds.into_iter().enumerate() {
         contacts.push(async move {
             if index >= SEED_BATCH_SIZE {
-                sleep(SEED_BATCH_INTERVAL * (index / SEED_BATCH_SIZE) as u32).await;
+                sleep(SLOW_ROUND_TRIP * (index / SEED_BATCH_SIZE) as u32).await;
             }
             let (sender, receiver) = oneshot::channel();
-            let contact = timeout(
-                QUERY_TIMEOUT,
-                contact_seed(membership.clone(), address, sender),
+            let contact = contact_seed(
+                membership.clone(),
+                address,
+                target,
+                is_first_attempt,
+                sender,
             );
-            membership
-                .environment
-                .executor
-                .spawn_detached(async move { drop(contact.await) });
+            membership.environment.executor.spawn_detached(contact);
             receiver.await.ok()
         });
     }
     contacts.filter_map(std::future::ready)
 }
 
-/// Takes a clock sample, and reports the first sign of life through `reachable`. A likely source of
-/// the catch-up is also dialed, which saves the catch-up a round trip.
 async fn contact_seed(
     membership: Arc<Membership>,
     address: PeerAddress,
-    reachable: oneshot::Sender<PeerAddress>,
+    target: Address,
+    is_first_attempt: bool,
+    mut sender: oneshot::Sender<SeedResponse>,
 ) {
-    let ping = membership.send_request(&address, &Request::Ping, QUERY_TIMEOUT);
-    let mut attempts = vec![ping.map_ok(drop).boxed()];
-    if membership.update_state(|state| {
+    let dial_peer = |address: &PeerAddress| {
+        let (network, address) = (membership.network.clone(), address.clone());
+        membership.environment.executor.spawn_detached(async move {
+            drop(network.open_stream(&address, Service::Membership).await)
+        });
+    };
+    let is_likely_source = membership.update_state(|state| {
         !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
-    }) {
-        let dial = membership
-            .network
-            .open_stream(&address, Service::Membership);
-        attempts.push(dial.map_ok(drop).boxed());
+    });
+    // The stored address of a peer behind NAT is usually outdated, so it must respond first.
+    if is_likely_source && is_public(&address) {
+        dial_peer(&address);
     }
-    if let Ok(((), remaining)) = select_ok(attempts).await {
-        let _ = reachable.send(address.clone());
-        futures::future::join_all(remaining).await;
+    let request = if is_first_attempt {
+        Request::Nearest(target)
+    } else {
+        Request::Ping
+    };
+    // After the search, a response still gives a clock sample, but is worth no retransmission.
+    let cancellation = async {
+        sender.closed().await;
+        sleep(MIN_RETRY_DELAY).await
+    };
+    let response = tokio::select! {
+        biased;
+        Ok(response) = membership.send_request(&address, &request, REQUEST_TIMEOUT) => response,
+        _ = timeout(REQUEST_TIMEOUT, cancellation) => return,
+    };
+    let mut addresses = Vec::new();
+    if let Reply::Contacts(contacts) = response.reply {
+        addresses.extend(
+            contacts
+                .into_iter()
+                .take(MAX_NEAREST_CONTACTS)
+                .map(|contact| contact.address),
+        );
     }
+    let knows_target = response.known_range.contains(target);
+    if is_likely_source {
+        dial_peer(&address);
+    }
+    if knows_target {
+        addresses
+            .iter()
+            .filter(|address| is_address_bounded(address))
+            .for_each(dial_peer);
+    }
+    addresses.push(address);
+    let _ = sender.send(SeedResponse {
+        addresses,
+        knows_target,
+    });
 }

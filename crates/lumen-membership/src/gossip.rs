@@ -1,38 +1,34 @@
 //! The tasks that keep the view current: heartbeats, comparison of views, and pushes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress, Service};
-use tokio::time::{Instant, sleep_until, timeout};
+use lumen_net::{NetError, PeerAddress, Service, encode_message};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Membership;
 use super::client::is_remote_failure;
 use super::message::{Entry, Reply, Request, create_unexpected_reply_error};
 use super::pacing::{Pacer, compute_saturation_delay};
+use super::probes::start_probes;
 use super::record::{Fingerprint, create_connected_address, truncate_address};
 use super::state::{Source, State};
+use super::timing::{REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP};
 use super::view::Liveness;
 
-/// The longest time between two runs of the maintenance loop.
-const TICK_INTERVAL: Duration = Duration::from_secs(2);
-/// The shortest delay between a change and the run that sends it, together with later changes.
-const COALESCING_DELAY: Duration = Duration::from_millis(50);
 /// A heartbeat and its response, and during a burst of changes also a comparison.
 const DATAGRAMS_PER_HEARTBEAT: usize = 4;
 const ENTRIES_PER_DATAGRAM: usize = 7;
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Bounds how long a stalled link delays the comparisons with the others.
-const COMPARISON_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PUSH_BYTES: usize = 8800;
 
-/// Applies timeouts, follows the own address, and starts the heartbeats and pushes that are due.
+/// Applies timeouts, follows the own address, and starts the heartbeats, pushes and probes that are due.
 pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
     let executor = &membership.environment.executor;
     let mut pacer = Pacer::new();
     loop {
-        let address = truncate_address(membership.network.transport().get_local_address());
+        let transport = membership.network.transport();
+        let local_address = transport.get_local_address();
+        let address = truncate_address(local_address.clone());
         let queuing_delay = membership.network.get_queuing_delay();
         let (heartbeat_ids, pushes, deselected_ids) = membership.update_state(|state| {
             if state.own.signed.record.address != address {
@@ -67,10 +63,20 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         }
         let pacing_delay = pacer.charge_datagrams(datagram_count, queuing_delay);
         let resume_at = Instant::now() + pacing_delay;
-        let signal = timeout(TICK_INTERVAL, membership.maintenance_signal.notified()).await;
-        if signal.is_ok() {
-            sleep_until(resume_at.max(Instant::now() + COALESCING_DELAY)).await;
+        start_probes(&membership);
+        membership.cache.lock().expire_results();
+        if !membership.update_state(|state| state.time.is_confirmed()) {
+            let membership = membership.clone();
+            executor.spawn_detached(async move { membership.confirm_network_time().await });
         }
+        tokio::select! {
+            biased;
+            () = membership.maintenance_signal.notified() => {}
+            () = transport.wait_for_address_change(&local_address) => {}
+            () = sleep(TICK_INTERVAL) => continue,
+        }
+        // The delay lets one run send several changes.
+        sleep_until(resume_at.max(Instant::now() + TYPICAL_ROUND_TRIP / 2)).await;
     }
 }
 
@@ -130,7 +136,7 @@ async fn send_heartbeat(
     let known_range = membership.update_state(|state| state.view.known_range());
     let request = Request::Heartbeat { known_range };
     let response = membership
-        .send_request(address, &request, HEARTBEAT_TIMEOUT)
+        .send_request(address, &request, REQUEST_TIMEOUT)
         .await?;
     let Reply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
@@ -152,7 +158,8 @@ async fn compare_views(
     address: &PeerAddress,
     remote_range: AddressRange,
 ) -> Result<(), NetError> {
-    let _guard = timeout(COMPARISON_WAIT_TIMEOUT, membership.comparison_lock.lock()).await;
+    // The timeout bounds how long a stalled link delays the comparisons with the others.
+    let _guard = timeout(REQUEST_TIMEOUT, membership.comparison_lock.lock()).await;
     let request = membership.update_state(|state| Request::Compare {
         known_range: state.view.known_range(),
         fingerprints: state
@@ -161,7 +168,7 @@ async fn compare_views(
             .collect(),
     });
     let response = membership
-        .send_request(address, &request, TRANSFER_TIMEOUT)
+        .send_request(address, &request, SUSPICION_TIMEOUT)
         .await?;
     let Reply::Difference {
         entries,
@@ -213,12 +220,22 @@ async fn push_to_link(membership: Arc<Membership>, link_id: PeerId, subject_ids:
     membership.update_state(|state| state.links.finish_push(link_id));
 }
 
+/// Sends `entries` in notifications that each need no stream.
 pub(super) async fn push_entries(
     membership: &Membership,
     address: &PeerAddress,
-    entries: Vec<Entry>,
+    mut entries: Vec<Entry>,
 ) -> Result<(), NetError> {
-    (membership.network)
-        .send_notification(address, Service::Membership, &Request::Push(entries))
-        .await
+    while !entries.is_empty() {
+        let (mut byte_count, mut entry_count) = (0, 0);
+        for entry in &entries {
+            byte_count += encode_message(entry)?.len();
+            entry_count += usize::from(entry_count == 0 || byte_count <= MAX_PUSH_BYTES);
+        }
+        let push = Request::Push(entries.drain(..entry_count).collect());
+        (membership.network)
+            .send_notification(address, Service::Membership, &push)
+            .await?;
+    }
+    Ok(())
 }

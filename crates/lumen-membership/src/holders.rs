@@ -11,11 +11,10 @@ use tokio::time::{Instant, timeout};
 use super::message::{Query, Scope};
 use super::search::Search;
 use super::server::restrict_to_radius;
+use super::timing::{REFRESH_INTERVAL, REQUEST_TIMEOUT};
 use super::{Membership, Neighborhood, PeerRecord};
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_QUERY_COUNT: usize = 32;
-const CACHE_LIFETIME: Duration = Duration::from_secs(120);
 /// The bound on the peer records in the cache, about 3 MB.
 const MAX_CACHED_RECORDS: usize = 12_000;
 /// Look-ups share one search if their addresses lie in the same cell of about this fraction of the
@@ -93,7 +92,7 @@ impl HolderCache {
     pub fn expire_results(&mut self) {
         while self
             .results
-            .pop_back_if(|(time, _)| time.elapsed() > CACHE_LIFETIME)
+            .pop_back_if(|(time, _)| time.elapsed() > 2 * REFRESH_INTERVAL)
             .is_some()
         {}
     }
@@ -143,7 +142,10 @@ impl Membership {
         if self.network.is_paused() {
             return Err(NetError::Paused);
         }
-        let lookup = timeout(LOOKUP_TIMEOUT, self.look_up_holders(address, freshness));
+        let lookup = timeout(
+            2 * REQUEST_TIMEOUT,
+            self.look_up_holders(address, freshness),
+        );
         lookup.await.map_err(|_| NetError::Timeout)?
     }
 
@@ -208,7 +210,7 @@ impl Membership {
             }
             Some(self.search_records(peer_id.position()).await.ok()?.1)
         };
-        let records = timeout(LOOKUP_TIMEOUT, lookup).await.ok()??;
+        let records = timeout(2 * REQUEST_TIMEOUT, lookup).await.ok()??;
         records
             .into_iter()
             .find(|record| record.peer_id() == peer_id)

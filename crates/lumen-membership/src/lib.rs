@@ -13,56 +13,54 @@ mod extent;
 mod gossip;
 mod holders;
 mod links;
-mod merge;
 mod merge_detector;
 mod message;
 mod network_time;
 mod pacing;
 mod partition;
 mod persistence;
+mod probe_scheduler;
+mod probes;
+pub mod public_contacts;
 mod record;
-mod refresh;
 pub mod routing;
 mod search;
 mod server;
 mod state;
 #[cfg(test)]
 mod tests;
+mod tickets;
+mod timing;
 mod view;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use contacts::SEED_BATCH_SIZE;
 pub use environment::{Clock, Environment};
 pub use extent::MAX_REQUIRED_PEERS;
 use futures::future::join_all;
 pub use holders::{Freshness, Holders, SettledHolders};
 use lumen_core::{AddressRange, PeerId, SecretKey, Slice, Timestamp};
-use lumen_net::{NetError, Network, NetworkSecret, Stream, Task, Ticket};
+use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket};
 use lumen_store::StoreError;
 use parking_lot::Mutex;
 pub use persistence::try_write_contacts;
-use rand::seq::IteratorRandom;
 pub use record::{MAX_MACHINE_ID_BYTES, PeerRecord, create_connected_address};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
+use self::contacts::FIRST_TICKET_SEEDS;
 use self::holders::HolderCache;
-use self::message::{MAX_REQUEST_BYTES, Response};
+use self::message::{MAX_REQUEST_BYTES, Request, Response};
 use self::state::State;
+use self::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 
 /// The machines that a saved write needs: the author's and 3 replicas.
 pub const REQUIRED_MACHINE_COUNT: usize = 4;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
-const TIME_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const INITIAL_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_SEARCHES: usize = 256;
-/// The contacts in a ticket other than the peer that creates it. If half of all peers leave, one
-/// ticket in 256 has no contact left.
-const TICKET_CONTACT_COUNT: usize = 7;
 
 /// The peers around this one.
 #[derive(Clone, Debug)]
@@ -134,6 +132,8 @@ pub struct Membership {
     maintenance_signal: Notify,
     /// Signals an incoming request, whose sender a failed discovery asks next.
     request_signal: Notify,
+    /// Signals that the routing table is filled, so that its public peers are stored.
+    refresh_signal: Notify,
     contacts_file_lock: Arc<tokio::sync::Mutex<()>>,
     /// Locked while clocks are probed.
     clocks_probed_at: tokio::sync::Mutex<Option<Instant>>,
@@ -163,7 +163,7 @@ impl Membership {
         if is_file_intact
             && !config.is_founder
             && !config.may_form_ring_without_member
-            && contacts.list_seeds().is_empty()
+            && contacts.is_empty()
             && !config.is_sole_recorded_holder
         {
             tracing::warn!(
@@ -174,13 +174,6 @@ impl Membership {
         let has_new_ticket = contacts.from_tickets != stored.from_tickets;
         let may_join_other_ring =
             has_new_ticket && (config.tickets.len() > 1 || stored != Default::default());
-        let merge_contacts = if may_join_other_ring {
-            contacts.from_tickets.clone()
-        } else {
-            Vec::new()
-        };
-        let first_join_contacts =
-            (contacts.is_first_join_pending()).then(|| contacts.from_tickets.clone());
 
         let wall_time = environment.clock.get_time();
         let record = PeerRecord {
@@ -201,6 +194,14 @@ impl Membership {
         if is_file_intact {
             state.form_ring_without_contacts();
         }
+        if may_join_other_ring {
+            // Tickets and stored contacts can lead to different rings, of which discovery joins the
+            // one that answers first.
+            state.probes.request_burst();
+            for address in state.contacts.from_tickets.iter().take(FIRST_TICKET_SEEDS) {
+                state.probes.request_lookup(address.clone());
+            }
+        }
         let membership = Arc::new(Self {
             config,
             environment,
@@ -210,30 +211,24 @@ impl Membership {
             cache: Mutex::default(),
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             comparison_lock: Default::default(),
-            round_trip_time: Mutex::new(INITIAL_ROUND_TRIP_TIME),
+            round_trip_time: Mutex::new(TYPICAL_ROUND_TRIP),
             maintenance_signal: Notify::new(),
             request_signal: Notify::new(),
+            refresh_signal: Notify::new(),
             contacts_file_lock: Arc::default(),
             clocks_probed_at: Default::default(),
             tasks: Mutex::default(),
         });
-        persistence::offer_relays(&membership).await;
+        persistence::offer_forwarders(&membership).await;
         let executor = &membership.environment.executor;
         *membership.tasks.lock() = vec![
             executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
             executor.spawn_task(gossip::run_maintenance_loop(membership.clone())),
-            executor.spawn_task(clock_probes::run_clock_probe_loop(membership.clone())),
-            executor.spawn_task(refresh::run_refresh_loop(membership.clone())),
-            executor.spawn_task(merge::run_merge_loop(membership.clone(), merge_contacts)),
             executor.spawn_task(persistence::run_persistence_loop(
                 membership.clone(),
                 has_new_ticket,
             )),
         ];
-        if let Some(contacts) = first_join_contacts {
-            let task = executor.spawn_task(merge::copy_lost_contacts(membership.clone(), contacts));
-            membership.tasks.lock().push(task);
-        }
         Ok(membership)
     }
 
@@ -248,11 +243,12 @@ impl Membership {
             state.update_view_clocks();
             // Outside such a ring, all datagrams may come from peers behind the same firewall.
             self.network
-                .set_fallback_dials_limited(state.is_in_viable_ring());
+                .set_fallback_dials_limited(state.has_write_quorum());
             self.neighborhood
                 .send_replace(Arc::new(state.build_neighborhood()));
         }
-        if std::mem::take(&mut state.links.has_pending_work) || has_changed {
+        let has_pending_work = std::mem::take(&mut state.has_pending_work);
+        if std::mem::take(&mut state.links.has_pending_work) || has_pending_work || has_changed {
             self.maintenance_signal.notify_one();
         }
         result
@@ -260,11 +256,18 @@ impl Membership {
 
     /// Serves one incoming stream of the membership service.
     pub async fn handle_stream(self: &Arc<Self>, mut stream: Stream) -> Result<(), NetError> {
-        let request = timeout(REQUEST_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));
+        let request = timeout(SUSPICION_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));
         let request = request.await.map_err(|_| NetError::Timeout)??;
         self.request_signal.notify_waiters();
-        if matches!(request, message::Request::Heartbeat { .. }) && stream.has_connection() {
+        if matches!(request, Request::Heartbeat { .. }) && stream.has_connection() {
             self.network.retain_connections(&stream.remote_id);
+        }
+        if matches!(request, Request::Probe) {
+            let address = create_connected_address(stream.remote_id);
+            drop(stream);
+            return (self.network)
+                .send_notification(&address, Service::Membership, &Request::ProbeReply)
+                .await;
         }
         let response = self.update_state(|state| {
             let reply = server::handle_request(state, stream.remote_id, request)?;
@@ -351,10 +354,10 @@ impl Membership {
     /// Waits, for at most 10 s after a jump of the own clock, until network time accounts for it,
     /// and for at most a second until the own samples support the median of the view.
     pub async fn wait_for_network_time(&self) {
-        let deadline = Instant::now() + network_time::JUMP_TIMEOUT + TIME_POLL_INTERVAL;
+        let deadline = Instant::now() + SUSPICION_TIMEOUT + TYPICAL_ROUND_TRIP;
         while self.update_state(|state| state.now < deadline && state.time.is_uncertain(state.now))
         {
-            tokio::time::sleep(TIME_POLL_INTERVAL).await;
+            tokio::time::sleep(TYPICAL_ROUND_TRIP).await;
         }
         self.confirm_network_time().await;
     }
@@ -363,29 +366,6 @@ impl Membership {
     pub fn get_admission_limit(&self) -> Timestamp {
         self.get_network_time()
             .saturating_add(lumen_core::MAX_FUTURE_OFFSET)
-    }
-
-    /// A ticket that lists this peer and a few random neighbors, or else stored contacts.
-    pub fn create_ticket(&self) -> Ticket {
-        let own_address = record::truncate_address(self.network.transport().get_local_address());
-        self.update_state(|state| {
-            let neighbors = self
-                .environment
-                .with_rng(|rng| state.view.iter_online().sample(rng, TICKET_CONTACT_COUNT));
-            let addresses = neighbors
-                .into_iter()
-                .map(|member| member.signed.record.address.clone());
-            let mut stored = state.contacts.list_seeds();
-            stored.retain(|address| !state.view.is_online(address.peer_id));
-            let addresses = addresses.chain(stored).take(TICKET_CONTACT_COUNT);
-            state.contacts.prefer_relays(&own_address.relay_urls);
-            Ticket {
-                secret: self.config.secret,
-                replication: self.config.replication,
-                contacts: std::iter::once(own_address).chain(addresses).collect(),
-                relay_urls: state.contacts.relay_urls.clone(),
-            }
-        })
     }
 
     /// Starts a new epoch and learns the neighborhood again, as after a restart.
@@ -411,7 +391,7 @@ impl Membership {
                 .map(|address| gossip::push_entries(self, address, vec![entry.clone()])),
         );
         let _ = timeout(
-            DEPARTURE_TIMEOUT,
+            SLOW_ROUND_TRIP,
             futures::future::join(pushes, persistence::write_contacts(self)),
         )
         .await;

@@ -8,24 +8,20 @@ use tokio::time::Instant;
 
 use super::extent::Side;
 use super::message::MAX_PUSH_ENTRIES;
+use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL, REFRESH_INTERVAL, TYPICAL_ROUND_TRIP};
 use super::view::{Liveness, Member, View};
 
-/// The heartbeat interval of the nearest alive peer on each side, which detects failures.
-const MONITOR_INTERVAL: Duration = Duration::from_secs(5);
-/// The heartbeat interval of the other links, which shorten the paths of pushes.
-const SHORTCUT_INTERVAL: Duration = Duration::from_secs(15);
+/// The heartbeat interval of the links beyond the nearest, which shorten the paths of pushes.
+const SHORTCUT_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 /// Which online peers on each side are links, counted from 1. Both ends choose each other.
 const LINK_RANKS: [usize; 3] = [1, 3, 9];
-/// An incoming heartbeat replaces an outgoing one, but only a response carries a clock sample.
-const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a peer that was not selected receives pushes after its last heartbeat.
-const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(25);
+const SUBSCRIPTION_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 /// Each adjacent failure adds this many monitored peers, so that a run of n failed peers is
 /// detected in log n timeouts.
 const MONITORS_PER_FAILURE: usize = 3;
-const RECENT_FAILURE_PERIOD: Duration = Duration::from_secs(20);
 /// Pushes to a link wait once a heartbeat has been unanswered for this long.
-const UNRESPONSIVE_LINK_TIMEOUT: Duration = Duration::from_millis(600);
+const UNRESPONSIVE_LINK_TIMEOUT: Duration = TYPICAL_ROUND_TRIP.saturating_mul(6);
 /// The bound on links, beyond which further subscriptions are ignored.
 const MAX_LINKS: usize = 96;
 
@@ -58,14 +54,15 @@ impl Link {
     fn is_unresponsive(&self, member: Option<&Member>, now: Instant) -> bool {
         (self.unanswered_since).is_some_and(|time| now - time >= UNRESPONSIVE_LINK_TIMEOUT)
             || (member.is_some_and(Member::has_failed)
-                && !self.was_heard_within(MONITOR_INTERVAL, now)
+                && !self.was_heard_within(HEARTBEAT_INTERVAL, now)
                 && self.heard_at < member.map(|member| member.changed_at))
     }
 
     fn is_heartbeat_due(&self, now: Instant) -> bool {
+        // An incoming heartbeat replaces an outgoing one, but only a response carries a clock sample.
         let is_scheduled = self.heartbeat_interval.is_some_and(|interval| {
             self.heartbeat_sent_at.is_none_or(|sent_at| {
-                now - sent_at >= MAX_HEARTBEAT_INTERVAL
+                now - sent_at >= REFRESH_INTERVAL
                     || (now - sent_at >= interval && !self.was_heard_within(interval, now))
             })
         });
@@ -135,14 +132,14 @@ impl Links {
         let mut remaining_count = 1;
         for member in members {
             if member.liveness == Liveness::Alive {
-                let link = self.select_link(member, MONITOR_INTERVAL);
+                let link = self.select_link(member, HEARTBEAT_INTERVAL);
                 remaining_count -= 1;
-                if remaining_count == 0 || link.was_heard_within(MONITOR_INTERVAL * 3 / 2, now) {
+                if remaining_count == 0 || link.was_heard_within(HEARTBEAT_INTERVAL * 3 / 2, now) {
                     return;
                 }
             } else if member.has_failed()
                 && !member.signed.has_departed
-                && now - member.changed_at < RECENT_FAILURE_PERIOD
+                && now - member.changed_at < DETECTION_TIME
             {
                 remaining_count += MONITORS_PER_FAILURE;
             }
@@ -213,7 +210,7 @@ impl Links {
     /// Schedules one heartbeat to `peer_id`, unless it answered just now.
     pub fn request_probe(&mut self, peer_id: PeerId, now: Instant) {
         let link = self.links.entry(peer_id).or_default();
-        if !link.is_heartbeat_running && !link.was_heard_within(MONITOR_INTERVAL, now) {
+        if !link.is_heartbeat_running && !link.was_heard_within(HEARTBEAT_INTERVAL, now) {
             link.is_probe_requested = true;
             self.has_pending_work = true;
         }

@@ -1,33 +1,26 @@
 //! Recognizes a ring merge from established peers that appear in the view. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::record::MachineHash;
+use super::timing::{DETECTION_TIME, EVENT_LIFETIME, HEARTBEAT_INTERVAL, REFRESH_INTERVAL};
 use super::view::{MAX_MEMBERS, Member};
 
-/// A peer that returns within this time was suspected wrongly; it does not indicate another ring.
-const MIN_SEPARATION: Duration = Duration::from_secs(20);
-/// How long the peers of a merge are reported.
-const RECENT_MERGE_PERIOD: Duration = Duration::from_secs(600);
 /// A ring of fewer machines cannot have acknowledged a saved write.
 const MIN_MERGED_MACHINES: usize = 3;
-/// The time within which [`MIN_MERGED_MACHINES`] must appear.
-const DETECTION_WINDOW: Duration = Duration::from_secs(60);
-/// A merge is in progress until no peer has appeared for this long.
-const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// Older merges are not reported.
 const MAX_RECENT_MERGE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct MergeDetector {
-    /// The peers that appeared within [`DETECTION_WINDOW`] and belong to no merge yet.
+    /// The peers that appeared within [`REFRESH_INTERVAL`] and belong to no merge yet.
     arrivals: BTreeMap<PeerId, (MachineHash, Instant)>,
     /// Each merge's peers, and when the last of them appeared, newest first.
     recent_merges: VecDeque<(BTreeSet<PeerId>, Instant)>,
+    /// True until no peer has appeared for a [`HEARTBEAT_INTERVAL`].
     pub is_merging: bool,
     pub merge_count: u64,
 }
@@ -40,8 +33,9 @@ impl MergeDetector {
 
     /// Records that `member`, which is past its joining period, came online in the view.
     pub fn record_arrival(&mut self, member: &Member, now: Instant) {
+        // A peer that returns this soon was suspected wrongly; it does not indicate another ring.
         let is_separation_short =
-            (member.went_offline_at).is_some_and(|time| now - time < MIN_SEPARATION);
+            (member.went_offline_at).is_some_and(|time| now - time < DETECTION_TIME);
         if is_separation_short || self.arrivals.len() >= MAX_MEMBERS {
             return;
         }
@@ -68,12 +62,12 @@ impl MergeDetector {
     /// Applies the timeouts, and returns whether the reported state changed.
     pub fn expire_timers(&mut self, now: Instant) -> bool {
         self.arrivals
-            .retain(|_, (_, arrived_at)| now - *arrived_at <= DETECTION_WINDOW);
+            .retain(|_, (_, arrived_at)| now - *arrived_at <= REFRESH_INTERVAL);
         let previous = (self.is_merging, self.recent_merges.len());
         self.recent_merges
-            .retain(|(_, arrived_at)| now - *arrived_at < RECENT_MERGE_PERIOD);
+            .retain(|(_, arrived_at)| now - *arrived_at < 2 * EVENT_LIFETIME);
         self.is_merging &= (self.recent_merges.front())
-            .is_some_and(|(_, arrived_at)| now - *arrived_at < SETTLING_TIME);
+            .is_some_and(|(_, arrived_at)| now - *arrived_at < HEARTBEAT_INTERVAL);
         previous != (self.is_merging, self.recent_merges.len())
     }
 }

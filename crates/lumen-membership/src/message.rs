@@ -30,6 +30,8 @@ pub(super) struct Entry {
     pub seconds_until_established: u8,
     /// The sender's estimate of the peer's raw wall clock.
     pub clock: Timestamp,
+    /// How long the peer has been online at its public address.
+    pub uptime_seconds: u32,
 }
 
 /// An unsigned routing hint.
@@ -39,6 +41,8 @@ pub(super) struct Contact {
     pub address: PeerAddress,
     /// The time since the peer was last known to be online.
     pub age_seconds: u32,
+    /// How long it had then been online at its public address.
+    pub uptime_seconds: u32,
 }
 
 /// Asks for the peers around an address.
@@ -73,12 +77,18 @@ pub(super) enum Request {
     /// Answered by [`Reply::Holders`] or [`Reply::Found`] if the target is in the responder's known
     /// range, otherwise by [`Reply::Referral`].
     Query(Query),
-    /// Asks for contacts spread over a range. Answered by [`Reply::Sample`].
+    /// Asks for contacts spread over a range. Answered by [`Reply::Contacts`].
     Sample(AddressRange),
     /// Ends the subscription of an earlier heartbeat. Not answered.
     Unsubscribe,
     /// Answered by [`Reply::LostContacts`].
     LostContacts,
+    /// Asks for the public peers nearest to an address. Answered by [`Reply::Contacts`].
+    Nearest(Address),
+    /// Asks for a [`Request::ProbeReply`]. Unlike a ping, it is never retransmitted.
+    Probe,
+    /// Not answered.
+    ProbeReply,
 }
 
 impl Request {
@@ -86,15 +96,19 @@ impl Request {
     /// own `known_length`.
     pub fn estimate_response_bytes(&self, responder_id: PeerId, known_length: u64) -> usize {
         match self {
-            Self::Ping | Self::Heartbeat { .. } | Self::Push(_) | Self::Unsubscribe => 0,
+            Self::Ping | Self::Heartbeat { .. } => 0,
+            Self::Nearest(_) => REFERRAL_BYTES / 2,
+            Self::Push(_) | Self::Unsubscribe | Self::Probe | Self::ProbeReply => 0,
             Self::Compare { .. } => DIFFERENCE_BYTES,
             Self::Sample(_) | Self::LostContacts => PEER_LIST_BYTES,
             Self::Query(Query { target, scope }) => {
                 let distance = get_ring_distance(responder_id.position(), *target);
                 match scope {
                     _ if (1..u64::from(distance)).contains(&known_length) => REFERRAL_BYTES,
-                    Scope::Holders => PEER_LIST_BYTES,
-                    Scope::View { .. } => VIEW_BYTES,
+                    Scope::View {
+                        excluded_range: AddressRange::EMPTY,
+                    } => VIEW_BYTES,
+                    _ => PEER_LIST_BYTES,
                 }
             }
         }
@@ -132,7 +146,7 @@ pub(super) enum Reply {
         member_ids: Vec<PeerId>,
         contacts: Vec<Contact>,
     },
-    Sample(Vec<Contact>),
+    Contacts(Vec<Contact>),
     /// Answers [`Scope::Holders`]. The records enter no view, and their signatures would prove
     /// nothing: a responder can omit any peer, and sign records of peers that it invents.
     Holders {

@@ -17,17 +17,11 @@ use lumen_core::Timestamp;
 use tokio::time::Instant;
 
 use super::record::MachineHash;
+use super::timing::{EVENT_LIFETIME, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 
 const MAX_SAMPLES: usize = 64;
 /// Samples expire only while more than this many remain.
 const MIN_RETAINED_SAMPLES: usize = 8;
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(900);
-/// A slower response gives no sample, because its error can be half of its round-trip time.
-const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(2);
-/// The smallest forward jump of the wall clock that is tracked.
-const MIN_JUMP: Duration = Duration::from_secs(1);
-/// A jump that no sample has explained within this time counts as a suspend until one does.
-pub(super) const JUMP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The explanation of a jump is final once this many machines have voted on it.
 const MAX_JUMP_VOTES: usize = 15;
 
@@ -68,7 +62,8 @@ struct Sample {
 struct Jump {
     length_us: i64,
     detected_at: Instant,
-    /// The end of [`JUMP_TIMEOUT`]. A further jump does not extend it, because writes wait only that long.
+    /// From then on, the jump counts as a suspend until a sample explains it.
+    /// A further jump does not extend it, because writes wait only that long.
     deadline: Instant,
 }
 
@@ -131,13 +126,14 @@ impl NetworkTime {
         (reading.time.0).saturating_sub(self.get_elapsed_us(reading.read_at))
     }
 
-    /// Records a reading of the own wall clock, and returns the length of a forward jump.
+    /// Records a reading of the own wall clock, and returns the length of a forward jump that
+    /// exceeds the error of a sample.
     pub fn observe_own_clock(&mut self, wall_time: Timestamp, now: Instant) -> Option<Duration> {
         let offset_us = wall_time.0.saturating_sub(self.get_elapsed_us(now));
         let jump_us = offset_us.saturating_sub(self.own_offset_us).max(0);
         self.own_offset_us = offset_us;
         let jump = Duration::from_micros(jump_us.unsigned_abs());
-        if jump >= MIN_JUMP {
+        if jump >= SLOW_ROUND_TRIP {
             let earlier_jump = self.unexplained_jump.take();
             let earlier_us = earlier_jump.as_ref().map_or(0, |jump| jump.length_us);
             self.unexplained_jump = Some(Jump {
@@ -145,10 +141,10 @@ impl NetworkTime {
                 detected_at: now,
                 deadline: earlier_jump
                     .filter(|jump| now < jump.deadline)
-                    .map_or(now + JUMP_TIMEOUT, |jump| jump.deadline),
+                    .map_or(now + SUSPICION_TIMEOUT, |jump| jump.deadline),
             });
         }
-        (jump >= MIN_JUMP).then_some(jump)
+        (jump >= SLOW_ROUND_TRIP).then_some(jump)
     }
 
     /// Records the clock of another machine, from the response to a request sent at `sent_at`.
@@ -163,7 +159,8 @@ impl NetworkTime {
         let spans_jump = (self.unexplained_jump.as_ref())
             .or(self.jump_vote.as_ref().map(|vote| &vote.jump))
             .is_some_and(|jump| sent_at < jump.detected_at);
-        if spans_jump || now - sent_at > MAX_SAMPLE_ROUND_TRIP {
+        // The error of a sample can be half of its round-trip time.
+        if spans_jump || now - sent_at > 2 * SLOW_ROUND_TRIP {
             return None;
         }
         let reading = ClockReading {
@@ -191,7 +188,7 @@ impl NetworkTime {
                 .samples
                 .iter()
                 .min_by_key(|(_, sample)| sample.taken_at)
-            && (self.samples.len() > MAX_SAMPLES || now - sample.taken_at > SAMPLE_LIFETIME)
+            && (self.samples.len() > MAX_SAMPLES || now - sample.taken_at > 3 * EVENT_LIFETIME)
         {
             self.samples.remove(&oldest);
         }

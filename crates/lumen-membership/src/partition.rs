@@ -8,17 +8,16 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::record::MachineHash;
+use super::timing::{ASSUMPTION_LIFETIME, EVENT_LIFETIME};
 use super::view::MAX_MEMBERS;
 
-pub(super) const LOSS_WINDOW: Duration = Duration::from_secs(300);
 /// Machines that are missing after a restart count as lost if the contacts file is at most this old.
-/// The file can be one [`LOSS_WINDOW`] older than the end of the previous process.
-pub(super) const MAX_COMPARABLE_FILE_AGE: Duration = LOSS_WINDOW.saturating_mul(2);
+/// The file can be [`EVENT_LIFETIME`] older than the end of the previous process.
+pub(super) const MAX_COMPARABLE_FILE_AGE: Duration = EVENT_LIFETIME.saturating_mul(2);
 const MIN_LOST_MACHINES: usize = 4;
-const SUSPICION_LIFETIME: Duration = Duration::from_secs(3600);
 /// The remaining lifetime once other peers have appeared on the missing machines. The lost peers
-/// may still be in another ring, so this exceeds the period of the contact sweep.
-const SUSPICION_LIFETIME_AFTER_HEAL: Duration = Duration::from_secs(150);
+/// may still be in another ring, so this exceeds the period in which each contact is probed.
+const SUSPICION_LIFETIME_AFTER_HEAL: Duration = EVENT_LIFETIME.checked_div(2).unwrap();
 
 /// Machines, each with the position of one of its peers.
 pub(super) type MachinePositions = BTreeMap<MachineHash, Address>;
@@ -79,7 +78,7 @@ impl PartitionDetector {
             return false;
         }
         self.recent_losses
-            .retain(|_, loss| now - loss.lost_at <= LOSS_WINDOW);
+            .retain(|_, loss| now - loss.lost_at <= EVENT_LIFETIME);
         for (machine, position) in machines {
             self.reachable_machines.remove(&machine);
             self.departures.remove(&machine);
@@ -110,7 +109,7 @@ impl PartitionDetector {
             .map(|(machine, loss)| (*machine, loss.position));
         suspicion.missing_machines.extend(lost.take(free_count));
         suspicion.original_machine_count = original_machine_count;
-        self.suspicion = Some((suspicion, now + SUSPICION_LIFETIME));
+        self.suspicion = Some((suspicion, now + ASSUMPTION_LIFETIME));
         true
     }
 

@@ -1,26 +1,75 @@
-//! Reads and writes the contacts file, and passes the relays that it lists to the transport.
+//! Reads and writes the contacts file, and passes its relays and public peers to the transport.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::PeerId;
-use lumen_net::PeerAddress;
+use lumen_core::{PeerId, Timestamp};
+use lumen_net::{PeerAddress, PeerAddressV1};
 use lumen_store::StoreError;
+use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
-use super::contacts::Contacts;
-use super::{Membership, Neighborhood};
-use crate::Environment;
+use crate::contacts::{Contacts, FIRST_PUBLIC_SEEDS};
+use crate::partition::{MachinePositions, Suspicion};
+use crate::public_contacts::PublicContact;
+use crate::timing::{EVENT_LIFETIME, TICK_INTERVAL};
+use crate::{Environment, Membership, Neighborhood};
 
 const CONTACTS_FILE: &str = "contacts";
-const FORMAT_VERSION: u16 = 1;
-const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_WRITE_INTERVAL: Duration = Duration::from_secs(300);
+const FORMAT_VERSION: u16 = 2;
+
+/// The value of a contacts file of version 1.
+#[derive(Deserialize)]
+struct ContactsV1 {
+    neighbors: Vec<PeerAddressV1>,
+    distant: Vec<PeerAddressV1>,
+    from_tickets: Vec<PeerAddressV1>,
+    reachable: Vec<PeerAddressV1>,
+    lost: Vec<PeerAddressV1>,
+    partitioned: Vec<PeerAddressV1>,
+    relay_urls: Vec<String>,
+    expected_machines: MachinePositions,
+    suspicion: Option<(Suspicion, Duration)>,
+    updated_at: Timestamp,
+}
+
+impl From<ContactsV1> for Contacts {
+    fn from(stored: ContactsV1) -> Self {
+        let convert = |list: Vec<_>| Vec::from_iter(list.into_iter().map(PeerAddress::from));
+        let mut contacts = Self {
+            neighbors: convert(stored.neighbors),
+            from_tickets: convert(stored.from_tickets),
+            lost: convert(stored.lost),
+            partitioned: convert(stored.partitioned),
+            relay_urls: stored.relay_urls,
+            expected_machines: stored.expected_machines,
+            suspicion: stored.suspicion,
+            updated_at: stored.updated_at,
+            ..Self::default()
+        };
+        // These 32 addresses fit in one bucket, so the own position does not matter.
+        let public =
+            (stored.reachable.into_iter().chain(stored.distant)).map(|address| PublicContact {
+                address: address.into(),
+                uptime_seconds: 0,
+                seen_at: stored.updated_at,
+            });
+        (contacts.public).insert_contacts(public, 0, stored.updated_at);
+        contacts
+    }
+}
 
 pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts, StoreError> {
-    let read = environment
-        .run_state_file_job(move |files| files.read_value(CONTACTS_FILE, FORMAT_VERSION));
+    let read = environment.run_state_file_job(move |files| {
+        match files.read_value(CONTACTS_FILE, FORMAT_VERSION) {
+            Err(StoreError::UnsupportedVersion { version: 1, .. }) => {
+                let stored = files.read_value::<ContactsV1>(CONTACTS_FILE, 1)?;
+                Ok(stored.map(Contacts::from))
+            }
+            result => result,
+        }
+    });
     Ok(read.await?.unwrap_or_default())
 }
 
@@ -38,7 +87,7 @@ pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreErro
         state.update_contacts();
         state.contacts.clone()
     });
-    if contacts.list_seeds().is_empty() {
+    if contacts.is_empty() {
         // An empty file would turn a peer whose file was damaged into one that never had a contact.
         return Ok(());
     }
@@ -68,8 +117,7 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
     }
     loop {
         let differs_from_file = |current: &Arc<Neighborhood>| {
-            let neighbors = current.neighbors.iter();
-            let unwritten_count = neighbors
+            let unwritten_count = (current.neighbors.iter())
                 .filter(|peer| written_addresses.get(&peer.peer_id()) != Some(&peer.address))
                 .count();
             let outdated_count =
@@ -78,23 +126,60 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
                 && (unwritten_count.max(outdated_count) * 5 > current.neighbors.len()
                     || current.is_partition_suspected != was_partition_suspected)
         };
-        let _ = timeout(MAX_WRITE_INTERVAL, changes.wait_for(differs_from_file)).await;
+        tokio::select! {
+            biased;
+            _ = timeout(EVENT_LIFETIME, changes.wait_for(differs_from_file)) => {}
+            () = membership.refresh_signal.notified() => {}
+        }
         let neighborhood = membership.wait_until_known().await;
-        written_addresses = neighborhood
-            .neighbors
-            .iter()
+        written_addresses = (neighborhood.neighbors.iter())
             .map(|peer| (peer.peer_id(), peer.address.clone()))
             .collect();
         was_partition_suspected = neighborhood.is_partition_suspected;
         write_contacts(&membership).await;
-        offer_relays(&membership).await;
-        sleep(MIN_WRITE_INTERVAL).await;
+        offer_forwarders(&membership).await;
+        sleep(TICK_INTERVAL).await;
     }
 }
 
-pub(super) async fn offer_relays(membership: &Membership) {
-    let relay_urls = membership.update_state(|state| state.contacts.relay_urls.clone());
+/// Offers the known relays, and public peers as introducers.
+pub(super) async fn offer_forwarders(membership: &Membership) {
+    let (relay_urls, candidates) = membership.update_state(|state| {
+        // Neighbors come first: their load does not grow with the network, and their failure is known.
+        let online = (state.view.iter_online()).map(|member| member.signed.record.address.clone());
+        let stored = (state.contacts).list_seeds(state.own.position, FIRST_PUBLIC_SEEDS);
+        let mut candidates = if state.is_discovered {
+            online.collect()
+        } else {
+            stored
+        };
+        candidates.retain(|address| address.is_public);
+        (state.contacts.relay_urls.clone(), candidates)
+    });
+    let transport = membership.network.transport();
+    transport.offer_introducers(&candidates);
     if !relay_urls.is_empty() {
-        membership.network.transport().add_relays(&relay_urls).await;
+        transport.add_relays(&relay_urls).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Release 0.1.0 wrote the file in a network of three peers with a relay.
+    #[test]
+    fn contacts_of_version_1_keep_their_addresses_and_relay() {
+        let file = include_bytes!("../tests/data/contacts-version-1.state");
+        let (stored, _) = postcard::take_from_bytes::<ContactsV1>(&file[2..]).unwrap();
+        let contacts = Contacts::from(stored);
+        let seeds = contacts.list_seeds(0, usize::MAX);
+        let mut ports = Vec::from_iter(seeds.iter().map(|seed| seed.socket_addresses[0].port()));
+        ports.sort_unstable();
+        assert_eq!(ports, [33564, 43954]);
+        assert!(contacts.relay_urls[0].starts_with("https://127.0.0.1:40441/#1"));
+        assert_eq!(contacts.from_tickets[0].relay_urls, contacts.relay_urls);
+        assert_eq!(contacts.expected_machines.len(), 2);
+        assert!(contacts.has_joined() && contacts.public.iter().count() > 0);
     }
 }

@@ -112,6 +112,7 @@ fn encode_record(record: &PeerRecord, has_departed: bool) -> Vec<u8> {
 /// Whether `address` is small enough to store and forward.
 pub(super) fn is_address_bounded(address: &PeerAddress) -> bool {
     address.socket_addresses.len() <= MAX_SOCKET_ADDRESSES
+        && address.introducers.len() <= PeerAddress::MAX_INTRODUCERS
         && address.relay_urls.len() <= MAX_RELAY_URLS
         && (address.relay_urls.iter()).all(|url| url.len() <= MAX_RELAY_URL_BYTES)
 }
@@ -119,11 +120,18 @@ pub(super) fn is_address_bounded(address: &PeerAddress) -> bool {
 /// Drops the parts of `address` that exceed the bounds of [`is_address_bounded`].
 pub(super) fn truncate_address(mut address: PeerAddress) -> PeerAddress {
     address.socket_addresses.truncate(MAX_SOCKET_ADDRESSES);
+    address.introducers.truncate(PeerAddress::MAX_INTRODUCERS);
     address
         .relay_urls
         .retain(|url| url.len() <= MAX_RELAY_URL_BYTES);
     address.relay_urls.truncate(MAX_RELAY_URLS);
     address
+}
+
+/// Whether `address` is reached without a third party.
+pub(super) fn is_public(address: &PeerAddress) -> bool {
+    address.is_public
+        || (address.has_route() && address.introducers.is_empty() && address.relay_urls.is_empty())
 }
 
 /// An address that reaches `peer_id` only over an open connection.

@@ -5,13 +5,18 @@ use std::collections::BTreeMap;
 
 use lumen_core::{Address, AddressRange, RING_LENGTH};
 
+use crate::timing::ASSUMPTION_LIFETIME;
+
 /// The table has 2^5 cells for each doubling of the distance from the own position.
 const CELL_BITS: u32 = 5;
 /// No cell is narrower than this fraction of the known range: any peer in such a cell can answer
 /// for all of it.
 const CELLS_PER_KNOWN_RANGE: u64 = 4;
-/// A contact that nobody has seen online for this long is dropped.
-const MAX_CONTACT_AGE_SECONDS: i64 = 3600;
+/// A public peer counts as seen this much later, and with a long uptime up to twice as much. The
+/// bonus is bounded, so that the load spreads over all such peers and a failed one is soon replaced.
+const PUBLIC_BONUS_SECONDS: i64 = ASSUMPTION_LIFETIME.as_secs() as i64 / 4;
+/// An uptime of a day gives the whole bonus.
+const UPTIME_PER_BONUS_SECOND: u32 = 96;
 /// A hop over an open connection saves a handshake, which is worth this factor in distance.
 const CONNECTED_DISTANCE_DIVISOR: u32 = 64;
 /// The most contacts in a referral.
@@ -43,16 +48,30 @@ pub struct Route<T> {
     pub position: Address,
     /// When the peer was last known to be online.
     pub seen_at_seconds: i64,
+    /// How long it had then been online at its address; `None` unless that is public.
+    pub public_uptime_seconds: Option<u32>,
     /// How to reach the peer.
     pub address: T,
 }
 
-/// The most recently seen peer of each cell of the ring. Cells widen with their distance from the
+impl<T> Route<T> {
+    /// Higher for a peer that is more likely to answer the first datagram.
+    fn compute_score(&self) -> i64 {
+        let compute_bonus = |uptime_seconds: u32| {
+            let uptime_bonus = i64::from(uptime_seconds / UPTIME_PER_BONUS_SECOND);
+            PUBLIC_BONUS_SECONDS + uptime_bonus.min(PUBLIC_BONUS_SECONDS)
+        };
+        self.seen_at_seconds + self.public_uptime_seconds.map_or(0, compute_bonus)
+    }
+}
+
+/// The best peer of each cell of the ring: recently seen, public, and with a long uptime.
+/// Cells widen with their distance from the
 /// own position, so the table grows with the logarithm of the network size.
 pub struct RoutingTable<T> {
     own_position: Address,
     known_length: u64,
-    routes: BTreeMap<Address, (i64, T)>,
+    routes: BTreeMap<Address, Route<T>>,
 }
 
 impl<T> RoutingTable<T> {
@@ -70,20 +89,29 @@ impl<T> RoutingTable<T> {
         self.known_length = known_length;
     }
 
-    /// Stores `route` unless its cell has a more recently seen peer.
-    pub fn insert_route(&mut self, route: Route<T>) {
+    /// Stores `route` unless its cell has a better one.
+    pub fn insert_route(&mut self, mut route: Route<T>) {
+        // A response renews a route, but does not state the uptime.
+        if let Some(known) = self.routes.get(&route.position)
+            && route.public_uptime_seconds == Some(0)
+        {
+            route.public_uptime_seconds = known.public_uptime_seconds.or(Some(0));
+        }
         let distance = get_ring_distance(self.own_position, route.position);
         let min_width = (self.known_length / CELLS_PER_KNOWN_RANGE) as u32;
         let mask = (1 << (distance >> CELL_BITS).max(min_width).max(1).ilog2()) - 1;
         let cell = route.position & !mask..=route.position | mask;
         self.routes
-            .extract_if(cell.clone(), |_, (seen_at, _)| {
-                *seen_at <= route.seen_at_seconds
+            .extract_if(cell.clone(), |_, known| {
+                if known.position == route.position {
+                    known.seen_at_seconds <= route.seen_at_seconds
+                } else {
+                    known.compute_score() <= route.compute_score()
+                }
             })
             .for_each(drop);
         if self.routes.range(cell).next().is_none() {
-            self.routes
-                .insert(route.position, (route.seen_at_seconds, route.address));
+            self.routes.insert(route.position, route);
         }
     }
 
@@ -94,19 +122,19 @@ impl<T> RoutingTable<T> {
 
     /// Removes the peers that nobody has seen for an hour.
     pub fn expire_routes(&mut self, now_seconds: i64) {
-        self.routes
-            .retain(|_, (seen_at, _)| now_seconds - *seen_at <= MAX_CONTACT_AGE_SECONDS);
+        self.routes.retain(|_, route| {
+            now_seconds - route.seen_at_seconds <= ASSUMPTION_LIFETIME.as_secs() as i64
+        });
     }
 
     /// Every route, in the order of positions.
     pub fn iter(&self) -> impl Iterator<Item = Route<&T>> {
-        self.routes
-            .iter()
-            .map(|(&position, (seen_at_seconds, address))| Route {
-                position,
-                seen_at_seconds: *seen_at_seconds,
-                address,
-            })
+        self.routes.values().map(|route| Route {
+            position: route.position,
+            seen_at_seconds: route.seen_at_seconds,
+            public_uptime_seconds: route.public_uptime_seconds,
+            address: &route.address,
+        })
     }
 
     /// The ranges that are refreshed with one request each, farthest first. Each spans distances
@@ -143,7 +171,7 @@ pub fn select_nearest<T>(
     routes
 }
 
-/// The most recently seen route in each of `count` equal parts of `range`.
+/// The best route in each of `count` equal parts of `range`.
 pub fn select_spread<T>(
     routes: impl Iterator<Item = Route<T>>,
     range: AddressRange,
@@ -155,7 +183,7 @@ pub fn select_spread<T>(
         let part = &mut parts[(offset * count as u64 / range.length()) as usize];
         if part
             .as_ref()
-            .is_none_or(|best| best.seen_at_seconds < route.seen_at_seconds)
+            .is_none_or(|best| best.compute_score() < route.compute_score())
         {
             *part = Some(route);
         }

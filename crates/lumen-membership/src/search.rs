@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{FusedStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
@@ -15,10 +14,10 @@ use super::message::{Entry, Query, Reply, Request, Response, Scope};
 use super::partition::Departure;
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
+use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::MAX_MEMBERS;
 use super::{Membership, PeerRecord};
 
-pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_PARALLEL_QUERIES: usize = 12;
 /// The routes nearest to the target with which a search starts.
 const INITIAL_ROUTE_COUNT: usize = 16;
@@ -26,8 +25,6 @@ const INITIAL_ROUTE_COUNT: usize = 16;
 const HEDGE_ROUND_TRIPS: u32 = 3;
 /// A hedge that saturation causes adds to the saturation.
 const HEDGE_QUEUING_DELAYS: u32 = 3;
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The lowest result of [`rank_candidate`].
 const BEST_RANK: (bool, u32) = (false, 0);
 
@@ -48,12 +45,20 @@ pub(super) struct Referrer {
     pub known_range: AddressRange,
 }
 
+/// Candidates from a seed that has responded.
+pub(super) struct SeedResponse {
+    /// The seed and the peers that it named.
+    pub addresses: Vec<PeerAddress>,
+    /// Whether the target is in the seed's known range.
+    pub knows_target: bool,
+}
+
 pub(super) struct Search<'a> {
     membership: &'a Membership,
     query: Query,
     known_length: u64,
     /// The position of the ideal responder.
-    preferred_position: Address,
+    pub preferred_position: Address,
     candidates: BTreeMap<((bool, u32), PeerId), PeerAddress>,
     seen_ids: BTreeSet<PeerId>,
     remaining_query_count: usize,
@@ -172,11 +177,12 @@ impl<'a> Search<'a> {
     /// Like [`Self::find_answer`], with further candidates that arrive during the search.
     pub async fn find_answer_with_seeds(
         &mut self,
-        seeds: impl Stream<Item = PeerAddress>,
+        seeds: impl Stream<Item = SeedResponse>,
     ) -> Option<Answer> {
         let mut seeds = std::pin::pin!(seeds.fuse());
         let (membership, request) = (self.membership, &Request::Query(self.query));
         let mut queries = FuturesUnordered::new();
+        let mut has_informed_seed = false;
         loop {
             while queries.len() < self.parallelism
                 && let Some(address) = self.take_candidate()
@@ -185,7 +191,7 @@ impl<'a> Search<'a> {
                     (
                         address.peer_id,
                         membership
-                            .send_request(&address, request, QUERY_TIMEOUT)
+                            .send_request(&address, request, REQUEST_TIMEOUT)
                             .await,
                     )
                 });
@@ -195,7 +201,7 @@ impl<'a> Search<'a> {
             }
             let round_trip_time = *membership.round_trip_time.lock();
             let hedge_delay = (round_trip_time * HEDGE_ROUND_TRIPS)
-                .clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+                .clamp(TYPICAL_ROUND_TRIP, SLOW_ROUND_TRIP)
                 + HEDGE_QUEUING_DELAYS * membership.network.get_queuing_delay();
             let can_hedge = !queries.is_empty() && self.parallelism < MAX_PARALLEL_QUERIES;
             tokio::select! {
@@ -207,8 +213,11 @@ impl<'a> Search<'a> {
                     }
                 }
                 seed = seeds.next(), if !seeds.is_terminated() => {
-                    if let Some(address) = seed {
-                        self.add_candidate(address);
+                    let Some(seed) = seed else { continue };
+                    seed.addresses.into_iter().for_each(|address| self.add_candidate(address));
+                    // A running query to a distant seed would only yield a referral.
+                    if seed.knows_target && !std::mem::replace(&mut has_informed_seed, true) {
+                        self.parallelism = self.parallelism.max(queries.len() + 1);
                     }
                 }
                 () = membership.request_signal.notified(), if self.asks_requesters => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lumen_core::{Address, AddressRange, PeerId};
-use lumen_net::{NetError, PeerAddress};
+use lumen_net::{NetError, PeerAddress, encode_message};
 
 use super::gossip::compute_digest;
 use super::message::{Contact, MAX_PUSH_ENTRIES, Query, Reply, Request, Scope};
@@ -13,11 +13,15 @@ use super::routing::{
 };
 use super::state::{Source, State};
 
+/// Few, because a returning peer asks all its seeds at once.
+pub(super) const MAX_NEAREST_CONTACTS: usize = 4;
 /// The range of a holders reply extends this fraction of the known range to each side of the
 /// target. The reply then has about 35 records.
 const HOLDERS_RADIUS_DIVISOR: u64 = 8;
 /// The range is shortened if the reply then has at most this many records, which fit in 3 datagrams.
 const MAX_PREFERRED_HOLDERS: usize = 38;
+/// The range of a view is shortened if the reply then fits in an exchange, which saves a handshake.
+const MAX_PREFERRED_VIEW_BYTES: usize = 34_000;
 
 /// Applies `request` and returns its reply, if it has one.
 pub(super) fn handle_request(
@@ -56,7 +60,21 @@ pub(super) fn handle_request(
         Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
-            Reply::Sample(convert_routes(state, routes))
+            Reply::Contacts(convert_routes(state, routes))
+        }
+        Request::Nearest(target) => {
+            let routes = state.iter_routes().filter(|route| {
+                route.public_uptime_seconds.is_some() && route.address.peer_id != remote_id
+            });
+            let routes = select_nearest(routes, target, MAX_NEAREST_CONTACTS);
+            Reply::Contacts(convert_routes(state, routes))
+        }
+        // The caller sends the reply.
+        Request::Probe => return Ok(None),
+        Request::ProbeReply => {
+            state.probes.handle_reply(remote_id);
+            state.has_pending_work = true;
+            return Ok(None);
         }
     }))
 }
@@ -107,19 +125,29 @@ fn answer_query(state: &State, query: Query) -> Reply {
                 .unwrap_or_else(|| list_holders(radius));
             Reply::Holders { range, records }
         }
-        Scope::View { excluded_range } => Reply::Found {
-            range: known_range,
-            entries: state
-                .iter_online()
-                .filter(|member| {
-                    member.is_relevant_to(known_range) && !member.is_relevant_to(excluded_range)
+        Scope::View { excluded_range } => {
+            let create_reply = |range| Reply::Found {
+                range,
+                entries: (state.iter_online())
+                    .filter(|member| {
+                        member.is_relevant_to(range) && !member.is_relevant_to(excluded_range)
+                    })
+                    .map(|member| member.to_entry(state.now))
+                    .collect(),
+                departures: (state.partition.iter_departures(state.now))
+                    .filter(|departure| !excluded_range.contains(departure.position))
+                    .collect(),
+            };
+            let shorter_ranges = [3, 4, 6].map(|divisor| {
+                restrict_to_radius(known_range, query.target, known_range.length() / divisor)
+            });
+            (std::iter::once(known_range).chain(shorter_ranges))
+                .map(create_reply)
+                .find(|reply| {
+                    encode_message(reply).is_ok_and(|bytes| bytes.len() <= MAX_PREFERRED_VIEW_BYTES)
                 })
-                .map(|member| member.to_entry(state.now))
-                .collect(),
-            departures: (state.partition.iter_departures(state.now))
-                .filter(|departure| !excluded_range.contains(departure.position))
-                .collect(),
-        },
+                .unwrap_or_else(|| create_reply(known_range))
+        }
     }
 }
 
@@ -136,10 +164,11 @@ pub(super) fn restrict_to_radius(
 }
 
 fn convert_routes(state: &State, routes: Vec<Route<&PeerAddress>>) -> Vec<Contact> {
-    let now_seconds = state.get_uptime_seconds();
+    let now_seconds = state.get_elapsed_seconds();
     let convert_route = |route: Route<&PeerAddress>| Contact {
         address: route.address.clone(),
         age_seconds: u32::try_from(now_seconds - route.seen_at_seconds).unwrap_or(u32::MAX),
+        uptime_seconds: route.public_uptime_seconds.unwrap_or(0),
     };
     routes.into_iter().map(convert_route).collect()
 }

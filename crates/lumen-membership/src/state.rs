@@ -1,26 +1,26 @@
 //! The membership state of one peer and its transitions. No I/O.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
 use lumen_net::{NetError, PeerAddress};
 use tokio::time::Instant;
 
-use super::contacts::{Contacts, MAX_DISTANT_CONTACTS};
+use super::contacts::Contacts;
 use super::links::Links;
 use super::merge_detector::MergeDetector;
 use super::message::{Contact, Entry};
 use super::network_time::{ClockReading, NetworkTime};
 use super::partition::{Departure, MAX_COMPARABLE_FILE_AGE, MachinePositions, PartitionDetector};
-use super::record::{MachineHash, SignedRecord, is_address_bounded};
-use super::routing::{self, Route, RoutingTable};
-use super::view::{JOINING_PERIOD, Member, Novelty, Transition, View};
+use super::probe_scheduler::ProbeScheduler;
+use super::public_contacts::PublicContact;
+use super::record::{MachineHash, SignedRecord, is_address_bounded, is_public};
+use super::routing::{Route, RoutingTable};
+use super::timing::DETECTION_TIME;
+use super::view::{JOINING_PERIOD, Member, Novelty, Transition, Uptime, View};
 use super::{Neighborhood, PeerRecord, extent};
 use crate::REQUIRED_MACHINE_COUNT;
 
-/// A peer that did not run or receive for this long may be offline in its neighbors' views.
-const ABSENCE_THRESHOLD: Duration = Duration::from_secs(20);
 /// With two, each member that asks learns of one other than itself.
 const MAX_RINGLESS_MEMBERS: usize = 2;
 
@@ -46,18 +46,24 @@ pub(super) struct State {
     pub contacts: Contacts,
     pub time: NetworkTime,
     pub partition: PartitionDetector,
-    merge: MergeDetector,
+    pub merge: MergeDetector,
+    pub probes: ProbeScheduler,
+    /// Whether, at the last probe, a suspected partition had left less than one known range.
+    pub was_in_small_group: bool,
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
-    epoch: u64,
+    pub epoch: u64,
     /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
     pub view_generation: u64,
     /// Whether the known range has been sufficient since the view was last discarded.
     pub is_discovered: bool,
+    pub discovered_at: Instant,
     /// Other peers that have joined before and now lack a ring, as referrals have reported.
     pub ringless_member_ids: BTreeSet<PeerId>,
     /// Whether anything changed that the published neighborhood or the links depend on.
     pub has_changed: bool,
+    /// Whether the maintenance loop should run before its next tick.
+    pub has_pending_work: bool,
 }
 
 impl State {
@@ -69,6 +75,12 @@ impl State {
         wall_time: Timestamp,
     ) -> Self {
         let now = Instant::now();
+        let downtime = wall_time.saturating_duration_since(contacts.updated_at);
+        let uptime = Uptime {
+            seconds: u64::from(contacts.own_uptime_seconds).saturating_sub(downtime.as_secs())
+                as u32,
+            read_at: now,
+        };
         let own = Member::new(
             SignedRecord::sign_record(&peer_key, record, false),
             now + JOINING_PERIOD,
@@ -76,8 +88,9 @@ impl State {
                 time: wall_time,
                 read_at: now,
             },
+            uptime,
         );
-        Self {
+        let mut state = Self {
             now,
             started_at: now,
             peer_key,
@@ -90,12 +103,30 @@ impl State {
             time: NetworkTime::new(wall_time, now),
             partition: PartitionDetector::default(),
             merge: MergeDetector::default(),
+            probes: ProbeScheduler::default(),
+            was_in_small_group: false,
             last_message_at: now,
             epoch: 0,
             view_generation: 0,
             is_discovered: false,
+            discovered_at: now,
             ringless_member_ids: BTreeSet::new(),
             has_changed: false,
+            has_pending_work: false,
+        };
+        state.reset_uptime_at_new_address();
+        state
+    }
+
+    fn reset_uptime_at_new_address(&mut self) {
+        let address = &self.own.signed.record.address;
+        let socket_address = address.socket_addresses.first().copied();
+        if is_public(address) && self.contacts.own_socket_address != socket_address {
+            self.contacts.own_socket_address = socket_address;
+            self.own.uptime = Uptime {
+                seconds: 0,
+                read_at: self.now,
+            };
         }
     }
 
@@ -113,7 +144,7 @@ impl State {
             // A response tells a clock step from a suspend.
             self.links.request_heartbeats();
         }
-        if gap >= ABSENCE_THRESHOLD {
+        if gap >= DETECTION_TIME {
             tracing::info!(?gap, "resuming after a suspend or a clock step");
             self.restart_discovery();
         } else if clock.has_stepped_since(previous_clock) {
@@ -168,7 +199,7 @@ impl State {
 
     /// A peer that never had a contact is the whole ring.
     pub fn form_ring_without_contacts(&mut self) {
-        if self.contacts.list_seeds().is_empty() {
+        if self.contacts.is_empty() {
             self.view.extend_range(AddressRange::FULL);
             self.is_discovered = true;
         }
@@ -194,6 +225,7 @@ impl State {
     /// so that a restart or a short suspend does not hide a partition.
     pub fn finish_discovery(&mut self) {
         self.is_discovered = true;
+        self.discovered_at = self.now;
         self.has_changed = true;
         self.ringless_member_ids.clear();
         let downtime = self
@@ -241,7 +273,7 @@ impl State {
             .collect()
     }
 
-    /// Copies the current neighbors and a sample of the routing table to the contacts.
+    /// Copies the current neighbors and the public routes to the contacts.
     pub fn update_contacts(&mut self) {
         if !self.is_discovered {
             return;
@@ -250,14 +282,21 @@ impl State {
             .view
             .iter_online()
             .map(|member| member.signed.record.address.clone());
-        let distant =
-            routing::select_spread(self.table.iter(), AddressRange::FULL, MAX_DISTANT_CONTACTS);
-        let distant = distant.into_iter().map(|route| route.address.clone());
-        self.contacts
-            .set_online_peers(self.own.position, neighbors.collect(), distant.collect());
+        (self.contacts).set_neighbors(self.own.position, neighbors.collect());
+        let (time, elapsed_seconds) = (self.time.get_time(self.now), self.get_elapsed_seconds());
+        let public = Vec::from_iter(self.iter_routes().filter_map(|route| {
+            let age_seconds = (elapsed_seconds - route.seen_at_seconds).unsigned_abs();
+            Some(PublicContact {
+                uptime_seconds: route.public_uptime_seconds?,
+                seen_at: time.saturating_sub(std::time::Duration::from_secs(age_seconds)),
+                address: route.address.clone(),
+            })
+        }));
+        (self.contacts.public).insert_contacts(public, self.own.position, time);
+        self.contacts.own_uptime_seconds = self.own.uptime.get_seconds(self.now);
         self.contacts.expected_machines = self.list_machines(self.view.iter_online());
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
-        self.contacts.updated_at = self.time.get_time(self.now);
+        self.contacts.updated_at = time;
     }
 
     /// Signs and announces the own record with `change` applied and the next version.
@@ -267,7 +306,13 @@ impl State {
         record.version = record.version.saturating_add(1);
         let signed =
             SignedRecord::sign_record(&self.peer_key, record, self.own.signed.has_departed);
-        self.own = Member::new(signed, self.own.established_at, self.own.clock);
+        self.own = Member::new(
+            signed,
+            self.own.established_at,
+            self.own.clock,
+            self.own.uptime,
+        );
+        self.reset_uptime_at_new_address();
         self.links.queue_for_all(self.own.peer_id());
         self.has_changed = true;
     }
@@ -278,7 +323,7 @@ impl State {
     }
 
     /// Whether this peer is in a ring that can save writes.
-    pub fn is_in_viable_ring(&self) -> bool {
+    pub fn has_write_quorum(&self) -> bool {
         let mut machines = BTreeSet::new();
         self.is_discovered
             && self.iter_online().any(|member| {
@@ -407,10 +452,9 @@ impl State {
         // A mass loss overflows the list of lost peers, and the last update may predate their joins.
         let online = (self.view.iter_online()).map(|member| member.signed.record.address.clone());
         let neighbors = online.chain(addresses.clone()).collect();
-        (self.contacts).set_online_peers(self.own.position, neighbors, Vec::new());
+        (self.contacts).set_neighbors(self.own.position, neighbors);
         self.contacts.add_lost(addresses.collect(), is_mass_loss);
-        if self.view.iter_online().next().is_none()
-            || now - self.last_message_at >= ABSENCE_THRESHOLD
+        if self.view.iter_online().next().is_none() || now - self.last_message_at >= DETECTION_TIME
         {
             tracing::info!("no neighbor is reachable");
             self.restart_discovery();
@@ -435,6 +479,7 @@ impl State {
                 self.add_contact(Contact {
                     address: member.signed.record.address.clone(),
                     age_seconds: 0,
+                    uptime_seconds: member.uptime.get_seconds(self.now),
                 });
             }
         }
@@ -462,7 +507,7 @@ impl State {
     }
 
     /// The time scale of the routing table.
-    pub fn get_uptime_seconds(&self) -> i64 {
+    pub fn get_elapsed_seconds(&self) -> i64 {
         (self.now - self.started_at).as_secs() as i64
     }
 
@@ -472,7 +517,9 @@ impl State {
         if is_address_bounded(&contact.address) && !self.view.known_range().contains(position) {
             self.table.insert_route(Route {
                 position,
-                seen_at_seconds: self.get_uptime_seconds() - i64::from(contact.age_seconds),
+                seen_at_seconds: self.get_elapsed_seconds() - i64::from(contact.age_seconds),
+                public_uptime_seconds: is_public(&contact.address)
+                    .then_some(contact.uptime_seconds),
                 address: contact.address,
             });
         }
@@ -480,10 +527,12 @@ impl State {
 
     /// The online members, and the routing table outside the known range.
     pub fn iter_routes(&self) -> impl Iterator<Item = Route<&PeerAddress>> {
-        let seen_at_seconds = self.get_uptime_seconds();
+        let seen_at_seconds = self.get_elapsed_seconds();
         let members = self.view.iter_online().map(move |member| Route {
             position: member.position,
             seen_at_seconds,
+            public_uptime_seconds: is_public(&member.signed.record.address)
+                .then(|| member.uptime.get_seconds(self.now)),
             address: &member.signed.record.address,
         });
         let known_range = self.view.known_range();

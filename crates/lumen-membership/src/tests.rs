@@ -35,6 +35,7 @@ fn sign_entry(key_index: usize, record: PeerRecord) -> Entry {
         is_suspected: false,
         seconds_until_established: 30,
         clock: Timestamp(0),
+        uptime_seconds: 0,
     }
 }
 

@@ -10,30 +10,38 @@ use tokio::time::Instant;
 use super::message::Entry;
 use super::network_time::ClockReading;
 use super::record::{Fingerprint, MachineHash, SignedRecord};
+use super::timing::{EVENT_LIFETIME, SUSPICION_TIMEOUT};
 
 /// The most members, offline ones included.
 pub(super) const MAX_MEMBERS: usize = 2048;
-/// How long a suspected peer has to sign a newer record before it counts as offline.
-const SUSPICION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pushes that carry a suspicion to its subject and the refutation back.
 const REFUTATION_HOP_COUNT: u32 = 8;
-/// How long the last record of an offline peer is kept to reject delayed copies of it.
-const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(300);
-/// By this age of a tombstone, every view in the own ring has the suspicion. An unsuspected entry then
-/// comes from a ring that reaches the peer, and replaces the tombstone without a refutation.
-const REVIVAL_DELAY: Duration = Duration::from_secs(10);
 /// How long a peer counts as joining. It enters the view of every neighbor within this time, so
 /// a peer that first appears later comes from another ring.
-pub(super) const JOINING_PERIOD: Duration = Duration::from_secs(30);
+pub(super) const JOINING_PERIOD: Duration = SUSPICION_TIMEOUT.saturating_mul(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Liveness {
     Alive,
     Suspected,
+    /// The tombstone is kept for [`EVENT_LIFETIME`], to reject delayed copies of the record.
     Offline,
     /// The record is not relevant to the known range, but supersedes one that was. It is kept to
     /// correct the peers that still have the earlier one, which would otherwise bring it back.
     OutOfRange,
+}
+
+/// How long a peer had been online at its public address, at one instant.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Uptime {
+    pub seconds: u32,
+    pub read_at: Instant,
+}
+
+impl Uptime {
+    pub fn get_seconds(self, now: Instant) -> u32 {
+        (self.seconds).saturating_add((now - self.read_at).as_secs() as u32)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +52,7 @@ pub(super) struct Member {
     pub machine: MachineHash,
     /// The peer's wall clock, from its latest response or else relayed with its record.
     pub clock: ClockReading,
+    pub uptime: Uptime,
     pub liveness: Liveness,
     /// When `liveness` or the record last changed.
     pub changed_at: Instant,
@@ -57,7 +66,12 @@ pub(super) struct Member {
 
 impl Member {
     /// An alive member whose record is as recent as `clock`.
-    pub fn new(signed: SignedRecord, established_at: Instant, clock: ClockReading) -> Self {
+    pub fn new(
+        signed: SignedRecord,
+        established_at: Instant,
+        clock: ClockReading,
+        uptime: Uptime,
+    ) -> Self {
         Self {
             position: signed.record.position(),
             slice_range: signed.record.slice.range(),
@@ -66,6 +80,7 @@ impl Member {
             liveness: Liveness::Alive,
             changed_at: clock.read_at,
             clock,
+            uptime,
             established_at,
             went_offline_at: None,
             came_online_at: clock.read_at,
@@ -101,6 +116,7 @@ impl Member {
             is_suspected: self.has_failed(),
             seconds_until_established: until_established.as_secs_f32().ceil() as u8,
             clock: self.clock.get_time(now),
+            uptime_seconds: self.uptime.get_seconds(now),
         }
     }
 }
@@ -191,10 +207,12 @@ impl View {
             }
             (Some(Ordering::Greater), _) => Novelty::NewRecord,
             (_, Some(Liveness::Alive)) if entry.is_suspected => Novelty::NewSuspicion,
+            // By now every view in the own ring has the suspicion. An unsuspected entry comes from a
+            // ring that reaches the peer, and replaces the tombstone without a refutation.
             (_, Some(Liveness::Offline))
                 if !entry.is_suspected
                     && member
-                        .is_some_and(|member| member.changed_at.elapsed() >= REVIVAL_DELAY) =>
+                        .is_some_and(|member| member.changed_at.elapsed() >= SUSPICION_TIMEOUT) =>
             {
                 Novelty::NewRecord
             }
@@ -215,7 +233,11 @@ impl View {
             time: entry.clock,
             read_at: now,
         };
-        let mut member = Member::new(entry.signed, now + until_established, clock);
+        let uptime = Uptime {
+            seconds: entry.uptime_seconds,
+            read_at: now,
+        };
+        let mut member = Member::new(entry.signed, now + until_established, clock, uptime);
         member.went_offline_at = previous.and_then(|member| member.went_offline_at);
         if let Some(previous) = previous.filter(|member| member.is_online()) {
             member.came_online_at = previous.came_online_at;
@@ -271,7 +293,7 @@ impl View {
                 member.went_offline_at = Some(now);
                 failed_members.push(Member::clone(member));
             }
-            member.is_online() || now < member.changed_at + TOMBSTONE_LIFETIME
+            member.is_online() || now < member.changed_at + EVENT_LIFETIME
         });
         failed_members
     }

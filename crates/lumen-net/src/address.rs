@@ -15,10 +15,8 @@ pub struct PeerAddress {
     /// The relays among `introducers`, then others that the peer is configured with.
     pub relay_urls: Vec<String>,
     /// Whether the peer has measured that its first socket address receives unsolicited datagrams.
-    #[serde(skip)]
     pub is_public: bool,
     /// At most [`Self::MAX_INTRODUCERS`]. A public peer has none.
-    #[serde(skip)]
     pub introducers: Vec<Introducer>,
 }
 

@@ -35,7 +35,7 @@ pub use frame::{FrameReceiver, FrameSender, MAX_FRAME_BYTES};
 pub use header::{NetworkSecret, Service};
 pub use network::{Network, NetworkOptions};
 pub use stream::{Stream, TrafficMeter};
-pub use ticket::{Ticket, TicketError};
+pub use ticket::{PeerAddressV1, Ticket, TicketError};
 pub use transport::{
     ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
 };

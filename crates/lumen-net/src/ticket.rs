@@ -1,29 +1,185 @@
 //! Tickets and their text form.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC;
+use lumen_core::PeerId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{NetworkSecret, PeerAddress};
+use crate::{Introducer, NetworkSecret, PeerAddress};
 
 const PREFIX: &str = "lumen";
-const VERSION: char = '1';
+const VERSION: char = '2';
 const CHECKSUM_BYTES: usize = 4;
 const MAX_TEXT_BYTES: usize = 64 << 10;
+/// The bound on a ticket of version 2, whose decoding takes quadratic time.
+const MAX_BASE58_BYTES: usize = 4 << 10;
+/// A new ticket is shorter than this, so that it fits in a chat message.
+const TARGET_TEXT_BYTES: usize = 300;
+/// Bounds the work of [`Ticket::from_candidates`].
+const MAX_CANDIDATES: usize = 16;
 
 /// What a new peer needs to join. `Display` and `FromStr` give its versioned text form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ticket {
     /// The secret that every peer of the network proves.
     pub secret: NetworkSecret,
     /// The network's replication parameter.
     pub replication: u8,
-    /// Peers to dial first.
+    /// Peers to contact first.
     pub contacts: Vec<PeerAddress>,
     /// Relays of the network.
     pub relay_urls: Vec<String>,
+}
+
+impl Ticket {
+    /// A ticket with the first of `candidates`, and each further one that keeps its text under
+    /// 300 characters. Only the first contact and `relay_url` can exceed that length.
+    pub fn from_candidates(
+        secret: NetworkSecret,
+        replication: u8,
+        candidates: impl IntoIterator<Item = PeerAddress>,
+        relay_url: Option<String>,
+    ) -> Self {
+        let mut ticket = Self {
+            secret,
+            replication,
+            contacts: Vec::new(),
+            relay_urls: Vec::from_iter(relay_url),
+        };
+        for mut address in candidates.into_iter().take(MAX_CANDIDATES) {
+            if (ticket.contacts.iter()).any(|contact| contact.peer_id == address.peer_id) {
+                continue;
+            }
+            address.relay_urls.truncate(1);
+            // A relay's URL replaces its entry as an introducer.
+            (address.introducers).truncate(usize::from(address.relay_urls.is_empty()));
+            ticket.contacts.push(address);
+            while ticket.to_string().len() >= TARGET_TEXT_BYTES {
+                match &mut ticket.contacts[..] {
+                    [first] if first.socket_addresses.len() > 1 => {
+                        first.socket_addresses.pop();
+                    }
+                    [] | [_] => return ticket,
+                    _ => drop(ticket.contacts.pop()),
+                }
+            }
+        }
+        ticket
+    }
+}
+
+/// The encoded value of version 2.
+#[derive(Serialize, Deserialize)]
+struct Body {
+    secret: NetworkSecret,
+    replication: u8,
+    contacts: Vec<BodyContact>,
+    relay_urls: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct BodyContact {
+    peer_id: PeerId,
+    socket_addresses: Vec<SocketAddr>,
+    route: BodyRoute,
+}
+
+#[derive(Serialize, Deserialize)]
+enum BodyRoute {
+    Public,
+    Unmeasured,
+    Other {
+        is_public: bool,
+        introducers: Vec<Introducer>,
+        relays: Vec<BodyRelay>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum BodyRelay {
+    /// An index into [`Body::relay_urls`].
+    Listed(usize),
+    Url(String),
+}
+
+impl From<&Ticket> for Body {
+    fn from(ticket: &Ticket) -> Self {
+        let encode_relay = |url: &String| {
+            (ticket.relay_urls.iter().position(|listed| listed == url))
+                .map_or_else(|| BodyRelay::Url(url.clone()), BodyRelay::Listed)
+        };
+        let encode_contact = |address: &PeerAddress| BodyContact {
+            peer_id: address.peer_id,
+            socket_addresses: address.socket_addresses.clone(),
+            route: match (&address.introducers[..], &address.relay_urls[..]) {
+                ([], []) if address.is_public => BodyRoute::Public,
+                ([], []) => BodyRoute::Unmeasured,
+                (introducers, relay_urls) => BodyRoute::Other {
+                    is_public: address.is_public,
+                    introducers: introducers.to_vec(),
+                    relays: relay_urls.iter().map(encode_relay).collect(),
+                },
+            },
+        };
+        Self {
+            secret: ticket.secret,
+            replication: ticket.replication,
+            contacts: ticket.contacts.iter().map(encode_contact).collect(),
+            relay_urls: ticket.relay_urls.clone(),
+        }
+    }
+}
+
+impl Body {
+    /// `None` if a relay index is out of range.
+    fn into_ticket(self) -> Option<Ticket> {
+        let decode_relay = |relay| match relay {
+            BodyRelay::Listed(index) => self.relay_urls.get(index).cloned(),
+            BodyRelay::Url(url) => Some(url),
+        };
+        let decode_contact = |contact: BodyContact| {
+            let mut address = PeerAddress::new(contact.peer_id, contact.socket_addresses);
+            match contact.route {
+                BodyRoute::Public => address.is_public = true,
+                BodyRoute::Unmeasured => {}
+                BodyRoute::Other {
+                    is_public,
+                    introducers,
+                    relays,
+                } => {
+                    (address.is_public, address.introducers) = (is_public, introducers);
+                    address.relay_urls = relays
+                        .into_iter()
+                        .map(decode_relay)
+                        .collect::<Option<_>>()?;
+                }
+            }
+            Some(address)
+        };
+        Some(Ticket {
+            secret: self.secret,
+            replication: self.replication,
+            contacts: (self.contacts.into_iter().map(decode_contact)).collect::<Option<_>>()?,
+            relay_urls: self.relay_urls,
+        })
+    }
+}
+
+/// An address as tickets and contacts files of version 1 encode it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct PeerAddressV1(PeerId, Vec<SocketAddr>, Vec<String>);
+
+impl From<PeerAddressV1> for PeerAddress {
+    fn from(PeerAddressV1(peer_id, socket_addresses, relay_urls): PeerAddressV1) -> Self {
+        Self {
+            relay_urls,
+            ..Self::new(peer_id, socket_addresses)
+        }
+    }
 }
 
 /// Why a text is not a ticket. No variant contains the text, which may hold the secret.
@@ -31,11 +187,13 @@ pub struct Ticket {
 pub enum TicketError {
     /// The text has the wrong prefix or is too long.
     #[error(
-        "malformed ticket: expected at most {MAX_TEXT_BYTES} characters that start with \"{PREFIX}{VERSION}\", as printed by `lumen invite`"
+        "malformed ticket: expected at most {MAX_BASE58_BYTES} characters that start with \"{PREFIX}{VERSION}\", as printed by `lumen invite`"
     )]
     Malformed,
     /// The ticket has another format version.
-    #[error("the ticket has version {0}, but only version {VERSION} is supported")]
+    #[error(
+        "the ticket has version {0}, but only versions 1 and {VERSION} are supported: upgrade lumen"
+    )]
     UnknownVersion(char),
     /// The encoding or the checksum is invalid.
     #[error("the ticket is truncated or has a wrong character: copy it again")]
@@ -44,14 +202,11 @@ pub enum TicketError {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_vec(self).map_err(|_| fmt::Error)?;
+        let mut bytes = postcard::to_vec(&Body::from(self)).map_err(|_| fmt::Error)?;
         let checksum = blake3::hash(&bytes);
         bytes.extend_from_slice(&checksum.as_bytes()[..CHECKSUM_BYTES]);
-        write!(
-            formatter,
-            "{PREFIX}{VERSION}{}",
-            BASE32_DNSSEC.encode(&bytes)
-        )
+        let text = bs58::encode(bytes).into_string();
+        write!(formatter, "{PREFIX}{VERSION}{text}")
     }
 }
 
@@ -68,16 +223,31 @@ impl FromStr for Ticket {
             .strip_prefix(PREFIX)
             .ok_or(TicketError::Malformed)?
             .chars();
-        match characters.next() {
-            Some(VERSION) => decode_body(characters.as_str()).ok_or(TicketError::Corrupt),
-            Some(version @ '0'..='9') => Err(TicketError::UnknownVersion(version)),
-            _ => Err(TicketError::Malformed),
-        }
+        let ticket = match characters.next() {
+            Some('1') => decode_version_1(characters.as_str()),
+            Some(VERSION) if text.len() > MAX_BASE58_BYTES => return Err(TicketError::Malformed),
+            Some(VERSION) => (bs58::decode(characters.as_str()).into_vec().ok())
+                .and_then(|bytes| decode_value(&bytes))
+                .and_then(Body::into_ticket),
+            Some(version @ '0'..='9') => return Err(TicketError::UnknownVersion(version)),
+            _ => return Err(TicketError::Malformed),
+        };
+        ticket.ok_or(TicketError::Corrupt)
     }
 }
 
-fn decode_body(text: &str) -> Option<Ticket> {
-    let bytes = BASE32_DNSSEC.decode(text.as_bytes()).ok()?;
+fn decode_version_1(text: &str) -> Option<Ticket> {
+    let (secret, replication, contacts, relay_urls): (_, _, Vec<PeerAddressV1>, _) =
+        decode_value(&BASE32_DNSSEC.decode(text.as_bytes()).ok()?)?;
+    Some(Ticket {
+        secret,
+        replication,
+        contacts: contacts.into_iter().map(PeerAddress::from).collect(),
+        relay_urls,
+    })
+}
+
+fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
     if !blake3::hash(body).as_bytes().starts_with(checksum) {
         return None;

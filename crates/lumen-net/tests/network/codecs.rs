@@ -1,6 +1,8 @@
 use bytes::Bytes;
 use lumen_core::{MAX_PAYLOAD_BYTES, MIN_RECORD_BYTES, PeerId, Record};
-use lumen_net::{MAX_BATCH_BYTES, PeerAddress, Ticket, TicketError, decode_batch, encode_batch};
+use lumen_net::{
+    Introducer, MAX_BATCH_BYTES, PeerAddress, Ticket, TicketError, decode_batch, encode_batch,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -120,11 +122,81 @@ fn ticket_round_trips_and_detects_every_truncation_and_substitution() {
         }
     }
     assert_eq!(
-        "lumen2abc".parse::<Ticket>(),
-        Err(TicketError::UnknownVersion('2'))
+        "lumen3abc".parse::<Ticket>(),
+        Err(TicketError::UnknownVersion('3'))
     );
     assert_eq!(
         text.repeat(1000).parse::<Ticket>(),
         Err(TicketError::Malformed)
     );
+}
+
+#[test]
+fn ticket_of_version_1_is_read() {
+    let text =
+        "lumen1kqj42qlp4eeh2kvvk5rlqs4k871q8lakomr2t64fn56udp6mun10o0a6qlrnd6kf699n3t6gp53a707a1r
+        7s7m0cu5rj62ca397mkrodcc0g0vo0000r5lo20576gt3ke1pjkbpf64p3ebhg5oo2sc9q6go38d1h5shj2q39ct
+        on0d39e8qm2q3c65q7asrce5l3ctbbdlnm6rhgc5lj0qjid5nn0qppcdpmgeb8e5m6eqj1d5n68ob70576gt3ke1
+        pjkbpf64p3ebhg5oo2sc9q6go38d1h5shj2q39cton0d39e8qm2q3c65q7asrce5l3ctbbdlnm6rhgc5lj0qjid5
+        nn0qppcdpmgeb8e5m6eqj1d5n68ob74q5bjkg";
+    let ticket: Ticket = text.parse().unwrap();
+    let url = "https://127.0.0.1:40441/#1higqp4ir5ahl1tuslqj6ukmocn0ak0jriopk9csh9hqlgjaindag";
+    let peer_id = "46d577769a8f325371f4d0c946a380ea0ecfc3d80cf17733098a1a4f6a6f0d63";
+    let expected_contact = PeerAddress {
+        relay_urls: vec![url.into()],
+        ..PeerAddress::new(
+            peer_id.parse().unwrap(),
+            vec![([127, 0, 0, 1], 43954).into()],
+        )
+    };
+    assert_eq!(ticket.contacts, [expected_contact]);
+    assert_eq!(
+        (ticket.replication, &ticket.relay_urls[..]),
+        (12, &[url.to_owned()][..])
+    );
+    assert_eq!(ticket.to_string().parse(), Ok(ticket));
+}
+
+#[test]
+fn new_ticket_has_under_300_characters_with_every_kind_of_contact() {
+    let url = format!("https://relay.example.org:7843/#1{}", "k".repeat(52));
+    let socket_address = "203.0.113.200:65000".parse().unwrap();
+    let introducer = Introducer {
+        peer_id: PeerId([0xfe; 32]),
+        socket_address,
+    };
+    let unmeasured = PeerAddress::new(PeerId([0; 32]), vec![socket_address]);
+    let public = PeerAddress {
+        is_public: true,
+        ..unmeasured.clone()
+    };
+    let behind_nat = PeerAddress {
+        introducers: vec![introducer; 2],
+        ..unmeasured.clone()
+    };
+    let relayed = PeerAddress {
+        relay_urls: vec![url.clone()],
+        ..behind_nat.clone()
+    };
+    let multihomed = PeerAddress::new(
+        public.peer_id,
+        vec!["[2001:db8::1]:65000".parse().unwrap(); 16],
+    );
+    for (address, relay_url, expected_count) in [
+        (&public, None, 4),
+        (&public, Some(&url), 2),
+        (&behind_nat, None, 2),
+        (&relayed, Some(&url), 1),
+        (&multihomed, None, 1),
+    ] {
+        let candidates = (0xf0..=0xff).map(|byte| PeerAddress {
+            peer_id: PeerId([byte; 32]),
+            ..address.clone()
+        });
+        let ticket = Ticket::from_candidates(SECRET, 12, candidates, relay_url.cloned());
+        let text = ticket.to_string();
+        assert!(text.len() < 300, "the length is {}", text.len());
+        assert_eq!(ticket.contacts.len(), expected_count, "{address:?}");
+        assert_eq!(text.parse(), Ok(ticket));
+    }
 }

@@ -147,6 +147,7 @@ impl Model {
             .map(|(position, seen_at_seconds)| Route {
                 position,
                 seen_at_seconds,
+                public_uptime_seconds: None,
                 address: (),
             })
     }
@@ -184,6 +185,7 @@ impl Model {
                 self.tables[index].insert_route(Route {
                     position,
                     seen_at_seconds: self.now_seconds,
+                    public_uptime_seconds: None,
                     address: (),
                 });
             }

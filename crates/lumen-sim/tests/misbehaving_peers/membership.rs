@@ -24,6 +24,7 @@ struct Entry {
     is_suspected: bool,
     seconds_until_established: u8,
     clock: i64,
+    uptime_seconds: u32,
 }
 
 #[test]
@@ -54,6 +55,7 @@ fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
                 is_suspected: false,
                 seconds_until_established: 0,
                 clock: 0,
+                uptime_seconds: 0,
             };
             let push = (3u8, vec![entry]);
             let mut stream = mock

@@ -220,7 +220,9 @@ fn new_peers_behind_one_firewall_dial_their_only_online_contact() {
     for online_index in 0..7 {
         run_simulation(1, async |simulation| {
             let members = simulation.add_peers(8).await;
-            let ticket = members[0].peer().create_ticket();
+            let mut ticket = members[0].peer().create_ticket();
+            let get_address = |peer: &SimulatedPeer| peer.peer().create_ticket().contacts.remove(0);
+            ticket.contacts = members.iter().map(get_address).collect();
             simulation.add_peers(1).await;
             let (machine, network) = (simulation.allocate_machine(), simulation.network());
             network.block_datagrams(machine);

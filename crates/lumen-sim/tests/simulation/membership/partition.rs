@@ -82,7 +82,7 @@ fn isolated_peer_starts_an_epoch_and_its_neighbors_do_not() {
             .partition_machines([isolated.setup.machine], Direction::Both);
         sleep_seconds(50).await;
         assert!(!isolated.membership.get_neighborhood().is_known);
-        assert_eq!(isolated.membership.create_ticket().contacts.len(), 8);
+        assert_eq!(isolated.membership.create_ticket().contacts.len(), 4);
         sleep_seconds(400).await;
         simulation.network().heal_partitions();
         ring.wait_until_exact(Duration::from_secs(45)).await;

@@ -1,0 +1,254 @@
+//! Decides when to contact a peer that is no link: to find another ring, and to refresh the routing
+//! table. No I/O.
+//!
+//! Every absent contact has a backoff, and all share one rate limit, so the traffic is bounded
+//! however many contacts are offline. A probe is one datagram; only a reply causes a look-up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId, RING_LENGTH};
+use lumen_net::PeerAddress;
+use rand::{Rng, RngExt};
+use tokio::time::Instant;
+
+use crate::timing::{DETECTION_TIME, REFRESH_INTERVAL, SUSPICION_TIMEOUT, TICK_INTERVAL};
+
+/// The interval of a silent contact doubles from [`SUSPICION_TIMEOUT`] to this. It is below the
+/// 2 minutes in which two rings merge, because a single peer may know a single surviving address.
+const MAX_PROBE_INTERVAL: Duration = SUSPICION_TIMEOUT.saturating_mul(10);
+/// A contact that is online in the own ring, outside the known range, has this many times the interval.
+const CONFIRMED_INTERVAL_FACTOR: u32 = 8;
+/// In a ring of more known ranges than this, many peers share each contact. The intervals then grow
+/// with the ring, so that the load on a ticket's contacts does not.
+const MAX_UNSCALED_RANGE_COUNT: u64 = 4;
+/// Covers the longest lists of contacts within 2 minutes, with about 200 B/s.
+const PROBES_PER_TICK: usize = 4;
+const MAX_CONCURRENT_LOOKUPS: usize = 4;
+
+/// A contact that is not online in the view.
+pub(super) struct AbsentContact {
+    pub address: PeerAddress,
+    /// Its position is in the known range, so it is offline or in another ring.
+    pub is_unlisted: bool,
+    /// It has recently sent a datagram, so it is online.
+    pub is_recent: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Probe {
+    /// Asks for a sign of life, for [`ProbeScheduler::handle_reply`].
+    Ping(PeerAddress),
+    /// Looks up the own position through this contact alone. Needs a call of
+    /// [`ProbeScheduler::finish_lookup`].
+    Lookup(PeerAddress),
+    /// Fetches routes for each of these sectors.
+    Refresh(Vec<AddressRange>),
+}
+
+struct Schedule {
+    address: PeerAddress,
+    is_unlisted: bool,
+    interval: Duration,
+    due_at: Instant,
+    pinged_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct ProbeScheduler {
+    schedules: BTreeMap<PeerId, Schedule>,
+    /// The contacts that wait for a look-up.
+    responders: BTreeMap<PeerId, PeerAddress>,
+    lookup_count: usize,
+    max_interval: Duration,
+    next_tick_at: Option<Instant>,
+    /// Whether the next tick pings every unlisted contact, beyond the rate limit.
+    is_burst_requested: bool,
+    /// The epoch, the known length and the time of the last refresh of all sectors.
+    full_refresh: Option<(u64, u64, Instant)>,
+    next_sector_at: Option<Instant>,
+    sector_index: usize,
+}
+
+impl ProbeScheduler {
+    /// Returns true once in each [`TICK_INTERVAL`].
+    pub fn start_tick(&mut self, now: Instant) -> bool {
+        let is_due = self.next_tick_at.is_none_or(|time| now >= time);
+        if is_due {
+            self.next_tick_at = Some(now + TICK_INTERVAL);
+        }
+        is_due
+    }
+
+    pub fn request_burst(&mut self) {
+        self.is_burst_requested = true;
+        self.next_tick_at = None;
+    }
+
+    /// Replaces the absent contacts, and returns the pings of this tick.
+    pub fn poll_pings(
+        &mut self,
+        contacts: impl IntoIterator<Item = AbsentContact>,
+        known_length: u64,
+        now: Instant,
+        rng: &mut impl Rng,
+    ) -> Vec<Probe> {
+        let scale = RING_LENGTH as f64 / (MAX_UNSCALED_RANGE_COUNT * known_length.max(1)) as f64;
+        self.max_interval = MAX_PROBE_INTERVAL.mul_f64(scale.clamp(1.0, f64::from(u16::MAX)));
+        let mut earlier_schedules = std::mem::take(&mut self.schedules);
+        for contact in contacts {
+            let peer_id = contact.address.peer_id;
+            let earlier = earlier_schedules.remove(&peer_id);
+            let pinged_at = earlier.as_ref().and_then(|earlier| earlier.pinged_at);
+            let earlier = earlier.filter(|earlier| {
+                !contact.is_unlisted
+                    || (earlier.is_unlisted
+                        && !(contact.is_recent && earlier.due_at > now + SUSPICION_TIMEOUT))
+            });
+            let (interval, due_at) = match earlier {
+                Some(earlier) => (earlier.interval, earlier.due_at),
+                None => {
+                    let interval = match contact.is_unlisted {
+                        true => SUSPICION_TIMEOUT,
+                        false => self.max_interval,
+                    };
+                    (interval, now + interval.mul_f64(rng.random()))
+                }
+            };
+            self.schedules.entry(peer_id).or_insert(Schedule {
+                address: contact.address,
+                is_unlisted: contact.is_unlisted,
+                interval,
+                pinged_at,
+                // The ring may have shrunk since the interval was chosen.
+                due_at: due_at.min(now + self.max_interval * CONFIRMED_INTERVAL_FACTOR),
+            });
+        }
+        let is_burst = std::mem::take(&mut self.is_burst_requested);
+        let mut due_schedules = Vec::from_iter(
+            (self.schedules.values_mut())
+                .filter(|schedule| schedule.due_at <= now || (is_burst && schedule.is_unlisted)),
+        );
+        // At the rate limit this is a round robin, in which a contact with a short interval goes first.
+        due_schedules
+            .sort_by_key(|schedule| schedule.pinged_at.map(|time| time + schedule.interval));
+        due_schedules.truncate(if is_burst {
+            usize::MAX
+        } else {
+            PROBES_PER_TICK
+        });
+        Vec::from_iter(due_schedules.into_iter().map(|schedule| {
+            schedule.interval = self.max_interval.min(2 * schedule.interval);
+            // Without jitter, all peers lost in one partition would be probed at the same time.
+            schedule.due_at = now + schedule.interval.mul_f64(rng.random_range(0.5..1.0));
+            schedule.pinged_at = Some(now);
+            Probe::Ping(schedule.address.clone())
+        }))
+    }
+
+    /// Schedules a look-up through `peer_id` if it is an absent contact.
+    pub fn handle_reply(&mut self, peer_id: PeerId) {
+        if let Some(schedule) = self.schedules.get(&peer_id) {
+            self.request_lookup(schedule.address.clone());
+        }
+    }
+
+    pub fn request_lookup(&mut self, address: PeerAddress) {
+        self.responders.insert(address.peer_id, address);
+    }
+
+    /// Returns the look-ups that can start, without those through a peer that `is_online` by now.
+    pub fn poll_lookups(&mut self, is_online: impl Fn(PeerId) -> bool) -> Vec<Probe> {
+        self.responders.retain(|peer_id, _| !is_online(*peer_id));
+        let responders = std::iter::from_fn(|| self.responders.pop_first());
+        let lookups = responders.map(|(_, address)| Probe::Lookup(address));
+        let lookups = Vec::from_iter(lookups.take(MAX_CONCURRENT_LOOKUPS - self.lookup_count));
+        self.lookup_count += lookups.len();
+        lookups
+    }
+
+    /// `is_in_own_ring` is true if the look-up showed that `peer_id` leads to no other ring.
+    pub fn finish_lookup(&mut self, peer_id: PeerId, is_in_own_ring: bool, now: Instant) {
+        self.lookup_count -= 1;
+        if is_in_own_ring && let Some(schedule) = self.schedules.get_mut(&peer_id) {
+            schedule.due_at = now + self.max_interval * CONFIRMED_INTERVAL_FACTOR;
+        }
+    }
+
+    /// Returns all `sectors` in a new `epoch` or once the density of peers has changed by half, and
+    /// otherwise one in each [`REFRESH_INTERVAL`].
+    pub fn poll_refresh(
+        &mut self,
+        sectors: Vec<AddressRange>,
+        epoch: u64,
+        known_length: u64,
+        now: Instant,
+    ) -> Option<Probe> {
+        if sectors.is_empty() || known_length == RING_LENGTH {
+            return None;
+        }
+        let is_table_current = self.full_refresh.is_some_and(|(last_epoch, length, time)| {
+            now - time < DETECTION_TIME
+                || (last_epoch == epoch && (length * 2 / 3..length * 3 / 2).contains(&known_length))
+        });
+        if is_table_current && self.next_sector_at.is_some_and(|time| now < time) {
+            return None;
+        }
+        self.next_sector_at = Some(now + REFRESH_INTERVAL);
+        if !is_table_current {
+            self.full_refresh = Some((epoch, known_length, now));
+            return Some(Probe::Refresh(sectors));
+        }
+        self.sector_index = (self.sector_index + 1) % sectors.len();
+        Some(Probe::Refresh(vec![sectors[self.sector_index]]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::create_connected_address;
+
+    /// The seconds at which each of `contact_count` silent contacts is pinged within an hour.
+    fn record_ping_times(contact_count: u8, known_length: u64) -> BTreeMap<PeerId, Vec<u64>> {
+        let (mut scheduler, start) = (ProbeScheduler::default(), Instant::now());
+        let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(1);
+        let mut ping_times: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for seconds in (0..3600).step_by(TICK_INTERVAL.as_secs() as usize) {
+            let contacts = (0..contact_count).map(|index| AbsentContact {
+                address: create_connected_address(PeerId([index; 32])),
+                is_unlisted: true,
+                is_recent: false,
+            });
+            let now = start + Duration::from_secs(seconds);
+            let pings = scheduler.poll_pings(contacts, known_length, now, &mut rng);
+            assert!(pings.len() <= PROBES_PER_TICK);
+            for ping in pings {
+                let Probe::Ping(address) = ping else {
+                    panic!("expected a ping, got {ping:?}");
+                };
+                ping_times.entry(address.peer_id).or_default().push(seconds);
+            }
+        }
+        assert_eq!(ping_times.len(), usize::from(contact_count));
+        ping_times
+    }
+
+    #[test]
+    fn longest_lists_of_a_small_ring_are_probed_every_two_minutes() {
+        for times in record_ping_times(240, RING_LENGTH).values() {
+            // New contacts take precedence until their intervals have grown.
+            let mut pairs = times.windows(2).filter(|pair| pair[0] >= 600);
+            assert!(pairs.all(|pair| pair[1] - pair[0] <= 122), "{times:?}");
+        }
+    }
+
+    #[test]
+    fn probes_decay_further_in_a_large_ring() {
+        let count_pings = |known_length| record_ping_times(1, known_length)[&PeerId([0; 32])].len();
+        assert!((44..=56).contains(&count_pings(RING_LENGTH)));
+        assert!(count_pings(RING_LENGTH / 600) <= 9);
+    }
+}

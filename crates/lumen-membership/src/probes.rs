@@ -1,0 +1,199 @@
+//! Sends the probes that the scheduler selects, and applies their results.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::{AddressRange, PeerId};
+use lumen_net::{PeerAddress, Service};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::Membership;
+use crate::contacts::{FIRST_PUBLIC_SEEDS, FIRST_TICKET_SEEDS};
+use crate::message::{Query, Reply, Request, Scope};
+use crate::probe_scheduler::{AbsentContact, Probe};
+use crate::record::create_connected_address;
+use crate::routing::{MAX_SAMPLE_CONTACTS, get_ring_distance, select_nearest};
+use crate::search::Search;
+use crate::state::{Source, State};
+use crate::timing::{REQUEST_TIMEOUT, TICK_INTERVAL};
+
+const MAX_LOOKUP_QUERY_COUNT: usize = 6;
+/// A sample comes from one of this many peers nearest to the middle of the sector.
+const SAMPLE_SOURCE_COUNT: usize = 4;
+
+/// Starts the probes that are due.
+pub(super) fn start_probes(membership: &Arc<Membership>) {
+    let executor = &membership.environment.executor;
+    for probe in membership.update_state(|state| select_probes(membership, state)) {
+        let membership = membership.clone();
+        match probe {
+            Probe::Ping(address) => executor.spawn_detached(ping_contact(membership, address)),
+            Probe::Lookup(address) => executor.spawn_detached(merge_view(membership, address)),
+            Probe::Refresh(sectors) => executor.spawn_detached(async move {
+                for &sector in &sectors {
+                    refresh_sector(&membership, sector).await;
+                }
+                if sectors.len() > 1 {
+                    membership.refresh_signal.notify_one();
+                }
+            }),
+        }
+    }
+}
+
+fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
+    // During a merge, the links already deliver the view that a look-up would fetch.
+    if !state.is_discovered || state.merge.is_merging {
+        return Vec::new();
+    }
+    let (now, known_range) = (state.now, state.view.known_range());
+    // A few peers that are cut off from a large ring first form several small rings.
+    let is_in_small_group =
+        state.partition.is_partition_suspected() && known_range == AddressRange::FULL;
+    if !std::mem::replace(&mut state.was_in_small_group, is_in_small_group) && is_in_small_group {
+        state.probes.request_burst();
+    }
+    let mut probes = (state.probes).poll_lookups(|peer_id| state.view.is_online(peer_id));
+    if state.probes.start_tick(now) {
+        let contacts = list_absent_contacts(state, membership.network.get_recent_peers());
+        probes.extend(
+            membership.environment.with_rng(|rng| {
+                (state.probes).poll_pings(contacts, known_range.length(), now, rng)
+            }),
+        );
+        state.table.expire_routes(state.get_elapsed_seconds());
+        // The first refresh waits, so that it does not compete with a catch-up.
+        if now - state.discovered_at >= TICK_INTERVAL {
+            let sectors = state.table.list_sectors();
+            probes.extend((state.probes).poll_refresh(
+                sectors,
+                state.epoch,
+                known_range.length(),
+                now,
+            ));
+        }
+    }
+    probes
+}
+
+/// The stored contacts that are not online in the view, and the `recent_ids` that belong in it.
+fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentContact> {
+    let stored = (state.contacts).list_seeds(state.own.position, FIRST_PUBLIC_SEEDS);
+    let unlisted_ids = recent_ids.iter().filter(|id| state.is_unlisted(**id));
+    (stored.into_iter())
+        .filter(|address| !state.view.is_online(address.peer_id))
+        .chain(unlisted_ids.copied().map(create_connected_address))
+        .map(|address| AbsentContact {
+            is_unlisted: state.is_unlisted(address.peer_id),
+            is_recent: recent_ids.binary_search(&address.peer_id).is_ok(),
+            address,
+        })
+        .collect()
+}
+
+async fn ping_contact(membership: Arc<Membership>, address: PeerAddress) {
+    let network = &membership.network;
+    let _ = (network.send_notification(&address, Service::Membership, &Request::Probe)).await;
+    // A silent contact may be behind a firewall that blocks datagrams.
+    tokio::time::sleep(TICK_INTERVAL).await;
+    if network.has_datagram_path(&address)
+        && !network.is_recent_peer(&address.peer_id)
+        && !network.is_saturated()
+        && membership.update_state(|state| state.get_elapsed_seconds() % 200 >= 115)
+        && (network
+            .try_connect(&address, Duration::from_millis(950))
+            .await)
+            .is_ok()
+    {
+        membership.update_state(|state| {
+            state.probes.handle_reply(address.peer_id);
+            state.has_pending_work = true;
+        });
+    }
+}
+
+/// Looks up the own position through `address` alone, and merges the view that this finds.
+async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
+    let query = Query {
+        target: membership.get_own_record().position(),
+        scope: Scope::View {
+            excluded_range: AddressRange::EMPTY,
+        },
+    };
+    let mut search = Search::new(&membership, query, MAX_LOOKUP_QUERY_COUNT);
+    search.stops_at_neighbor = true;
+    let peer_id = address.peer_id;
+    search.add_candidate(address);
+    let answer = search.find_answer().await;
+    membership.update_state(|state| {
+        let has_responded = answer.is_some() || !search.referrers.is_empty();
+        let is_in_own_ring = has_responded && !state.is_unlisted(peer_id);
+        if is_in_own_ring {
+            state.contacts.remove_lost(peer_id);
+        }
+        (state.probes).finish_lookup(peer_id, is_in_own_ring, state.now);
+        state.has_pending_work = true;
+        if let Some(answer) = answer {
+            // Each ring may hold recent tombstones for the other. The link carries them to their
+            // subjects as suspicions, and carries the refutations back.
+            state.links.request_probe(answer.responder_id, state.now);
+            (state.links).record_heartbeat(answer.responder_id, answer.range, state.now);
+            // Verified entries cannot fail.
+            let _ = state.apply_entries(answer.entries, Source::Peer(answer.responder_id));
+        }
+    });
+}
+
+/// Copies the lost contacts of `ticket_contacts` after the first join of a small ring. Otherwise
+/// only the older peers could find a group that was absent at the join, and they may all go offline.
+pub(super) async fn copy_lost_contacts(
+    membership: Arc<Membership>,
+    ticket_contacts: Vec<PeerAddress>,
+) {
+    let (membership, own_id) = (&membership, membership.get_own_record().peer_id());
+    let requests = ticket_contacts.iter().map(|contact| async move {
+        let request = membership.send_request(contact, &Request::LostContacts, REQUEST_TIMEOUT);
+        if let Ok(Reply::LostContacts(mut addresses)) = request.await.map(|response| response.reply)
+        {
+            membership.update_state(|state| {
+                addresses
+                    .retain(|lost| lost.peer_id != own_id && !state.view.is_online(lost.peer_id));
+                state.contacts.append_lost(addresses);
+            });
+        }
+    });
+    join_all(requests.take(FIRST_TICKET_SEEDS)).await;
+}
+
+/// Fetches contacts in `sector` from a peer near its middle, whose table is finer there.
+async fn refresh_sector(membership: &Membership, sector: AddressRange) {
+    let middle = sector.start().wrapping_add((sector.length() / 2) as u32);
+    let is_central = |peer_id: &PeerId| {
+        u64::from(get_ring_distance(peer_id.position(), middle)) < sector.length() / 4
+    };
+    let connected_id = (membership.network.get_connected_peers().into_iter()).find(is_central);
+    let routed_addresses: Vec<PeerAddress> = membership.update_state(|state| {
+        let routes = select_nearest(state.iter_routes(), middle, SAMPLE_SOURCE_COUNT);
+        let chosen = membership.environment.with_rng(|rng| routes.sample(rng, 2));
+        chosen.map(|route| route.address.clone()).collect()
+    });
+    for address in (connected_id.map(create_connected_address).into_iter()).chain(routed_addresses)
+    {
+        let result = membership
+            .send_request(&address, &Request::Sample(sector), REQUEST_TIMEOUT)
+            .await;
+        if let Ok(Reply::Contacts(mut contacts)) = result.map(|response| response.reply) {
+            contacts.truncate(MAX_SAMPLE_CONTACTS);
+            // In their given order, every table would keep the last peer of each cell.
+            membership.environment.with_rng(|rng| contacts.shuffle(rng));
+            return membership.update_state(|state| {
+                for contact in contacts {
+                    if sector.contains(contact.address.peer_id.position()) {
+                        state.add_contact(contact);
+                    }
+                }
+            });
+        }
+    }
+}

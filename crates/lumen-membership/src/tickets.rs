@@ -1,0 +1,65 @@
+//! Selects the contacts of a ticket.
+
+use std::cmp::Reverse;
+
+use lumen_net::{PeerAddress, Ticket};
+use rand::seq::SliceRandom;
+
+use crate::Membership;
+use crate::record::{is_public, truncate_address};
+
+/// The contacts are drawn from this many public peers with the longest uptimes, which spreads the joins.
+const CANDIDATE_COUNT: usize = 16;
+
+impl Membership {
+    /// A ticket of under 300 characters. It lists this peer, unless that is behind NAT and public
+    /// peers are known, and online public peers with a long uptime; or else any other contacts.
+    pub fn create_ticket(&self) -> Ticket {
+        let own_address = truncate_address(self.network.transport().get_local_address());
+        self.update_state(|state| {
+            let mut routes = Vec::from_iter(state.iter_routes());
+            self.environment.with_rng(|rng| {
+                routes.shuffle(rng);
+                // Uptimes within a factor of 2 are equal, or a young network had one set of candidates.
+                routes.sort_by_key(|route| {
+                    Reverse(route.public_uptime_seconds.map(u32::checked_ilog2))
+                });
+                let public_count = routes.partition_point(|route| is_public(route.address));
+                routes[..public_count.min(CANDIDATE_COUNT)].shuffle(rng);
+            });
+            let mut others = Vec::from_iter(routes.iter().map(|route| route.address.clone()));
+            others.extend(
+                state
+                    .contacts
+                    .list_seeds(state.own.position, CANDIDATE_COUNT),
+            );
+            let own_index = match own_address.introducers.is_empty() {
+                true => 0,
+                false => routes.partition_point(|route| is_public(route.address)),
+            };
+            others.iter_mut().for_each(remove_local_addresses);
+            state.contacts.prefer_relays(&own_address.relay_urls);
+            others.insert(own_index, own_address);
+            let relay_url = state.contacts.relay_urls.first().cloned();
+            Ticket::from_candidates(
+                self.config.secret,
+                self.config.replication,
+                others,
+                relay_url,
+            )
+        })
+    }
+}
+
+/// Reduces a public address to its measured socket address, and one for peers without IPv6.
+fn remove_local_addresses(address: &mut PeerAddress) {
+    if address.is_public {
+        let (mut has_ipv4, mut is_first) = (false, true);
+        address.socket_addresses.retain(|socket| {
+            let is_kept = std::mem::take(&mut is_first) || (socket.is_ipv4() && !has_ipv4);
+            has_ipv4 |= socket.is_ipv4();
+            is_kept
+        });
+        address.relay_urls.clear();
+    }
+}
