@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::disk_monitor::DiskMonitor;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 
@@ -122,6 +123,7 @@ pub(crate) struct Ingest {
     pub arrivals: Arrivals,
     /// Signals a new replica that was signed with this peer's author key.
     pub author_replica_signal: Notify,
+    pub disk: DiskMonitor,
 }
 
 deref_to_services!(Ingest);
@@ -133,6 +135,7 @@ impl Ingest {
             slice,
             arrivals: Arrivals::default(),
             author_replica_signal: Notify::new(),
+            disk: DiskMonitor::default(),
         }
     }
 
@@ -194,7 +197,8 @@ impl Ingest {
         };
         let addresses = Vec::from_iter(records.iter().map(|record| record.address()));
         let result = self
-            .run_store_job(move |store| store.append_records(&records, origin))
+            .disk
+            .run_write(self, move |store| store.append_records(&records, origin))
             .await;
         if result.is_err() && origin == Origin::Replica {
             self.slice.report_unstored_records(addresses);

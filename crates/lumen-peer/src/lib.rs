@@ -5,6 +5,7 @@
 
 mod byte_budget;
 mod config;
+mod disk_monitor;
 mod holder_selection;
 mod identity;
 mod ingest;

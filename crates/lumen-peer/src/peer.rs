@@ -170,6 +170,11 @@ impl Peer {
         writes::write_records(&self.node.writes, records, timeout).await
     }
 
+    /// Waits until a write that has failed with `StoreError::Stalled` can no longer take effect.
+    pub async fn wait_for_earlier_writes(&self) {
+        self.node.ingest.disk.wait_for_earlier_writes().await
+    }
+
     /// The current result of an earlier write; `None` if this peer never took the record.
     pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
         writes::get_write_result(&self.node.writes, id).await

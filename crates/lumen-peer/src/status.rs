@@ -90,6 +90,8 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
         problems: Vec::new(),
     };
     status.problems = find_problems(node, &status);
+    status.problems.extend(node.ingest.disk.find_problem());
+    status.problems.extend(node.writes.find_problems());
     status
 }
 

@@ -24,7 +24,8 @@ const MIN_GARBAGE_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
 impl Store {
     /// Selects a stale file, or else the file with the most garbage among those that are due.
     pub(crate) fn select_compaction_file(&self) -> Option<u32> {
-        let is_append_failing = self.append_error.lock().is_some();
+        // Until the next successful append, so that compaction frees more than one record needs.
+        let is_append_failing = self.append_failure.lock().is_some();
         let catalog = self.catalog.read();
         let capacity_bytes = self.get_capacity_bytes();
         let is_space_low = is_append_failing

@@ -11,6 +11,11 @@ pub enum StoreError {
     /// The disk has no space, or the operation would exceed the quota.
     #[error("the disk or the disk quota is full")]
     Full,
+    /// The caller has stopped waiting for the disk. The operation may still take effect.
+    #[error(
+        "the disk of the data directory does not respond; the records may be stored once it does"
+    )]
+    Stalled,
     /// Another process holds the lock of the data directory.
     #[error("another process uses the data directory")]
     Locked,

@@ -19,7 +19,7 @@ use crate::recovery::recover_store;
 use crate::reserve::ReserveState;
 use crate::sharded_index::ShardedIndex;
 use crate::writer::LogWriter;
-use crate::writes::AppendQueue;
+use crate::writes::{AppendFailure, AppendQueue};
 use crate::{FileSystem, StoreError, StoreOptions};
 
 /// How a record reached this peer.
@@ -75,7 +75,7 @@ pub struct StoreStatistics {
     pub damaged_record_count: u64,
     /// The saved own records that were lost to damage, also before `open`, and have not returned.
     pub missing_saved_record_count: u64,
-    /// Why the latest append failed; `None` after a new record was stored.
+    /// Why the latest append failed; `None` once a new record was stored or the lacking space is free.
     pub append_error: Option<String>,
 }
 
@@ -95,7 +95,7 @@ pub struct Store {
     pub(crate) index: Arc<ShardedIndex>,
     pub(crate) backlog: IndexingBacklog,
     pub(crate) append_queue: AppendQueue,
-    pub(crate) append_error: Mutex<Option<String>>,
+    pub(crate) append_failure: Mutex<Option<AppendFailure>>,
     pub(crate) snapshot_bytes: AtomicU64,
     pub(crate) other_file_bytes: AtomicU64,
     /// The number and the length of the file under compaction, until it is removed from the disk.
@@ -126,7 +126,7 @@ impl Store {
             backlog: IndexingBacklog::default(),
             catalog: recovery.catalog.into(),
             append_queue: AppendQueue::new(),
-            append_error: Mutex::default(),
+            append_failure: Mutex::default(),
             compacted_file: Mutex::default(),
             reserve: ReserveState::default(),
             log_files,
@@ -232,7 +232,7 @@ impl Store {
 
     /// The current counts and sizes.
     pub fn get_statistics(&self) -> StoreStatistics {
-        let append_error = self.append_error.lock().clone();
+        let append_error = self.get_append_failure().map(|failure| failure.message);
         let catalog = self.catalog.read();
         // Each indexed own record is either in the outbox or has a receipt, which outlives it.
         let write_count = (catalog.outbox.len() + catalog.receipts.len()) as u64;

@@ -9,7 +9,7 @@ use crate::catalog::Catalog;
 use crate::frame::{ControlEntry, LogEntry, MAX_IDS_PER_FRAME};
 use crate::group_commit::GroupCommit;
 use crate::location::Location;
-use crate::quota::get_record_cost;
+use crate::quota::{MAX_RECORD_COST_BYTES, get_record_cost};
 use crate::{Origin, Replica, Store, StoreError};
 
 /// An append of at least this many replicas is part of a bulk transfer.
@@ -33,7 +33,29 @@ pub(crate) enum RequestEntry {
     Unresolved(LogEntry),
 }
 
+/// Why the latest append stored nothing.
+#[derive(Clone)]
+pub(crate) struct AppendFailure {
+    pub message: String,
+    /// After a lack of space, the room at which the failure is over.
+    required_room_bytes: Option<u64>,
+}
+
 impl Store {
+    pub(crate) fn get_append_failure(&self) -> Option<AppendFailure> {
+        let failure = self.append_failure.lock().clone()?;
+        (failure.required_room_bytes)
+            .is_none_or(|required_bytes| self.get_room_bytes() < required_bytes)
+            .then_some(failure)
+    }
+
+    /// Whether an append has failed for lack of space, and a large record would still not fit.
+    pub fn is_full(&self) -> bool {
+        (self.get_append_failure()).is_some_and(|failure| {
+            failure.required_room_bytes.is_some() && self.get_room_bytes() < MAX_RECORD_COST_BYTES
+        })
+    }
+
     /// Blocks until every record, duplicates included, is durable and indexed; concurrent calls
     /// share an fsync. Returns whether each record was new. `Origin::Own` also converts a stored
     /// replica to an own, pending record. After an I/O error, any of the records may be stored.
@@ -66,7 +88,21 @@ impl Store {
         drop(id_guard);
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}
-            result => *self.append_error.lock() = result.as_ref().err().map(StoreError::to_string),
+            Ok(_) => *self.append_failure.lock() = None,
+            Err(error) => {
+                let get_cost = |record: &VerifiedRecord| get_record_cost(record.bytes(), origin);
+                let cost_bytes = records
+                    .iter()
+                    .map(get_cost)
+                    .sum::<u64>()
+                    .min(MAX_RECORD_COST_BYTES);
+                let required_room_bytes =
+                    matches!(error, StoreError::Full).then(|| self.get_room_bytes() + cost_bytes);
+                *self.append_failure.lock() = Some(AppendFailure {
+                    message: error.to_string(),
+                    required_room_bytes,
+                });
+            }
         }
         if is_bulk {
             self.limit_tail_length();

@@ -15,6 +15,7 @@ use super::attempt::Attempt;
 use super::coverage::{can_acknowledge, count_holder_machines};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
+use super::obstacles::Obstacle;
 use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};
 use crate::holder_selection::get_saturation_margin;
@@ -49,7 +50,14 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
     for freshness in [Freshness::Cached, Freshness::Fresh] {
         let started_at = Instant::now();
         unsaved = group_by_holders(writes, unsaved, freshness)
-            .map(|group| save_group(writes, group, started_at))
+            .map(async |group| {
+                let unsaved = save_group(writes, group, started_at).await;
+                if let Some(record) = unsaved.first() {
+                    let mut obstacles = writes.obstacles.lock();
+                    obstacles.add_failure(&writes.store, Obstacle::UnavailableHolders, record.id);
+                }
+                unsaved
+            })
             .buffer_unordered(MAX_ATTEMPT_COUNT)
             .concat()
             .await;
@@ -134,8 +142,10 @@ async fn run_attempt(
         };
         let Some(receipts) = receipts else { break };
         let saved_at = writes.membership.get_network_time();
-        let receipts = writes
-            .run_store_job(move |store| store.mark_saved(&receipts, saved_at).map(|()| receipts))
+        let receipts = (writes.ingest.disk)
+            .run_write(writes, move |store| {
+                store.mark_saved(&receipts, saved_at).map(|()| receipts)
+            })
             .await?;
         writes.update_queue(|queue| {
             for receipt in &receipts {
@@ -203,6 +213,7 @@ pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
 async fn enqueue_outbox(writes: &Writes) {
     let mut cursor = None;
     loop {
+        let admission_limit = writes.membership.get_admission_limit();
         // Listing under the queue's lock cannot return a record that was saved and released.
         let listing = writes.wait_for_queue(|queue| {
             queue.has_capacity_for_retries().then(|| {
@@ -210,13 +221,20 @@ async fn enqueue_outbox(writes: &Writes) {
                     .store
                     .list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
                 for entry in &entries {
-                    if queue.has_capacity_for_retries() {
+                    if entry.timestamp > admission_limit {
+                        writes
+                            .obstacles
+                            .lock()
+                            .add_future_timestamp(entry.timestamp);
+                    } else if queue.has_capacity_for_retries() {
                         queue.enqueue_retry(OutgoingRecord {
                             id: entry.id,
                             byte_count: Store::get_size_bound(entry),
                         });
-                        cursor = Some(entry.id);
+                    } else {
+                        break;
                     }
+                    cursor = Some(entry.id);
                 }
                 entries.len()
             })

@@ -21,6 +21,7 @@ mod forwarding_plan;
 mod grouping;
 mod late_coordinators;
 pub mod message;
+mod obstacles;
 mod push_buffer;
 mod queue;
 mod recheck;
@@ -31,9 +32,10 @@ mod submission;
 mod tally;
 mod timing;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lumen_core::{RecordError, RecordId};
+use lumen_core::{Problem, RecordError, RecordId};
 use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -41,6 +43,7 @@ use tokio::sync::{Notify, Semaphore};
 use self::admission::Admission;
 pub(crate) use self::client::list_absent_records;
 use self::late_coordinators::LateCoordinators;
+use self::obstacles::Obstacles;
 use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
 use self::recheck::RecheckSchedule;
@@ -119,6 +122,7 @@ pub(crate) struct Writes {
     admission: Admission,
     attempt_permits: Semaphore,
     late_coordinators: Mutex<LateCoordinators>,
+    obstacles: Mutex<Obstacles>,
     queue: Mutex<SendQueue>,
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
@@ -145,6 +149,7 @@ impl Writes {
             admission: Admission::default(),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
             late_coordinators: Mutex::default(),
+            obstacles: Mutex::default(),
             queue: Mutex::default(),
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
@@ -154,6 +159,21 @@ impl Writes {
             incoming_budget: ByteBudget::default(),
             forwarding_budget: ByteBudget::default(),
         }
+    }
+
+    /// Why own records stay pending, unless the cause is a pause or a lack of neighbors.
+    pub fn find_problems(&self) -> Vec<Problem> {
+        let neighborhood = self.membership.get_neighborhood();
+        let mut machine_ids =
+            BTreeSet::from_iter(neighborhood.neighbors.iter().map(|peer| &peer.machine_id));
+        machine_ids.remove(&self.config.machine_id);
+        if self.network.is_paused() || machine_ids.len() < QUORUM_MACHINE_COUNT {
+            return Vec::new();
+        }
+        let network_time = self.membership.get_network_time();
+        self.obstacles
+            .lock()
+            .find_problems(&self.store, network_time)
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {

@@ -41,8 +41,18 @@ pub(crate) async fn write_payload(
     }
 }
 
-/// Stores `records` in the outbox and waits up to `timeout` until they are saved.
+/// Stores `records` in the outbox and waits up to `timeout` until they are saved. The own fsync may
+/// take longer, unless the disk is stalled.
 pub(crate) async fn write_records(
+    writes: &Arc<Writes>,
+    records: Vec<Bytes>,
+    timeout: Duration,
+) -> Result<Vec<WriteResult>, WriteError> {
+    let saving = Box::pin(save_records(writes, records, timeout));
+    writes.ingest.disk.limit_stall(timeout, saving).await
+}
+
+async fn save_records(
     writes: &Arc<Writes>,
     records: Vec<Bytes>,
     timeout: Duration,
@@ -139,7 +149,9 @@ pub(crate) async fn get_write_result(
         None if store.contains_record(&id.prefix()) => Ok(None),
         _ => store.get_write_state(&id.prefix()),
     });
-    Ok(reading.await?.map(|state| {
+    let disk = &writes.ingest.disk;
+    let state: Result<_, StoreError> = disk.limit_stall(SLOW_SAVE_LATENCY, reading).await;
+    Ok(state?.map(|state| {
         let mut result = WriteResult::new(id, WriteStatus::Pending);
         if let WriteState::Saved { replicas, .. } = state {
             result.set_saved(replicas);

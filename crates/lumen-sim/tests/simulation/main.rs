@@ -22,4 +22,5 @@ mod sync_stream;
 mod transport;
 mod withdrawal;
 mod write_hedging;
+mod write_obstacles;
 mod writes;

@@ -273,3 +273,22 @@ fn bulk_ingest_writes_a_snapshot_without_maintenance() {
         .unwrap();
     assert!(disk.read_files().contains_key(SNAPSHOT_NAME));
 }
+
+#[test]
+fn lack_of_space_is_reported_only_until_space_is_free() {
+    for (quota_bytes, disk_bytes) in [(QUOTA_BYTES, None), (100 * QUOTA_BYTES, Some(QUOTA_BYTES))] {
+        let disk = SimulatedDisk::new(0);
+        disk.set_capacity(disk_bytes);
+        let store = Store::open(disk.mount(), create_quota_options(quota_bytes)).unwrap();
+        let records = fill_store(&store, 0, Origin::Replica);
+        store.run_maintenance().unwrap();
+        assert!(store.is_full() && store.get_statistics().append_error.is_some());
+        let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
+        store.delete_records(&ids[..ids.len() / 2]).unwrap();
+        for _ in 0..100 {
+            store.run_maintenance().unwrap();
+        }
+        assert!(!store.is_full());
+        assert_eq!(store.get_statistics().append_error, None);
+    }
+}

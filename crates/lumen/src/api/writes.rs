@@ -119,15 +119,7 @@ pub(super) async fn write_batch(
     );
     let results = match session {
         None => state.peer.write_records(records, timeout).await?,
-        // A disconnect cancels this handler but not its disk job, so a task holds the session lock.
-        Some(session) => tokio::spawn(write_session_batch(
-            state.clone(),
-            session,
-            records,
-            timeout,
-        ))
-        .await
-        .expect("the task is never aborted")?,
+        Some(session) => write_session_batch(state.clone(), session, records, timeout).await?,
     };
     let status = if results
         .iter()
@@ -155,13 +147,22 @@ async fn write_session_batch(
     records: Vec<Bytes>,
     timeout: Duration,
 ) -> Result<Vec<writes::WriteResult>, ApiError> {
-    let current_session = state.write_session.read().await;
-    if *current_session != Some(session) {
-        return Err(ApiError::InvalidRequest(format!(
-            "write session {session} has ended"
-        )));
-    }
-    Ok(state.peer.write_records(records, timeout).await?)
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    // A disk job outlives a disconnect and a timeout, so a task holds the session lock.
+    tokio::spawn(async move {
+        let current_session = state.write_session.read().await;
+        if *current_session != Some(session) {
+            let message = format!("write session {session} has ended");
+            return drop(sender.send(Err(ApiError::InvalidRequest(message))));
+        }
+        let result = state.peer.write_records(records, timeout).await;
+        let has_failed = result.is_err();
+        drop(sender.send(result.map_err(ApiError::from)));
+        if has_failed {
+            state.peer.wait_for_earlier_writes().await;
+        }
+    });
+    receiver.await.expect("the task is never aborted")
 }
 
 /// Counts the entries before splitting, because 16 MiB can hold 4 million empty ones.

@@ -1,0 +1,118 @@
+//! Detects a disk that neither completes nor fails writes, and keeps it from taking every disk thread.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lumen_core::Problem;
+use lumen_store::{Store, StoreError};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::services::Services;
+
+/// The disk is stalled once writes are in progress and none has ended for this long.
+const STALL_DURATION: Duration = Duration::from_secs(5);
+/// On a stalled disk, further writes wait without a thread.
+const MAX_STALLED_WRITE_COUNT: usize = 4;
+
+#[derive(Default)]
+struct WritesInProgress {
+    numbers: BTreeSet<u64>,
+    next_number: u64,
+    /// When the latest write ended or, if that is later, when the disk stopped being idle.
+    progress_time: Option<Instant>,
+}
+
+impl WritesInProgress {
+    fn get_stall_duration(&self) -> Option<Duration> {
+        Some(self.progress_time?.elapsed()).filter(|duration| *duration >= STALL_DURATION)
+    }
+}
+
+/// The durable writes to the store that are in progress.
+#[derive(Default)]
+pub(crate) struct DiskMonitor(watch::Sender<WritesInProgress>);
+
+/// Moves into the disk job, which runs to its end even if its caller is canceled.
+struct WriteGuard(watch::Sender<WritesInProgress>, u64);
+
+impl Drop for WriteGuard {
+    fn drop(&mut self) {
+        self.0.send_modify(|writes| {
+            writes.numbers.remove(&self.1);
+            writes.progress_time = (!writes.numbers.is_empty()).then(Instant::now);
+        });
+    }
+}
+
+impl DiskMonitor {
+    /// Runs a store operation that ends with an fsync.
+    pub async fn run_write<T: Send + 'static>(
+        &self,
+        services: &Services,
+        job: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let may_start = |writes: &WritesInProgress| {
+            writes.numbers.len() < MAX_STALLED_WRITE_COUNT || writes.get_stall_duration().is_none()
+        };
+        drop(self.0.subscribe().wait_for(may_start).await);
+        let mut guard = WriteGuard(self.0.clone(), 0);
+        self.0.send_modify(|writes| {
+            guard.1 = writes.next_number;
+            writes.next_number += 1;
+            writes.numbers.insert(guard.1);
+            writes.progress_time.get_or_insert_with(Instant::now);
+        });
+        let guarded_job = move |store: &Store| {
+            let _guard = guard;
+            job(store)
+        };
+        services.run_store_job(guarded_job).await
+    }
+
+    /// Runs `request`, which may exceed `timeout` only while the disk is not stalled.
+    pub async fn limit_stall<T, E: From<StoreError>>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let stall = async {
+            sleep(timeout).await;
+            let mut changes = self.0.subscribe();
+            loop {
+                let progress_time = changes.borrow_and_update().progress_time;
+                match progress_time {
+                    None => drop(changes.changed().await),
+                    Some(time) => {
+                        match timeout_at(time + STALL_DURATION, changes.changed()).await {
+                            Ok(_) => {}
+                            Err(_) => return,
+                        }
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = request => result,
+            () = stall => Err(StoreError::Stalled.into()),
+        }
+    }
+
+    /// Waits until every write that has started has ended.
+    pub async fn wait_for_earlier_writes(&self) {
+        let end_number = self.0.borrow().next_number;
+        let has_ended =
+            |writes: &WritesInProgress| writes.numbers.range(..end_number).next().is_none();
+        drop(self.0.subscribe().wait_for(has_ended).await);
+    }
+
+    pub fn find_problem(&self) -> Option<Problem> {
+        let seconds = self.0.borrow().get_stall_duration()?.as_secs();
+        let message = format!(
+            "The disk of the data directory has completed no write for {seconds} s, so this peer \
+            stores no records. Check the disk, its cable and its mount."
+        );
+        Some(Problem::new("disk_stalled", message))
+    }
+}

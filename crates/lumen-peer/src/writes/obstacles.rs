@@ -1,0 +1,80 @@
+//! Why own records stay pending, for the status.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::{IdPrefix, MAX_FUTURE_OFFSET, Problem, Timestamp};
+use lumen_store::Store;
+use tokio::time::Instant;
+
+use super::QUORUM_MACHINE_COUNT;
+use super::timing::ATTEMPT_TIMEOUT;
+
+/// Why the latest try did not save a record.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Obstacle {
+    /// The look-up failed, or too few holders are online, caught up and responding.
+    UnavailableHolders,
+}
+
+#[derive(Default)]
+pub(super) struct Obstacles {
+    /// One record for each obstacle, with the time of its first failure. The obstacle is current
+    /// while that record is pending.
+    examples: BTreeMap<Obstacle, (IdPrefix, Instant)>,
+    /// The latest timestamp of a pending record that holders would refuse.
+    future_timestamp: Option<Timestamp>,
+}
+
+impl Obstacles {
+    pub fn add_failure(&mut self, store: &Store, obstacle: Obstacle, id: IdPrefix) {
+        let mut failed_at = Instant::now();
+        self.examples.retain(|_, (example_id, time)| {
+            if *example_id == id {
+                failed_at = *time;
+            }
+            *example_id != id && store.is_write_pending(example_id)
+        });
+        self.examples.entry(obstacle).or_insert((id, failed_at));
+    }
+
+    pub fn add_future_timestamp(&mut self, timestamp: Timestamp) {
+        self.future_timestamp = self.future_timestamp.max(Some(timestamp));
+    }
+
+    pub fn find_problems(&self, store: &Store, network_time: Timestamp) -> Vec<Problem> {
+        let current = (self.examples.iter()).filter(|(_, (id, time))| {
+            time.elapsed() > ATTEMPT_TIMEOUT && store.is_write_pending(id)
+        });
+        let future = (self.future_timestamp)
+            .and_then(|timestamp| describe_future_writes(timestamp, network_time));
+        (current.map(|(obstacle, _)| describe_obstacle(*obstacle)))
+            .chain(future)
+            .collect()
+    }
+}
+
+fn describe_obstacle(obstacle: Obstacle) -> Problem {
+    match obstacle {
+        Obstacle::UnavailableHolders => Problem::new(
+            "holders_unavailable",
+            format!(
+                "Writes stay pending because fewer than {QUORUM_MACHINE_COUNT} other machines \
+                acknowledge them. The peer keeps trying; `lumen coverage` shows where holders are lacking."
+            ),
+        ),
+    }
+}
+
+fn describe_future_writes(timestamp: Timestamp, network_time: Timestamp) -> Option<Problem> {
+    let admission_time = timestamp.saturating_sub(MAX_FUTURE_OFFSET);
+    let end = admission_time.saturating_add(Duration::from_secs(1));
+    let end = jiff::Timestamp::from_microsecond(end.0).unwrap_or(jiff::Timestamp::MAX);
+    (admission_time > network_time).then(|| {
+        let message = format!(
+            "Writes that were accepted while the clock was ahead have timestamps in the future, which \
+            other peers refuse. They stay pending until {end:.0} at the latest, and are then saved."
+        );
+        Problem::new("future_writes", message)
+    })
+}

@@ -1,0 +1,144 @@
+//! Writes that cannot be saved: their timeouts, their traffic, and their cause in the status.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
+use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_store::StoreError;
+use tokio::time::{Instant, sleep};
+
+use crate::writes::assert_writes_stay_pending;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn list_problem_codes(peer: &SimulatedPeer) -> Vec<String> {
+    let problems = peer.peer().get_status().problems;
+    problems.into_iter().map(|problem| problem.code).collect()
+}
+
+async fn write_payload(
+    peer: &SimulatedPeer,
+    payload: Vec<u8>,
+    timeout: Duration,
+) -> Result<WriteResult, WriteError> {
+    let payload = Bytes::from(payload);
+    let writing =
+        peer.call_peer(async move |peer| peer.write_payload(payload, None, timeout).await);
+    writing.await.expect("the peer is running")
+}
+
+/// The bytes that all peers send within `duration`.
+async fn measure_sent_bytes(simulation: &Simulation, duration: Duration) -> u64 {
+    let sum_sent_bytes = || -> u64 {
+        let peers = simulation.get_online_peers();
+        peers
+            .iter()
+            .map(|peer| peer.peer().get_status().bytes_sent)
+            .sum()
+    };
+    let initial_bytes = sum_sent_bytes();
+    sleep(duration).await;
+    sum_sent_bytes() - initial_bytes
+}
+
+async fn wait_until_saved(simulation: &Simulation, author: &SimulatedPeer, timeout: Duration) {
+    let is_saved = || author.peer().get_status().pending_write_count == 0;
+    simulation
+        .wait_until("the outbox is empty", timeout, is_saved)
+        .await;
+    assert_eq!(list_problem_codes(author), [""; 0]);
+}
+
+#[test]
+fn stalled_disk_is_reported_and_writes_end_at_their_timeout() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        let author = &peers[0];
+        author.process().set_disk_latency(Duration::from_hours(100));
+        let timeout = Duration::from_secs(2);
+        for index in 0..10 {
+            let start = Instant::now();
+            let result = write_payload(author, vec![index], timeout).await;
+            assert!(matches!(
+                result,
+                Err(WriteError::Store(StoreError::Stalled))
+            ));
+            let expected_seconds = if index == 0 { 5 } else { 2 };
+            assert_eq!(start.elapsed().as_secs(), expected_seconds);
+        }
+        assert_eq!(list_problem_codes(author), ["disk_stalled"]);
+        peers[1]
+            .save_records(&simulation.create_records(1, 100))
+            .await;
+    });
+}
+
+#[test]
+fn write_outlasts_a_stall_that_is_shorter_than_its_timeout() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        let author = &peers[0];
+        author.process().set_disk_latency(MINUTE);
+        let writes = (0..20).map(async |index| {
+            sleep(Duration::from_secs(index)).await;
+            write_payload(author, vec![index as u8], 10 * MINUTE).await
+        });
+        let recovery = async {
+            let is_stalled = || list_problem_codes(author) == ["disk_stalled"];
+            simulation
+                .wait_until("the stall is reported", MINUTE, is_stalled)
+                .await;
+            author.process().set_disk_latency(Duration::from_millis(2));
+        };
+        let (results, ()) = tokio::join!(biased; futures::future::join_all(writes), recovery);
+        for result in results {
+            assert_eq!(result.unwrap().status, WriteStatus::Saved);
+        }
+        assert_eq!(list_problem_codes(author), [""; 0]);
+    });
+}
+
+#[test]
+fn holders_that_do_not_acknowledge_are_reported() {
+    run_simulation(3, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        peers[3].disk().fail_syncs(0, u64::from(u32::MAX));
+        assert_writes_stay_pending(&peers[0], &simulation.create_records(1, 100)).await;
+        assert_eq!(list_problem_codes(&peers[0]), ["holders_unavailable"]);
+        peers[3].disk().fail_syncs(0, 0);
+        wait_until_saved(&simulation, &peers[0], 2 * MINUTE).await;
+    });
+}
+
+#[test]
+fn write_signed_offline_with_a_clock_ahead_is_reported_and_sent_only_when_it_is_due() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        let (author, others) = peers.split_last().unwrap();
+        let clock = simulation.get_clock(author.machine());
+        author.kill();
+        others.iter().for_each(|peer| peer.peer().set_paused(true));
+        clock.set_offset_us(3_600_000_000);
+        author.start().await;
+        let mut payload = vec![0; 60_000];
+        simulation.with_rng(|rng| rand::RngExt::fill(rng, &mut payload[..]));
+        let result = write_payload(author, payload, Duration::ZERO).await;
+        assert_eq!(result.unwrap().status, WriteStatus::Pending);
+        author.kill();
+        clock.set_offset_us(0);
+        others.iter().for_each(|peer| peer.peer().set_paused(false));
+        author.start().await;
+        sleep(2 * MINUTE).await;
+        assert_eq!(list_problem_codes(author), ["future_writes"]);
+        let pending_bytes = measure_sent_bytes(&simulation, 5 * MINUTE).await;
+
+        wait_until_saved(&simulation, author, 50 * MINUTE).await;
+        sleep(5 * MINUTE).await;
+        let idle_bytes = measure_sent_bytes(&simulation, 5 * MINUTE).await;
+        assert!(
+            pending_bytes < idle_bytes + 60_000,
+            "{pending_bytes}, {idle_bytes}"
+        );
+    });
+}
