@@ -181,7 +181,9 @@ impl Membership {
             machine_id: config.machine_id.clone(),
             // Usually above every earlier version. If not, a neighbor returns the higher one.
             version: wall_time.0.max(0).unsigned_abs() / 1000,
-            reach: 0,
+            max_slice_length: 0,
+            wire_revision: lumen_net::WIRE_REVISION,
+            is_full: false,
             slice: Slice::default(),
         };
         let mut state = State::new(
@@ -326,11 +328,22 @@ impl Membership {
     }
 
     /// Publishes a new own record if anything changed. Cheap; rapid changes are coalesced.
-    pub fn advertise_slice(&self, slice: Slice, reach: u64) {
+    pub fn advertise_slice(&self, slice: Slice, max_slice_length: u64) {
         self.update_state(|state| {
             let current = &state.own.signed.record;
-            if current.slice != slice || current.reach != reach {
-                state.update_own_record(|record| (record.slice, record.reach) = (slice, reach));
+            if current.slice != slice || current.max_slice_length != max_slice_length {
+                state.update_own_record(|record| {
+                    (record.slice, record.max_slice_length) = (slice, max_slice_length)
+                });
+            }
+        });
+    }
+
+    /// Publishes a new own record if `is_full` changed.
+    pub fn set_full(&self, is_full: bool) {
+        self.update_state(|state| {
+            if state.own.signed.record.is_full != is_full {
+                state.update_own_record(|record| record.is_full = is_full);
             }
         });
     }
@@ -377,7 +390,7 @@ impl Membership {
     pub async fn announce_departure(&self) {
         self.tasks.lock().clear();
         let (entry, link_ids) = self.update_state(|state| {
-            state.own.signed.has_departed = true;
+            state.has_departed = true;
             state.update_own_record(|_| {});
             (state.own.to_entry(state.now), state.links.list_peers())
         });

@@ -17,7 +17,7 @@ const REFERRAL_BYTES: usize = 900;
 const DIFFERENCE_BYTES: usize = 2400;
 const PEER_LIST_BYTES: usize = 3384;
 const VIEW_BYTES: usize = 20_000;
-/// The most entries in one push. That many records of maximal size fit in a request.
+/// The most entries in one push.
 pub(super) const MAX_PUSH_ENTRIES: usize = 48;
 
 /// A signed record with the sender's knowledge of that peer's liveness.

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use lumen_core::{Address, PeerId, SecretKey, Signature, Slice};
-use lumen_net::{NetError, PeerAddress};
+use lumen_net::{Encoded, NetError, PeerAddress};
 use serde::{Deserialize, Serialize};
 
 /// The longest machine ID.
 pub const MAX_MACHINE_ID_BYTES: usize = 64;
-const SIGNATURE_CONTEXT: &[u8] = b"lumen-peer-record-v1";
+const SIGNATURE_CONTEXT: &[u8] = b"lumen-peer-record-v2";
 const MAX_SOCKET_ADDRESSES: usize = 16;
 const MAX_RELAY_URLS: usize = 4;
 const MAX_RELAY_URL_BYTES: usize = 256;
 const MAX_CHUNKS: usize = 256;
+/// Leaves room for the fields of later revisions.
+const MAX_ENCODED_BYTES: usize = 8 << 10;
 
 /// What a peer advertises about itself. It travels with the peer's signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,9 +26,13 @@ pub struct PeerRecord {
     /// A record supersedes the same peer's records of lower versions.
     pub version: u64,
     /// How many addresses clockwise from its position the peer's quota lets it cover.
-    pub reach: u64,
+    pub max_slice_length: u64,
     /// The addresses that the peer holds, with their states.
     pub slice: Slice,
+    /// The peer's [`lumen_net::WIRE_REVISION`], which tells what it supports.
+    pub wire_revision: u16,
+    /// The peer has no room for new records, so it is sent no writes.
+    pub is_full: bool,
 }
 
 impl PeerRecord {
@@ -38,6 +44,11 @@ impl PeerRecord {
     /// The peer's position on the ring.
     pub fn position(&self) -> Address {
         self.address.peer_id.position()
+    }
+
+    /// Whether the peer receives unsolicited datagrams.
+    pub fn is_public(&self) -> bool {
+        is_public(&self.address)
     }
 
     /// Whether every field is within its bound.
@@ -62,21 +73,40 @@ impl MachineHash {
 /// Identifies one signed record when two peers compare their views.
 pub(super) type Fingerprint = u64;
 
-/// A peer record with the signature of the peer that it describes.
+/// What a peer signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct SignedRecord {
+pub(super) struct SignedContent {
     pub record: Arc<PeerRecord>,
     /// The peer announces that it goes offline.
     pub has_departed: bool,
+}
+
+/// A peer record with the signature of the peer that it describes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SignedRecord {
+    pub content: Encoded<SignedContent>,
     pub signature: Signature,
+}
+
+impl std::ops::Deref for SignedRecord {
+    type Target = SignedContent;
+
+    fn deref(&self) -> &SignedContent {
+        &self.content
+    }
 }
 
 impl SignedRecord {
     pub fn sign_record(key: &SecretKey, record: PeerRecord, has_departed: bool) -> Self {
-        Self {
-            signature: key.sign_message(SIGNATURE_CONTEXT, &encode_record(&record, has_departed)),
-            record: Arc::new(record),
+        let record = Arc::new(record);
+        let content = Encoded::new(SignedContent {
+            record,
             has_departed,
+        })
+        .expect("a peer record is serializable");
+        Self {
+            signature: key.sign_message(SIGNATURE_CONTEXT, content.as_bytes()),
+            content,
         }
     }
 
@@ -84,9 +114,10 @@ impl SignedRecord {
     pub fn verify_record(&self) -> Result<(), NetError> {
         let record = &self.record;
         let is_valid = record.is_bounded()
+            && self.content.as_bytes().len() <= MAX_ENCODED_BYTES
             && record.peer_id().public_key().verify_message(
                 SIGNATURE_CONTEXT,
-                &encode_record(record, self.has_departed),
+                self.content.as_bytes(),
                 self.signature,
             );
         let create_error =
@@ -103,10 +134,6 @@ impl SignedRecord {
     pub fn precedence(&self) -> (u64, Fingerprint) {
         (self.record.version, self.fingerprint())
     }
-}
-
-fn encode_record(record: &PeerRecord, has_departed: bool) -> Vec<u8> {
-    postcard::to_vec(&(record, has_departed)).expect("a peer record is serializable")
 }
 
 /// Whether `address` is small enough to store and forward.

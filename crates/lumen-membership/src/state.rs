@@ -40,6 +40,8 @@ pub(super) struct State {
     peer_key: SecretKey,
     pub replication: u8,
     pub own: Member,
+    /// Whether further own records announce a departure.
+    pub has_departed: bool,
     pub view: View,
     pub links: Links,
     pub table: RoutingTable<PeerAddress>,
@@ -99,6 +101,7 @@ impl State {
             links: Links::default(),
             table: RoutingTable::new(own.position),
             own,
+            has_departed: false,
             contacts,
             time: NetworkTime::new(wall_time, now),
             partition: PartitionDetector::default(),
@@ -304,8 +307,7 @@ impl State {
         let mut record = PeerRecord::clone(&self.own.signed.record);
         change(&mut record);
         record.version = record.version.saturating_add(1);
-        let signed =
-            SignedRecord::sign_record(&self.peer_key, record, self.own.signed.has_departed);
+        let signed = SignedRecord::sign_record(&self.peer_key, record, self.has_departed);
         self.own = Member::new(
             signed,
             self.own.established_at,

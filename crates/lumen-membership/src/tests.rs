@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, SecretKey, Slice, Timestamp};
-use lumen_net::NetError;
+use lumen_net::{Encoded, NetError, decode_message, encode_message};
 
 use super::PeerRecord;
 use super::contacts::Contacts;
@@ -24,7 +24,9 @@ fn create_record(index: usize, version: u64) -> PeerRecord {
         address: create_connected_address(create_key(index).peer_id()),
         machine_id: format!("machine-{index}").into(),
         version,
-        reach: 0,
+        max_slice_length: 0,
+        wire_revision: 0,
+        is_full: false,
         slice: Slice::default(),
     }
 }
@@ -67,7 +69,8 @@ fn push_entries(state: &mut State, entries: Vec<Entry>) -> Result<(), NetError> 
 fn forged_and_oversized_records_are_refused() {
     let mut state = create_state();
     let mut forged_departure = create_entry(2, 1, false);
-    forged_departure.signed.has_departed = true;
+    forged_departure.signed.content =
+        SignedRecord::sign_record(&create_key(2), create_record(2, 1), true).content;
     let mut many_addresses = create_record(2, 1);
     many_addresses.address.socket_addresses = vec![([127, 0, 0, 1], 1).into(); 17];
     let long_machine_id = PeerRecord {
@@ -183,4 +186,34 @@ fn relayed_clocks_move_network_time_only_within_the_own_samples() {
     state.update_view_clocks();
     assert_eq!(state.time.get_time(state.now), Timestamp(60_000_000));
     assert!(!state.time.is_confirmed());
+}
+
+#[test]
+fn record_with_a_field_of_a_later_revision_is_accepted_and_forwarded_unchanged() {
+    #[derive(serde::Serialize)]
+    struct LaterContent {
+        record: PeerRecord,
+        has_departed: bool,
+        added_field: Vec<u8>,
+    }
+    for (added_length, is_accepted) in [(10, true), (9000, false)] {
+        let later = Encoded::new(LaterContent {
+            record: create_record(2, 1),
+            has_departed: false,
+            added_field: vec![7; added_length],
+        })
+        .unwrap();
+        let mut entry = create_entry(2, 1, false);
+        entry.signed = SignedRecord {
+            content: decode_message(&encode_message(&later).unwrap()).unwrap(),
+            signature: create_key(2).sign_message(b"lumen-peer-record-v2", later.as_bytes()),
+        };
+        let mut state = create_state();
+        assert_eq!(push_entries(&mut state, vec![entry]).is_ok(), is_accepted);
+        for member in state.view.iter() {
+            let forwarded = encode_message(&member.to_entry(state.now)).unwrap();
+            let entry: Entry = decode_message(&forwarded).unwrap();
+            assert_eq!(entry.signed.content.as_bytes(), later.as_bytes());
+        }
+    }
 }

@@ -152,7 +152,7 @@ impl Snapshot<'_> {
             let own_rank = compute_rank(self.position, self.max_slice_length, address);
             let holders = self.iter_other_peers().filter(|peer| {
                 peer.slice.get_state_at(address) == Some(ChunkState::Complete)
-                    && compute_rank(peer.position(), peer.reach, address) < own_rank
+                    && compute_rank(peer.position(), peer.max_slice_length, address) < own_rank
             });
             BTreeSet::from_iter(holders.map(|peer| &peer.machine_id)).len() >= HANDOFF_MACHINE_COUNT
         })
@@ -177,7 +177,7 @@ impl Snapshot<'_> {
             .filter(|peer| !excluded_ids.contains(&peer.peer_id()))
             .map(|peer| Successor {
                 distance: peer.position().wrapping_sub(self.position),
-                max_slice_length: peer.reach,
+                max_slice_length: peer.max_slice_length,
                 machine: &*peer.machine_id,
             });
         let max_length = self.max_slice_length.min(self.get_known_length());
@@ -211,7 +211,7 @@ impl Snapshot<'_> {
             if self.get_credible_suspicions().contains(&peer.peer_id()) {
                 continue;
             }
-            let max_range = get_max_range(peer.position(), peer.reach);
+            let max_range = get_max_range(peer.position(), peer.max_slice_length);
             let parts = iter_acknowledging_ranges(peer.slice.chunks())
                 .flat_map(|held| held.intersect(max_range))
                 .filter(|held| held.overlaps(range));

@@ -124,7 +124,9 @@ mod tests {
                 address: PeerAddress::new(PeerId([number; 32]), Vec::new()),
                 machine_id: number.to_string().into(),
                 version: 1,
-                reach: length,
+                max_slice_length: length,
+                wire_revision: 0,
+                is_full: false,
                 slice: Slice::with_state(AddressRange::new(0, length), ChunkState::Complete),
             })
         };

@@ -206,7 +206,9 @@ mod tests {
                 address: PeerAddress::new(PeerId([number; 32]), Vec::new()),
                 machine_id: (number / 2).to_string().into(),
                 version: 1,
-                reach: 1 << 32,
+                max_slice_length: 1 << 32,
+                wire_revision: 0,
+                is_full: false,
                 slice: Slice::with_state(AddressRange::FULL, ChunkState::Complete),
             })
         };

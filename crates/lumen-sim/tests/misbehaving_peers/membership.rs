@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lumen_core::{RING_LENGTH, SecretKey};
-use lumen_net::{PeerAddress, Service};
+use lumen_net::{Encoded, PeerAddress, Service};
 use lumen_peer::membership::PeerRecord;
 use lumen_sim::{MockPeer, run_simulation};
 use tokio::time::sleep;
@@ -12,9 +12,14 @@ use crate::support::{create_complete_slice, get_address};
 use crate::workload::{check_honest_peers, start_honest_peers};
 
 #[derive(serde::Serialize)]
-struct SignedRecord {
+struct SignedContent {
     record: PeerRecord,
     has_departed: bool,
+}
+
+#[derive(serde::Serialize)]
+struct SignedRecord {
+    content: Encoded<SignedContent>,
     signature: lumen_core::Signature,
 }
 
@@ -40,16 +45,18 @@ fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
                 },
                 machine_id: "mock".into(),
                 version: u64::MAX,
-                reach: RING_LENGTH,
+                max_slice_length: RING_LENGTH,
+                wire_revision: 0,
+                is_full: false,
                 slice: create_complete_slice(),
             };
-            let message = postcard::to_vec(&(&record, has_departed)).unwrap();
-            let signature = signing_key.sign_message(b"lumen-peer-record-v1", &message);
-            let signed = SignedRecord {
+            let content = Encoded::new(SignedContent {
                 record,
                 has_departed,
-                signature,
-            };
+            })
+            .unwrap();
+            let signature = signing_key.sign_message(b"lumen-peer-record-v2", content.as_bytes());
+            let signed = SignedRecord { content, signature };
             let entry = Entry {
                 signed,
                 is_suspected: false,
