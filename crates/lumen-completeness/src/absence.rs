@@ -77,9 +77,14 @@ impl Answer {
 pub struct Tally(BTreeMap<PeerId, (Arc<str>, Option<Answer>)>);
 
 impl Tally {
-    /// `answer` is `None` for a holder that has not answered.
-    pub fn set_answer(&mut self, peer_id: PeerId, machine_id: &Arc<str>, answer: Option<Answer>) {
-        self.0.insert(peer_id, (machine_id.clone(), answer));
+    /// Adds a holder, which is silent until it has an answer.
+    pub fn add_holder(&mut self, peer_id: PeerId, machine_id: &Arc<str>) {
+        self.0.insert(peer_id, (machine_id.clone(), None));
+    }
+
+    /// Records the answer of a holder that has been added.
+    pub fn set_answer(&mut self, peer_id: PeerId, answer: Answer) {
+        (self.0.entry(peer_id)).and_modify(|(_, slot)| *slot = Some(answer));
     }
 
     /// The holders that have not answered, with their machine IDs.

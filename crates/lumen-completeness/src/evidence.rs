@@ -13,7 +13,9 @@ use crate::{Claim, Gap, Holder, Neighbor, TIME_RESOLUTION, WRITE_QUORUM, interse
 /// A successful round: this store has every record that the remote store had.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Report {
-    pub started_at: Duration,
+    /// The start of a check. `None` for a transfer, which the remote clock can limit in time and
+    /// which therefore counts toward no quorum.
+    pub checked_at: Option<Duration>,
     pub claim: Claim,
 }
 
@@ -94,8 +96,8 @@ pub(crate) struct Situation<'a> {
 }
 
 impl<'a> Situation<'a> {
-    /// Whether a complete holder is online and none has been reconciled. One round with it is far
-    /// cheaper than fetching the records in checks, and only it may know of an outage.
+    /// Whether a complete holder is online and none has been reconciled. It continues the lineage of
+    /// the stores that returned before it, and one round with it fetches almost everything.
     pub fn needs_transfer(&self) -> bool {
         !self.iter_claims().any(is_current) && self.neighbors.iter().any(|it| self.is_complete(it))
     }
@@ -113,12 +115,14 @@ impl<'a> Situation<'a> {
         let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
         for peer in self.neighbors {
             if peer.slice.get_state_at(self.address).is_some() || is_awaited(peer.peer_id) {
-                let claim = self.find_claim(peer.peer_id);
-                let is_due = claim.is_none_or(|claim| {
-                    !open_claims.is_empty() && self.is_complete(peer) && !is_current(claim)
+                let check = self
+                    .find_report(peer.peer_id)
+                    .filter(|it| it.checked_at.is_some());
+                let is_due = check.is_none_or(|check| {
+                    !open_claims.is_empty() && self.is_complete(peer) && !is_current(&check.claim)
                 });
                 peers.push((peer.peer_id, is_due));
-                unreconciled.extend(claim.is_none().then_some(peer));
+                unreconciled.extend(check.is_none().then_some(peer));
             }
         }
         let has_quorum = intersects_every_quorum(unreconciled.iter().map(|it| &*it.machine_id));
@@ -136,7 +140,11 @@ impl<'a> Situation<'a> {
             let lineages = Vec::from_iter(self.iter_claims().map(Claim::to_lineage));
             Progress::Complete {
                 gaps: intersect_gaps(&lineages, self.time),
-                reconciled_at: self.reports.iter().map(|(_, it)| it.started_at).min(),
+                reconciled_at: self
+                    .reports
+                    .iter()
+                    .filter_map(|(_, it)| it.checked_at)
+                    .min(),
             }
         };
         let is_own = |claim: &&Claim| claim.to_lineage() == self.own_claim.to_lineage();
@@ -203,9 +211,13 @@ impl<'a> Situation<'a> {
         std::iter::once(self.own_claim).chain(self.reports.iter().map(|(_, report)| &report.claim))
     }
 
-    fn find_claim(&self, peer_id: PeerId) -> Option<&'a Claim> {
+    fn find_report(&self, peer_id: PeerId) -> Option<&'a Report> {
         let index = self.reports.binary_search_by_key(&peer_id, |(id, _)| *id);
-        let reported = index.ok().map(|index| &self.reports[index].1.claim);
+        Some(self.reports[index.ok()?].1)
+    }
+
+    fn find_claim(&self, peer_id: PeerId) -> Option<&'a Claim> {
+        let reported = self.find_report(peer_id).map(|report| &report.claim);
         reported.or((peer_id == self.own_id).then_some(self.own_claim))
     }
 

@@ -7,26 +7,50 @@ use std::time::Duration;
 
 use crate::{TIME_RESOLUTION, WRITE_QUORUM};
 
-/// After this time, churn explains the absence of the machines that were lost at once.
-pub const MASS_LOSS_LIFETIME: Duration = Duration::from_hours(1);
+/// Fewer machines that are lost at once cannot have saved a record among themselves.
+const MIN_LOST_MACHINE_COUNT: usize = WRITE_QUORUM + 1;
+/// After this time, churn explains the absence of fewer than half of the machines.
+const MASS_LOSS_LIFETIME: Duration = Duration::from_hours(1);
 
 /// The facts about a saved record, over 10 minutes old, that a reader reported as absent.
 #[derive(Clone, Debug, Default)]
 pub struct Miss {
-    /// A copy is on a machine that the reader can reach. One that is switched off is unreachable.
+    /// A copy is on a machine that the reader can reach. One that is switched off is unreachable,
+    /// and so are silent holders on fewer machines than a write quorum.
     pub is_copy_reachable: bool,
-    /// A reachable complete holder has had the time to fetch the record from a copy, or descends
-    /// from a store that has.
+    /// A reachable complete holder has had the time, the link and the room to fetch the record from
+    /// a copy, or descends from a store that has.
     pub has_due_ancestor: bool,
-    /// The time since the reader or a reachable holder lost more neighbors at once than churn
-    /// explains, if they have not returned.
-    pub mass_loss_age: Option<Duration>,
+    /// The losses that the reader and the reachable holders have seen, and that no operator has accepted.
+    pub mass_losses: Vec<MassLoss>,
     /// The outages that the reachable holders can know of, and that no operator has accepted.
     pub outages: Vec<Outage>,
 }
 
+/// Neighbor machines that a peer lost within 5 minutes, without an announcement.
+#[derive(Clone, Copy, Debug)]
+pub struct MassLoss {
+    /// Those that have not returned.
+    pub lost_machine_count: usize,
+    /// The other machines among its neighbors at that time.
+    pub remaining_machine_count: usize,
+    /// The time since.
+    pub age: Duration,
+}
+
+impl MassLoss {
+    /// Whether it is at most a quarter of the machines, or less than half and an hour ago.
+    pub fn resembles_churn(&self) -> bool {
+        let (lost_count, remaining_count) = (self.lost_machine_count, self.remaining_machine_count);
+        lost_count < MIN_LOST_MACHINE_COUNT
+            || 3 * lost_count <= remaining_count
+            || (lost_count < remaining_count && self.age >= MASS_LOSS_LIFETIME)
+    }
+}
+
 /// The end of the last complete period of a reachable store, if no other reachable store descends
-/// from one that was complete afterward.
+/// from one that was complete afterward, or less than [`TIME_RESOLUTION`] before an outage that
+/// resembled churn.
 #[derive(Clone, Copy, Debug)]
 pub struct Outage {
     /// The time until a reachable store, or one of its ancestors, was complete again.
@@ -56,9 +80,7 @@ impl Miss {
     pub fn is_exempt(&self) -> bool {
         !self.is_copy_reachable
             && !self.has_due_ancestor
-            && self
-                .mass_loss_age
-                .is_none_or(|age| age >= MASS_LOSS_LIFETIME)
+            && self.mass_losses.iter().all(MassLoss::resembles_churn)
             && self.outages.iter().all(Outage::resembles_churn)
     }
 }

@@ -21,7 +21,7 @@ pub use absence::{Answer, Tally, Verdict, Veto};
 pub use announcements::{ANNOUNCEMENT_LIFETIME, Announcement};
 pub use claim::{Claim, Gap, Holder, HolderSet, Lineage, TIME_RESOLUTION};
 pub use evidence::{Duties, Obstacle};
-pub use exception::{MASS_LOSS_LIFETIME, Miss, Outage};
+pub use exception::{MassLoss, Miss, Outage};
 pub use machine::{Action, Completeness, Event, Round};
 pub use merge::MergeLevel;
 pub use quorum::{WRITE_QUORUM, intersects_every_quorum};

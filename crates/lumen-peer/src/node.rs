@@ -33,19 +33,12 @@ pub(crate) async fn serve_streams(node: Arc<Node>) {
 
 async fn handle_stream(node: Arc<Node>, mut stream: Stream) {
     let (remote_id, service) = (stream.remote_id, stream.service);
-    if matches!(service, Service::Sync | Service::Read)
-        && node.slice.is_provisional()
-        && let Err(error) = Box::pin(slice::verify_provisional_store(&node, remote_id)).await
-    {
-        tracing::debug!(?remote_id, ?service, %error, "the requester's history is unavailable");
-        return;
-    }
     let result = match service {
         Service::Membership => Box::pin(node.membership.handle_stream(stream)).await,
         Service::Sync => Box::pin(replication::handle_stream(&node.replication, stream)).await,
-        Service::Slice => Box::pin(slice::handle_stream(&node, stream)).await,
+        Service::Slice => Box::pin(slice::handle_stream(&node.slice, stream)).await,
         Service::Write => Box::pin(writes::handle_stream(&node.writes, stream)).await,
-        Service::Read => Box::pin(reads::handle_stream(&node, stream)).await,
+        Service::Read => Box::pin(reads::handle_stream(&node.reads, stream)).await,
         Service::Unknown => Box::pin(stream.refuse_request()).await,
     };
     if let Err(error) = result {

@@ -16,7 +16,7 @@ use crate::node::{self, Node};
 use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
 use crate::replication::{self, Replication, SyncError, SyncReport};
 use crate::services::Services;
-use crate::slice::{self, LeaveProgress, SliceManager};
+use crate::slice::{self, LeaveProgress, PersistedState, SliceManager};
 use crate::writes::{self, WriteError, WriteResult};
 use crate::{
     Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
@@ -82,6 +82,11 @@ impl Peer {
         if config.is_paused {
             network.set_paused(true);
         }
+        // At a first start, a stored slice is that of a network whose founding was interrupted.
+        let persisted = match is_first_start {
+            true => PersistedState::default(),
+            false => PersistedState::load(&environment).await,
+        };
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),
             machine_id: config.machine_id.clone(),
@@ -89,8 +94,7 @@ impl Peer {
             replication: parameters.replication,
             is_founder,
             may_form_ring_without_member: is_new_network_requested,
-            is_sole_recorded_holder: !is_first_start
-                && slice::is_sole_recorded_holder(&environment, identity.peer_key.peer_id()).await,
+            is_sole_recorded_holder: persisted.is_sole_recorded_holder(identity.peer_key.peer_id()),
             tickets: match &config.network {
                 NetworkChoice::Join(tickets) => tickets.clone(),
                 _ => Vec::new(),
@@ -98,9 +102,18 @@ impl Peer {
         };
         let membership =
             Membership::start(membership_config, environment.clone(), network.clone()).await?;
-        let write_parameters = || {
-            let environment = environment.clone();
-            executor.run_disk_job(move || parameters.write_file(&environment))
+        membership.advertise_slice(
+            persisted
+                .sizing
+                .to_initial_slice(identity.peer_key.peer_id()),
+            0,
+        );
+        let write_parameters = {
+            let (environment, executor) = (environment.clone(), executor.clone());
+            move || {
+                let environment = environment.clone();
+                executor.run_disk_job(move || parameters.write_file(&environment))
+            }
         };
         if is_first_start && !is_founder {
             // With parameters but no contacts file, the next start would need the ticket again.
@@ -108,18 +121,6 @@ impl Peer {
             write_parameters().await?;
         }
         let store = Arc::new(opening_store.await?);
-        let slice = SliceManager::load(
-            &environment,
-            store.clone(),
-            membership.clone(),
-            is_first_start,
-        )
-        .await?;
-        if is_founder {
-            // The parameters are stored last, so that the next start repeats an interrupted founding.
-            slice.found_network(&environment).await?;
-            write_parameters().await?;
-        }
         let services = Arc::new(Services {
             config,
             environment,
@@ -129,7 +130,13 @@ impl Peer {
             membership,
             started_at: tokio::time::Instant::now(),
         });
-        let slice = Arc::new(slice);
+        let slice = Arc::new(SliceManager::load(services.clone(), persisted).await?);
+        if is_founder {
+            // The parameters are stored last, so that the next start repeats an interrupted founding.
+            slice.found_network().await?;
+            write_parameters().await?;
+        }
+        let reads = reads::Reads::new(services.clone(), slice.clone());
         let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
         let replication = Replication::new(services.clone(), slice.clone(), ingest.clone());
         let writes = writes::Writes::new(services.clone(), slice.clone(), ingest.clone());
@@ -139,9 +146,10 @@ impl Peer {
             ingest,
             replication: Arc::new(replication),
             writes: Arc::new(writes),
-            reads: Default::default(),
+            reads,
         });
-        slice::start_tasks(&node);
+        slice::start_tasks(&node.slice);
+        executor.spawn_detached(slice::run_handoff_loop(node.clone()));
         replication::start_tasks(&node.replication);
         writes::start_tasks(&node);
         executor.spawn_detached(store_maintenance::run_maintenance_loop(node.clone()));
@@ -182,7 +190,7 @@ impl Peer {
 
     /// Reads a record from this peer or from its holders.
     pub async fn read_record(&self, id: RecordId) -> Result<Record, ReadError> {
-        reads::read_record(&self.node, id).await
+        reads::read_record(&self.node.reads, id).await
     }
 
     /// Reads a record from this peer's disk only.
@@ -194,12 +202,12 @@ impl Peer {
 
     /// Returns one page of the network's records, in ID order.
     pub async fn list_records(&self, query: ListQuery) -> Result<RecordPage, ReadError> {
-        reads::list_records(&self.node, query).await
+        reads::list_records(&self.node.reads, query).await
     }
 
     /// Walks the ring and counts the holders of every address.
     pub async fn measure_coverage(&self) -> Vec<CoverageRange> {
-        reads::measure_coverage(&self.node).await
+        reads::measure_coverage(&self.node.reads).await
     }
 
     /// Runs one round that leaves nothing out, with `peer_id` or else a random neighbor.
@@ -232,7 +240,7 @@ impl Peer {
 
     /// Reports changes of the slice. Call no other method while holding a borrow of the receiver.
     pub fn watch_slice(&self) -> watch::Receiver<Slice> {
-        self.node.slice.watch_slice()
+        self.node.slice.watch_reported_slice()
     }
 
     /// Reports every change of the neighborhood. Call no other method while its value is borrowed.
@@ -261,6 +269,12 @@ impl Peer {
             self.node.network.set_paused(is_paused);
             self.node.membership.restart_discovery();
         }
+    }
+
+    /// Declares that the holders for which this peer waits, after an outage or a suspected partition,
+    /// are gone for good. Records that only they have are reported as absent until one returns.
+    pub async fn accept_missing_holders(&self) -> Result<slice::RecoveryReport, StoreError> {
+        slice::accept_missing_holders(&self.node.slice).await
     }
 
     /// Withdraws the whole slice and waits up to `timeout` until every write is saved and every

@@ -58,7 +58,7 @@ pub struct PeerStatus {
 }
 
 pub(crate) fn get_status(node: &Node) -> PeerStatus {
-    let slice = node.slice.get_slice();
+    let slice = node.slice.watch_reported_slice().borrow().clone();
     let store = node.store.get_statistics();
     let traffic = node.network.transport().get_traffic();
     let network_time = node.membership.get_network_time();
@@ -184,13 +184,6 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             ),
         );
     }
-    if node.slice.has_possible_loss() {
-        report(
-            "possible_loss",
-            "No holder of the earlier records of part of this slice was online for 24 hours. \
-            Those records are missing until one returns; tell the archive's coordinator."
-                .into(),
-        );
-    }
+    problems.extend(crate::slice::find_problems(&node.slice));
     problems
 }

@@ -35,6 +35,11 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
     ScanResponse {
         last_id,
         batch,
-        is_inconclusive: false,
+        answer: lumen_completeness::Answer {
+            verdict: lumen_completeness::Verdict::Confirmed {
+                recorded_machine_count: 1,
+            },
+            lineages: Vec::new(),
+        },
     }
 }

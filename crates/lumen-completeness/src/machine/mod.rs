@@ -25,6 +25,9 @@ const REFRESH_INTERVAL: Duration = Duration::from_mins(5);
 /// The claims of withdrawn ranges that are kept, newest first.
 const MAX_WITHDRAWN_CLAIM_COUNT: usize = 16;
 
+/// Beyond this many, the rounds with departed peers are forgotten.
+const MAX_REPORTING_PEER_COUNT: usize = 1024;
+
 /// A successful round that this peer initiated.
 #[derive(Clone, Debug)]
 pub struct Round {
@@ -38,7 +41,7 @@ pub struct Round {
     pub remote_chunks: Vec<Chunk>,
     /// The remote peer's [`Completeness::list_claims_since`], in a transfer or a check.
     pub remote_claims: Vec<(AddressRange, Claim)>,
-    /// What the round achieved in `remote_chunks`; `None` if this peer only downloaded.
+    /// What the round achieved in `remote_chunks`; `None` in a check, which only downloads.
     pub level: Option<MergeLevel>,
 }
 
@@ -183,7 +186,7 @@ impl Completeness {
         let is_online =
             |peer_id: &PeerId| self.view.neighbors.iter().any(|it| it.peer_id == *peer_id);
         self.evidence.failed_ids.retain(is_online);
-        if self.evidence.reports.len() > MAX_CHUNK_COUNT {
+        if self.evidence.reports.len() > MAX_REPORTING_PEER_COUNT {
             self.evidence
                 .reports
                 .retain(|peer_id, _| is_online(peer_id));
@@ -256,7 +259,7 @@ impl Completeness {
         let claims = round.remote_claims.into_iter().take(MAX_CHUNK_COUNT);
         for (range, claim) in claims.filter(|(_, claim)| claim.is_within_limits()) {
             let report = Report {
-                started_at: round.started_at,
+                checked_at: round.level.is_none().then_some(round.started_at),
                 claim,
             };
             for part in self.statuses.list_ranges(range, is_valid) {

@@ -7,9 +7,9 @@ use futures::future::join_all;
 use lumen_core::{Address, AddressRange, ChunkState, RING_LENGTH};
 
 use super::CoverageRange;
+use super::Reads;
 use super::scan::{get_inclusive_range, get_last_address};
 use crate::membership::{Freshness, PeerRecord};
-use crate::node::Node;
 
 /// The number of equal segments of the ring that are walked concurrently.
 const SEGMENT_COUNT: u64 = 32;
@@ -17,12 +17,12 @@ const SEGMENT_COUNT: u64 = 32;
 const MIN_SKIPPED_LENGTH: u64 = RING_LENGTH / 1024;
 
 /// Returns adjacent ranges from address 0 to the end of the ring.
-pub(crate) async fn measure_coverage(node: &Arc<Node>) -> Vec<CoverageRange> {
-    node.wait_for_first_neighborhood().await;
+pub(crate) async fn measure_coverage(reads: &Reads) -> Vec<CoverageRange> {
+    reads.wait_for_first_neighborhood().await;
     let length = RING_LENGTH / SEGMENT_COUNT;
     let walks = (0..SEGMENT_COUNT).map(|index| {
         walk_segment(
-            node,
+            reads,
             (index * length) as Address,
             ((index + 1) * length - 1) as Address,
         )
@@ -47,8 +47,8 @@ pub(crate) async fn measure_coverage(node: &Arc<Node>) -> Vec<CoverageRange> {
 
 /// The last address that a walk skips after the look-up of `address` failed: about the range of
 /// one look-up, or the rest of the ring while this peer is offline.
-pub(super) fn get_last_unknown_address(node: &Node, address: Address) -> Address {
-    let neighborhood = node.membership.get_neighborhood();
+pub(super) fn get_last_unknown_address(reads: &Reads, address: Address) -> Address {
+    let neighborhood = reads.membership.get_neighborhood();
     if !neighborhood.is_known {
         return Address::MAX;
     }
@@ -57,13 +57,13 @@ pub(super) fn get_last_unknown_address(node: &Node, address: Address) -> Address
 }
 
 async fn walk_segment(
-    node: &Node,
+    reads: &Reads,
     mut address: Address,
     last_address: Address,
 ) -> Vec<CoverageRange> {
     let mut ranges = Vec::new();
     loop {
-        let holders = node
+        let holders = reads
             .membership
             .find_holders(address, Freshness::Fresh)
             .await
@@ -71,7 +71,7 @@ async fn walk_segment(
         let (step_end, peers) = holders
             .as_ref()
             .and_then(|holders| Some((get_last_address(holders.range, address)?, &*holders.peers)))
-            .unwrap_or_else(|| (get_last_unknown_address(node, address), &[]));
+            .unwrap_or_else(|| (get_last_unknown_address(reads, address), &[]));
         ranges.extend(count_holders(peers, address, step_end.min(last_address)));
         if step_end >= last_address {
             return ranges;

@@ -9,14 +9,14 @@ use lumen_core::PeerId;
 use lumen_net::NetError;
 use tokio::time::timeout;
 
+use super::Reads;
 use crate::holder_selection::{get_hedge_delay, report_failure};
 use crate::membership::PeerRecord;
-use crate::node::Node;
 
 /// Returns the first `Some` from `ask`, with its holder. The next holder is asked after a failure,
 /// or after the hedge delay plus `transfer_time`.
 pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
-    node: &Node,
+    reads: &Reads,
     holders: &'a [Arc<PeerRecord>],
     transfer_time: Duration,
     ask: impl Fn(&'a PeerRecord) -> F,
@@ -26,14 +26,14 @@ pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
         let (peer_id, request) = (holder.peer_id(), ask(holder));
         requests.push(async move { Some((peer_id, request.await?)) });
         match timeout(
-            get_hedge_delay(node, peer_id) + transfer_time,
+            get_hedge_delay(reads, peer_id) + transfer_time,
             requests.next(),
         )
         .await
         {
             Ok(Some(Some(answer))) => return Some(answer),
             Ok(_) => {}
-            Err(_) => report_failure(node, peer_id, &NetError::Timeout),
+            Err(_) => report_failure(reads, peer_id, &NetError::Timeout),
         }
     }
     loop {

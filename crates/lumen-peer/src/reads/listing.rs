@@ -1,17 +1,16 @@
 //! Lists the network's records in ID order, in pages of bounded size and duration.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, IdPrefix};
 use lumen_net::MAX_BATCH_BYTES;
 use tokio::time::Instant;
 
+use super::Reads;
 use super::listing_step::run_step;
 use super::message::ScanRequest;
 use super::scan::{get_inclusive_range, get_last_id};
 use super::{ListQuery, ReadError, RecordPage};
-use crate::node::Node;
 
 /// A page takes no further step once it has this many bytes or has taken this long.
 const TARGET_PAGE_BYTES: usize = MAX_BATCH_BYTES;
@@ -19,16 +18,12 @@ const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
 const MAX_PAGE_STEP_COUNT: usize = 256;
 
 /// Returns one page of the network's records.
-pub(crate) async fn list_records(
-    node: &Arc<Node>,
-    query: ListQuery,
-) -> Result<RecordPage, ReadError> {
-    let _permit = node
-        .reads
+pub(crate) async fn list_records(reads: &Reads, query: ListQuery) -> Result<RecordPage, ReadError> {
+    let _permit = reads
         .listing_permits
         .try_acquire()
         .map_err(|_| ReadError::Overloaded)?;
-    node.wait_for_first_neighborhood().await;
+    reads.wait_for_first_neighborhood().await;
     let started_at = Instant::now();
     let last_id = get_last_id(query.last_address);
     let mut page = RecordPage {
@@ -52,15 +47,14 @@ pub(crate) async fn list_records(
             until: query.until,
             author: query.author,
             max_record_count,
-            requires_complete: true,
             known_digest: None,
         };
-        let mut scan = run_step(node, request).await;
+        let (mut scan, is_proven) = run_step(reads, request).await;
         if scan.records.len() > max_record_count {
             scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);
         }
-        if scan.is_inconclusive {
+        if !is_proven {
             append_range(
                 &mut page.uncovered_ranges,
                 first_id.address(),

@@ -5,16 +5,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use lumen_completeness::Answer;
 use lumen_core::{IdPrefix, PublicKey, Record, RecordId, Timestamp};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Service};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::Reads;
 use crate::holder_selection::report_failure;
 use crate::membership::{PeerRecord, SettledHolders};
-use crate::node::Node;
-use crate::slice::AbsenceAuthority;
 
 pub(super) const MAX_REQUEST_BYTES: usize = 256;
 /// Bounds one request and its response, on both sides.
@@ -45,15 +45,11 @@ pub(super) enum GetResponse {
     Absent(Absence),
 }
 
-/// What a holder's lack of a record means.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Absence {
-    Confirmed(AbsenceAuthority, SettledHolders),
-    /// The holder is not complete or not recently reconciled at the address.
-    Unconfirmed,
-    PartitionSuspected,
-    /// A peer that is no holder has announced replicas around the address.
-    HandoffPending,
+pub(super) struct Absence {
+    pub answer: Answer,
+    /// Empty unless `answer` confirms the absence.
+    pub settled_holders: SettledHolders,
 }
 
 /// Asks a holder for its records in a range of IDs.
@@ -67,8 +63,6 @@ pub struct ScanRequest {
     pub until: Option<Timestamp>,
     pub author: Option<PublicKey>,
     pub max_record_count: usize,
-    /// Whether the holder must be complete at `first_id`, and stops where it no longer is.
-    pub requires_complete: bool,
     /// The digest of the IDs that the requester already has for this request.
     pub known_digest: Option<[u8; 32]>,
 }
@@ -93,20 +87,19 @@ pub struct ScanResponse {
     pub last_id: IdPrefix,
     /// The matching records as a batch; `None` if there are none or they match `known_digest`.
     pub batch: Option<Bytes>,
-    /// Whether the holder suspects a partition or expects a handoff, so that all holders may lack a
-    /// saved record.
-    pub is_inconclusive: bool,
+    /// Whether the holder has every saved record of the requested range.
+    pub answer: Answer,
 }
 
 /// Returns the response, or `None` after any failure.
 pub(super) async fn send_request<Response: DeserializeOwned>(
-    node: &Node,
+    reads: &Reads,
     peer: &PeerRecord,
     request: Request,
 ) -> Option<Response> {
     let exchange = async {
         if matches!(request, Request::Get(_)) {
-            let response = node.network.send_short_request(
+            let response = reads.network.send_short_request(
                 &peer.address,
                 Service::Read,
                 &request,
@@ -115,7 +108,7 @@ pub(super) async fn send_request<Response: DeserializeOwned>(
             );
             return response.await;
         }
-        let mut stream = node
+        let mut stream = reads
             .network
             .open_stream(&peer.address, Service::Read)
             .await?;
@@ -130,6 +123,6 @@ pub(super) async fn send_request<Response: DeserializeOwned>(
         .await
         .unwrap_or(Err(NetError::Timeout));
     result
-        .inspect_err(|error| report_failure(node, peer.peer_id(), error))
+        .inspect_err(|error| report_failure(reads, peer.peer_id(), error))
         .ok()
 }

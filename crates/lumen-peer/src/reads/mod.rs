@@ -1,6 +1,5 @@
 //! Verified reads, the network-wide listing and the coverage walk.
 
-mod absence;
 mod coverage;
 mod hedging;
 mod listing;
@@ -9,6 +8,9 @@ mod message;
 mod record;
 mod scan;
 mod server;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use lumen_core::{
     Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp, VerifiedRecord,
@@ -22,12 +24,16 @@ pub use self::message::{ScanRequest, ScanResponse};
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;
-use crate::node::Node;
+use crate::services::{Services, deref_to_services};
+use crate::slice::SliceManager;
 
 /// The most client reads in progress.
 const MAX_READ_COUNT: usize = 2048;
 /// The most listing pages in progress for clients.
 const MAX_LISTING_COUNT: usize = 64;
+
+/// How long a reader waits for its own disk before it counts itself as a silent holder.
+const LOCAL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a read returned no record.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,8 +71,8 @@ pub struct ListQuery {
 pub struct RecordPage {
     /// Distinct records in ID order.
     pub records: Vec<VerifiedRecord>,
-    /// Ranges passed by this page for which too few holders answered, or one suspects a partition
-    /// or expects a handoff. `records` may still have some of their records.
+    /// Ranges passed by this page for which the holders' answers do not prove that it is whole.
+    /// `records` may still have some of their records.
     pub uncovered_ranges: Vec<AddressRange>,
     /// `None` after the last page. A page can be empty and still have a cursor.
     pub next_cursor: Option<IdPrefix>,
@@ -86,17 +92,23 @@ pub struct CoverageRange {
     pub complete_machine_count: usize,
 }
 
-/// The limits on reads in progress.
+/// The state of the read path, as reader and as holder.
 pub(crate) struct Reads {
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
     read_permits: Semaphore,
     listing_permits: Semaphore,
     /// The responses being prepared or sent for other peers.
     response_budget: ByteBudget<{ 32 << 20 }, { 96 << 20 }>,
 }
 
-impl Default for Reads {
-    fn default() -> Self {
+deref_to_services!(Reads);
+
+impl Reads {
+    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
         Self {
+            services,
+            slice,
             read_permits: Semaphore::new(MAX_READ_COUNT),
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
             response_budget: ByteBudget::default(),
@@ -106,7 +118,7 @@ impl Default for Reads {
 
 /// Whether no honest holder can have admitted `record`. The margin beyond the admission limit allows
 /// for a holder whose network time is later than this peer's.
-fn is_future_record(node: &Node, record: &VerifiedRecord) -> bool {
-    let admission_limit = node.membership.get_admission_limit();
+fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
+    let admission_limit = reads.membership.get_admission_limit();
     record.timestamp() > admission_limit.saturating_add(MAX_FUTURE_OFFSET)
 }

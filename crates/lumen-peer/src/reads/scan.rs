@@ -1,11 +1,12 @@
 //! Scans a range of the own store with bounded work.
 
-use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, Record, Slice};
+use lumen_completeness::Answer;
+use lumen_core::{Address, AddressRange, IdPrefix, Record};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_store::{Store, StoreError};
 
+use super::Reads;
 use super::message::ScanRequest;
-use crate::node::Node;
 
 /// The most index entries that one scan visits.
 const MAX_VISITED_ENTRY_COUNT: usize = 1 << 17;
@@ -28,17 +29,6 @@ pub(super) fn get_last_address(range: AddressRange, address: Address) -> Option<
     Some(part.end().wrapping_sub(1))
 }
 
-/// The highest ID up to which `slice` is complete from `address` on.
-fn get_last_complete_id(slice: &Slice, address: Address) -> Option<IdPrefix> {
-    let mut complete = slice
-        .chunks()
-        .iter()
-        .filter(|chunk| chunk.state == ChunkState::Complete);
-    complete
-        .find_map(|chunk| get_last_address(chunk.range, address))
-        .map(get_last_id)
-}
-
 /// Hashes ascending IDs.
 pub(super) fn compute_id_digest(ids: impl Iterator<Item = IdPrefix>) -> [u8; 32] {
     blake3::hash(&Vec::from_iter(ids.flat_map(|id| id.0))).into()
@@ -48,51 +38,26 @@ pub(super) fn compute_id_digest(ids: impl Iterator<Item = IdPrefix>) -> [u8; 32]
 pub(super) struct LocalScan {
     pub last_id: IdPrefix,
     pub records: Vec<Record>,
-    pub is_inconclusive: bool,
+    pub answer: Answer,
 }
 
-/// `None` if the store failed or the required state does not hold.
-pub(super) async fn scan_local_records(node: &Node, mut request: ScanRequest) -> Option<LocalScan> {
-    let version = node.slice.get_version();
-    let first_address = request.first_id.address();
-    if request.requires_complete {
-        request.last_id = request.last_id.min(get_last_complete_id(
-            &node.slice.get_slice(),
-            first_address,
-        )?);
-        for (range, _) in node.slice.get_ranges_without_history(AddressRange::FULL) {
-            if range.contains(first_address) {
-                return None;
-            } else if range.start() > first_address {
-                request.last_id = request.last_id.min(get_last_id(range.start() - 1));
-            }
-        }
-    }
-    let requested_range = get_inclusive_range(first_address, request.last_id.address());
-    let is_inconclusive = node.slice.is_handoff_pending(requested_range)
-        || node.membership.get_neighborhood().is_partition_suspected;
-    let result = node
-        .run_store_job(move |store| scan_store(store, &request))
-        .await;
+/// `None` if the store failed.
+pub(super) async fn scan_local_records(reads: &Reads, request: ScanRequest) -> Option<LocalScan> {
+    let range = get_inclusive_range(request.first_id.address(), request.last_id.address());
+    // A job starts when it is created, which must follow the answer.
+    let scan = async {
+        reads
+            .run_store_job(move |store| scan_store(store, &request))
+            .await
+    };
+    let (result, answer) = reads.slice.answer_look_up(range, scan).await;
     let (last_id, records) = result
         .inspect_err(|error| tracing::warn!(%error, "scanning the store failed"))
         .ok()?;
-    // The scan itself may have found damage, or the range may have been withdrawn meanwhile.
-    let range = get_inclusive_range(first_address, last_id.address());
-    let chunks = node.slice.get_chunks_since(version);
-    let complete = chunks
-        .iter()
-        .filter(|chunk| chunk.state == ChunkState::Complete);
-    let complete_length: u64 = complete
-        .flat_map(|chunk| chunk.range.intersect(range))
-        .map(AddressRange::length)
-        .sum();
-    let is_complete =
-        complete_length == range.length() && node.slice.is_merge_finished(range, version);
-    (!request.requires_complete || is_complete).then_some(LocalScan {
+    Some(LocalScan {
         last_id,
         records,
-        is_inconclusive,
+        answer,
     })
 }
 

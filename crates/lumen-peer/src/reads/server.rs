@@ -1,27 +1,26 @@
 //! The holder's side of reads and listings.
 
-use std::sync::Arc;
-
+use lumen_completeness::Verdict;
 use lumen_core::{AddressRange, Record, RecordId};
 use lumen_net::{NetError, Stream, encode_batch};
 use tokio::time::timeout;
 
+use super::Reads;
 use super::message::{
     Absence, GetResponse, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request, ScanResponse,
 };
 use super::scan::{LocalScan, scan_local_records};
-use crate::node::Node;
 
 /// Serves one request of the read service.
-pub(crate) async fn handle_stream(node: &Arc<Node>, stream: Stream) -> Result<(), NetError> {
-    timeout(REQUEST_TIMEOUT, serve_request(node, stream))
+pub(crate) async fn handle_stream(reads: &Reads, stream: Stream) -> Result<(), NetError> {
+    timeout(REQUEST_TIMEOUT, serve_request(reads, stream))
         .await
         .unwrap_or(Err(NetError::Timeout))
 }
 
-async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> {
+async fn serve_request(reads: &Reads, mut stream: Stream) -> Result<(), NetError> {
     let request: Request = stream.receive_request(MAX_REQUEST_BYTES).await?;
-    let Some(_reservation) = node.reads.response_budget.try_reserve_for_stream(
+    let Some(_reservation) = reads.response_budget.try_reserve_for_stream(
         stream.remote_id,
         request.get_max_response_bytes(),
         &stream.receiver,
@@ -30,7 +29,7 @@ async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> 
     };
     match request {
         Request::Get(id) => {
-            let response = match read_local_record(node, id).await {
+            let response = match read_local_record(reads, id).await {
                 Some(Ok(record)) => GetResponse::Found(record.bytes().clone()),
                 Some(Err(absence)) => GetResponse::Absent(absence),
                 None => return Ok(()),
@@ -41,19 +40,19 @@ async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> 
             let Some(LocalScan {
                 last_id,
                 records,
-                is_inconclusive,
-            }) = scan_local_records(node, request).await
+                answer,
+            }) = scan_local_records(reads, request).await
             else {
                 return Ok(());
             };
             let encode = move || (!records.is_empty()).then(|| encode_batch(&records));
-            let batch = node.executor().run_compute_job(encode).await;
+            let batch = reads.executor().run_compute_job(encode).await;
             stream
                 .sender
                 .send_message(&ScanResponse {
                     last_id,
                     batch,
-                    is_inconclusive,
+                    answer,
                 })
                 .await
         }
@@ -62,35 +61,26 @@ async fn serve_request(node: &Node, mut stream: Stream) -> Result<(), NetError> 
 
 /// The record or the meaning of its absence; `None` if the store failed.
 pub(super) async fn read_local_record(
-    node: &Node,
+    reads: &Reads,
     id: RecordId,
 ) -> Option<Result<Record, Absence>> {
-    let version = node.slice.get_version();
-    let is_handoff_pending = node
-        .slice
-        .is_handoff_pending(AddressRange::new(id.address(), 1));
-    if node.store.contains_record(&id.prefix()) {
-        let result = node
-            .run_store_job(move |store| store.read_record(&id))
-            .await;
-        if let Some(record) = result
-            .inspect_err(|error| tracing::warn!(%id, %error, "reading a record failed"))
-            .ok()?
-        {
-            return Some(Ok(record));
+    let look_up = async {
+        if !reads.store.contains_record(&id.prefix()) {
+            return Ok(None);
         }
-    }
-    Some(Err(
-        match node.slice.get_absence_authority(id.address(), version) {
-            _ if is_handoff_pending => Absence::HandoffPending,
-            Some(authority) => Absence::Confirmed(
-                authority,
-                node.membership.list_settled_holders(id.address()),
-            ),
-            None if node.membership.get_neighborhood().is_partition_suspected => {
-                Absence::PartitionSuspected
-            }
-            None => Absence::Unconfirmed,
+        reads
+            .run_store_job(move |store| store.read_record(&id))
+            .await
+    };
+    let (result, answer) = (reads.slice)
+        .answer_look_up(AddressRange::new(id.address(), 1), look_up)
+        .await;
+    let record = result.inspect_err(|error| tracing::warn!(%id, %error, "reading a record failed"));
+    Some(record.ok()?.ok_or_else(|| Absence {
+        settled_holders: match answer.verdict {
+            Verdict::Confirmed { .. } => reads.membership.list_settled_holders(id.address()),
+            Verdict::Vetoed(_) => Default::default(),
         },
-    ))
+        answer,
+    }))
 }

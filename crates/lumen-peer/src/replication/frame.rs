@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_completeness::Claim;
+use lumen_core::{AddressRange, Chunk, IdPrefix};
 use serde::{Deserialize, Serialize};
 
 /// The size limit of a [`Request`].
@@ -71,9 +72,8 @@ pub type Response = Result<Acceptance, Refusal>;
 pub struct Acceptance {
     /// The responder's states in the range, from before its snapshot until now.
     pub chunks: Vec<Chunk>,
-    /// The parts of the range in which the responder lacked the history before its snapshot, each
-    /// with the network time at which a holder of the history was last seen.
-    pub ranges_without_history: Vec<(AddressRange, Timestamp)>,
+    /// What the responder knows of the past of the range. Only in a catch-up and a cross-check.
+    pub claims: Vec<(AddressRange, Claim)>,
     /// The reply to [`Request::message`]. In a handoff it is empty, or the [`Selection`] of a probe.
     pub message: Bytes,
 }

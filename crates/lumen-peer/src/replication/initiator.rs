@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lumen_completeness::Claim;
 use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter, decode_message, encode_message,
@@ -18,17 +19,17 @@ use super::session::{Entries, MAX_INGEST_BYTES, Role, Session, create_offer, cre
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
-use lumen_core::ranges::{clip_chunks, merge_ranges};
+use lumen_core::ranges::{MAX_CHUNK_COUNT, clip_chunks, merge_ranges};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 /// The offer of this many records fits in a request.
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 
-/// The chunks, the ranges without history, the time bound and the declined IDs of a [`RoundOutcome`].
+/// The chunks, the claims, the time bound and the declined IDs of a [`RoundOutcome`].
 type RemoteState = (
     Vec<Chunk>,
-    Vec<(AddressRange, Timestamp)>,
+    Vec<(AddressRange, Claim)>,
     Timestamp,
     Vec<IdPrefix>,
 );
@@ -82,7 +83,7 @@ impl Initiator<'_> {
             Ok(is_final.then(|| RoundOutcome {
                 report: self.create_report(&TrafficMeter::default(), 1),
                 remote_chunks: clip_chunks(&acceptance.chunks, &[self.range]),
-                remote_ranges_without_history: acceptance.ranges_without_history,
+                remote_claims: Vec::new(),
                 time_bound: Timestamp::MAX,
                 declined_ids: declined_entries.map(|entry| entry.id).collect(),
             }))
@@ -168,7 +169,7 @@ impl Initiator<'_> {
         let create_outcome = |round: &Round| RoundOutcome {
             report: self.create_report(&TrafficMeter::default(), 1),
             remote_chunks: clip_chunks(&acceptance.chunks, round.covered_ranges()),
-            remote_ranges_without_history: acceptance.ranges_without_history,
+            remote_claims: clip_claims(&acceptance.claims, round.covered_ranges()),
             time_bound: round.time_bound(),
             declined_ids: Vec::new(),
         };
@@ -218,11 +219,11 @@ impl Initiator<'_> {
                 .reconcile_range(&mut stream, true, &mut round_trips)
                 .await;
         }
-        let (remote_chunks, remote_ranges_without_history, time_bound, declined_ids) = result?;
+        let (remote_chunks, remote_claims, time_bound, declined_ids) = result?;
         Ok(RoundOutcome {
             report: self.create_report(&meter, round_trips),
             remote_chunks,
-            remote_ranges_without_history,
+            remote_claims,
             time_bound,
             declined_ids,
         })
@@ -355,7 +356,7 @@ impl Initiator<'_> {
         };
         Ok((
             clip_chunks(&chunks, &covered_ranges),
-            acceptance.ranges_without_history,
+            clip_claims(&acceptance.claims, &covered_ranges),
             time_bound,
             declined_ids,
         ))
@@ -378,11 +379,24 @@ impl Initiator<'_> {
         *round_trips += 1 + end.round_trips;
         Ok((
             clip_chunks(&end.remote_summary.chunks, &ranges),
-            acceptance.ranges_without_history,
+            Vec::new(),
             Timestamp::MAX,
             end.own.declined_ids,
         ))
     }
+}
+
+/// The parts of `claims` that lie in `ranges`.
+fn clip_claims(
+    claims: &[(AddressRange, Claim)],
+    ranges: &[AddressRange],
+) -> Vec<(AddressRange, Claim)> {
+    let mut clipped = Vec::new();
+    for (claimed, claim) in claims.iter().take(MAX_CHUNK_COUNT) {
+        let parts = ranges.iter().flat_map(|range| range.intersect(*claimed));
+        clipped.extend(parts.map(|part| (part, claim.clone())));
+    }
+    clipped
 }
 
 fn iter_ranges<'a>(snapshot: &'a RegionIndex, ranges: &'a [AddressRange]) -> Box<Entries<'a>> {

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
+use lumen_completeness::{Claim, Event, MergeLevel, Round};
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
 use lumen_store::StoreError;
@@ -31,7 +32,7 @@ use tokio::sync::Notify;
 
 use crate::ingest::Ingest;
 use crate::services::{Services, deref_to_services};
-use crate::slice::SliceManager;
+use crate::slice::{SliceManager, SliceVersion};
 
 /// Why a round failed. The records that it had received stay stored.
 #[derive(Debug, thiserror::Error)]
@@ -93,8 +94,8 @@ pub(crate) struct RoundOutcome {
     /// its snapshot until after its last fsync (its `SliceManager::get_chunks_since`). A range that
     /// it withdrew meanwhile is absent.
     pub remote_chunks: Vec<Chunk>,
-    /// The remote peer's `SliceManager::get_ranges_without_history`.
-    pub remote_ranges_without_history: Vec<(AddressRange, Timestamp)>,
+    /// The remote peer's claims in the ranges reconciled.
+    pub remote_claims: Vec<(AddressRange, Claim)>,
     /// Records with later timestamps were not compared.
     pub time_bound: Timestamp,
     /// The records that the remote peer still lacks, because it has no room for them.
@@ -153,6 +154,27 @@ impl Replication {
         self.region_counts.lock().get_progress(slice_range, now)
     }
 
+    /// Tells the slice state of a successful round that this peer initiated after `version`.
+    fn report_round(
+        &self,
+        version: SliceVersion,
+        level: Option<MergeLevel>,
+        outcome: &RoundOutcome,
+    ) {
+        // A slow clock on either side excludes the latest timestamps from the comparison.
+        let age = self.slice.get_monotonic_time() - version.time;
+        let start_time = self.membership.get_network_time().saturating_sub(age);
+        let lag = start_time.saturating_duration_since(outcome.time_bound);
+        self.slice.handle_event(Event::RoundFinished(Round {
+            peer_id: outcome.report.peer_id,
+            version: version.sequence_number,
+            started_at: version.time.saturating_sub(lag),
+            remote_chunks: outcome.remote_chunks.clone(),
+            remote_claims: outcome.remote_claims.clone(),
+            level,
+        }));
+    }
+
     /// Whether gossip, in either role, may cover an own chunk without repeating catch-up's work.
     fn allows_gossip(&self, chunk: &Chunk) -> bool {
         match chunk.state {
@@ -169,6 +191,9 @@ pub(crate) fn start_tasks(replication: &Arc<Replication>) {
     replication
         .executor()
         .spawn_detached(catch_up::run_catch_up_loop(replication.clone()));
+    replication
+        .executor()
+        .spawn_detached(catch_up::run_merge_round_loop(replication.clone()));
     replication
         .executor()
         .spawn_detached(gossip::run_gossip_loop(replication.clone()));

@@ -28,7 +28,6 @@ const MIN_ACTIVITY_BYTES: u64 = 1000;
 const ACTIVE_CONNECTION_TOLERANCE: u32 = 8;
 /// New records count as progress in units of this size, an eighth of the smallest full batch.
 const PRODUCTIVE_RECORD_BYTES: usize = 16 << 10;
-const MAX_RECEIVED_ID_COUNT: usize = 64;
 const MAX_UPLOADED_ID_COUNT: usize = 1 << 12;
 
 /// Shared by a round and its scheduler.
@@ -58,8 +57,6 @@ struct State {
     remaining_count: u32,
     records_sent: u64,
     records_received: u64,
-    /// The first stored records.
-    received_ids: Vec<IdPrefix>,
     /// The first records that discovery found the remote peer to lack.
     uploaded_ids: Vec<IdPrefix>,
 }
@@ -144,18 +141,6 @@ impl RoundMonitor {
         }
     }
 
-    pub fn add_received_ids(&self, ids: impl Iterator<Item = IdPrefix>) {
-        let received_ids = &mut self.state.lock().received_ids;
-        received_ids.extend(ids.take(MAX_RECEIVED_ID_COUNT - received_ids.len()));
-    }
-
-    /// `None` if there are over [`MAX_RECEIVED_ID_COUNT`], or some are not stored.
-    pub fn get_received_ids(&self) -> Option<Vec<IdPrefix>> {
-        let state = self.state.lock();
-        (state.received_ids.len() as u64 == state.records_received)
-            .then(|| state.received_ids.clone())
-    }
-
     pub fn add_uploaded_ids(&self, ids: impl Iterator<Item = IdPrefix>) {
         let uploaded_ids = &mut self.state.lock().uploaded_ids;
         uploaded_ids.extend(ids.take(MAX_UPLOADED_ID_COUNT - uploaded_ids.len()));
@@ -165,7 +150,7 @@ impl RoundMonitor {
         std::mem::take(&mut self.state.lock().uploaded_ids)
     }
 
-    pub fn reset_unproductive_wait(&self) {
+    fn reset_unproductive_wait(&self) {
         let mut state = self.state.lock();
         (
             state.new_record_bytes,

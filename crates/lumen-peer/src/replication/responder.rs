@@ -79,7 +79,6 @@ async fn serve_round(
 ) -> Result<(), SyncError> {
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
-    let ranges_without_history = replication.slice.get_ranges_without_history(request.range);
     let is_handoff = request.purpose == Purpose::Handoff;
     let round = (!is_handoff).then(|| {
         let mut input = create_round_input(replication, slice_range, request.purpose);
@@ -112,7 +111,13 @@ async fn serve_round(
     }
     let acceptance = Acceptance {
         chunks: session.get_chunks_since(version),
-        ranges_without_history,
+        claims: match request.purpose {
+            Purpose::CatchUp | Purpose::CrossCheck { .. } => {
+                (replication.slice.lock_state().completeness)
+                    .list_claims_since(request.range, version.sequence_number)
+            }
+            _ => Vec::new(),
+        },
         message: message.unwrap_or_default().into(),
     };
     stream

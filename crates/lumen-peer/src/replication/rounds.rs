@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_completeness::MergeLevel;
 use lumen_core::{AddressRange, PeerId};
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
@@ -31,7 +32,7 @@ enum Probe {
 }
 
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
-/// comes first, so that agreement needs no connection. Reports success to `SliceManager::record_round`.
+/// comes first, so that agreement needs no connection. Reports success to the slice state.
 pub(crate) async fn run_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
@@ -110,7 +111,8 @@ async fn run_monitored_round(
     };
     // A handoff proves only that the remote peer has this peer's records.
     if handoff_snapshot.is_none() || outcome.declined_ids.is_empty() {
-        (replication.slice).record_round(version, peer.peer_id(), &kind, &outcome);
+        let level = handoff_snapshot.map_or(MergeLevel::Reconciled, |_| MergeLevel::Uploaded);
+        replication.report_round(version, Some(level), &outcome);
     }
     Ok(outcome)
 }

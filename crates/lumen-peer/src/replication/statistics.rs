@@ -51,7 +51,8 @@ pub(super) fn estimate_remaining_records(
     total_length: u64,
 ) -> u64 {
     let density = (received_count + announced_count) as f64 / known_length.max(1) as f64;
-    announced_count + (density * total_length.saturating_sub(known_length) as f64) as u64
+    announced_count
+        .saturating_add((density * total_length.saturating_sub(known_length) as f64) as u64)
 }
 
 /// The new records that rounds have fetched, by address and time.

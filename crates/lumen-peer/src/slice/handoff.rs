@@ -14,12 +14,12 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::chunk_table::SliceVersion;
 use super::resizing::resize_now;
 use crate::membership::{Freshness, PeerRecord};
 use crate::node::Node;
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::{RoundKind, run_round};
+use lumen_completeness::Version;
 use lumen_core::RingMap;
 
 const HANDOFF_INTERVAL: Duration = Duration::from_secs(20);
@@ -41,7 +41,7 @@ pub struct LeaveProgress {
     pub pending_handoff_count: u64,
 }
 
-pub(super) async fn run_handoff_loop(node: Arc<Node>) {
+pub(crate) async fn run_handoff_loop(node: Arc<Node>) {
     let mut slice_changes = node.slice.watch_slice();
     loop {
         let _ = timeout(HANDOFF_INTERVAL, slice_changes.changed()).await;
@@ -50,8 +50,8 @@ pub(super) async fn run_handoff_loop(node: Arc<Node>) {
             let state = node.slice.lock_state();
             (
                 state.is_sized,
-                state.chunks.get_version(),
-                state.range.complement(),
+                state.completeness.get_version(),
+                state.completeness.range().complement(),
             )
         };
         if is_sized
@@ -68,13 +68,18 @@ pub(super) async fn run_handoff_loop(node: Arc<Node>) {
 }
 
 /// A replica beyond `admission_limit` would fail the round of its whole batch.
-pub(super) fn is_deliverable_replica(entry: &IndexEntry, admission_limit: Timestamp) -> bool {
+fn is_deliverable_replica(entry: &IndexEntry, admission_limit: Timestamp) -> bool {
     Store::get_origin(entry) == Origin::Replica && entry.timestamp <= admission_limit
 }
 
 /// Makes one pass over `remaining`, which does not wrap and was outside the slice at `version`.
-async fn hand_off_range(node: &Arc<Node>, mut remaining: AddressRange, version: SliceVersion) {
-    while !node.slice.lock_state().chunks.has_grown_since(version) {
+async fn hand_off_range(node: &Arc<Node>, mut remaining: AddressRange, version: Version) {
+    while !node
+        .slice
+        .lock_state()
+        .completeness
+        .has_grown_since(version)
+    {
         let index = node.store.get_index();
         let admission_limit = node.membership.get_admission_limit();
         let list_replicas = move || {
@@ -186,16 +191,16 @@ async fn collect_confirmations(
 async fn delete_replicas(
     node: &Node,
     ids: Vec<IdPrefix>,
-    version: SliceVersion,
+    version: Version,
 ) -> Result<(), StoreError> {
     if ids.is_empty() {
         return Ok(());
     }
     // After a crash, the stored history must not claim a range whose records are gone.
-    node.slice.persist_state(&node.environment).await?;
+    node.slice.persist_state().await?;
     {
         let mut state = node.slice.lock_state();
-        if state.chunks.has_grown_since(version) {
+        if state.completeness.has_grown_since(version) {
             return Ok(());
         }
         state.running_deletion_count += 1;
@@ -220,9 +225,9 @@ impl Drop for Departure<'_> {
         if !self.is_finished {
             let mut state = self.node.slice.lock_state();
             state.is_leaving = false;
-            state.persisted.sizer = Default::default();
+            state.sizing.sizer = Default::default();
             drop(state);
-            resize_now(self.node);
+            resize_now(&self.node.slice);
         }
     }
 }
@@ -236,10 +241,10 @@ pub(crate) async fn leave_network(node: &Arc<Node>, timeout: Duration) -> LeaveP
     };
     loop {
         node.slice.lock_state().is_leaving = true;
-        resize_now(node);
+        resize_now(&node.slice);
         let is_withdrawn = {
             let state = node.slice.lock_state();
-            state.is_sized && state.range.is_empty()
+            state.is_sized && state.completeness.range().is_empty()
         };
         let statistics = node.store.get_statistics();
         // Only the withdrawal shows that other holders of the own records still exist.

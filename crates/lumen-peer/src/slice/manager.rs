@@ -1,270 +1,140 @@
-//! The slice state that the peer's modules share.
+//! Feeds [`Completeness`] with the neighborhood, the store's damage and the results of rounds, and
+//! performs its actions.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, Chunk, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp};
-use lumen_store::{Store, StoreError};
+use lumen_completeness::{
+    Action, Answer, Claim, Completeness, Duties, Event, Neighbor, Verdict, Version, Veto, View,
+};
+use lumen_core::ranges::merge_ranges;
+use lumen_core::{Address, AddressRange, Chunk, RING_LENGTH, RingMap, Slice, Timestamp};
+use lumen_store::StoreError;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::announcements::Announcements;
-use super::chunk_table::{ChunkTable, SliceVersion};
-use super::holder_set::{HolderHistory, HolderSet, RecentHolders};
-use super::merge_progress::{MergeLevel, MergeProgress};
-use super::observations::{HolderObservations, ObservationTimes};
-use crate::Environment;
-use crate::membership::Membership;
-use crate::placement::{Sizer, align_outward, compute_chunk_length, round_outward};
-use crate::replication::{RoundKind, RoundOutcome};
-use lumen_core::RingMap;
-use lumen_core::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
+use super::persistence::{PersistedState, Sizing};
+use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood};
+use crate::placement::{align_outward, compute_chunk_length, round_outward};
+use crate::services::{Services, deref_to_services};
 
-const STATE_FILE: &str = "slice";
-const FORMAT_VERSION: u16 = 2;
-/// How recently an address must have been reconciled to confirm the absence of a record.
-const MAX_RECONCILIATION_AGE: Duration = Duration::from_secs(300);
-/// How far a round's time bound may lie before its start. With clocks 4 minutes off either way, two
-/// medians can differ by 8 minutes, which puts the bound 3 minutes in the past.
-const MAX_TIME_BOUND_LAG: Duration = Duration::from_secs(210);
-/// With fewer neighbors than this, peers cannot agree on network time.
-const MIN_NEIGHBORS_FOR_NETWORK_TIME: usize = 3;
 /// How long after a restart, epoch or merge the store may have records that no other holder has:
 /// the 10 minutes for which a merge can delay a withdrawal, and 10 minutes for convergence.
-const DIVERGENCE_DURATION: Duration = Duration::from_secs(1200);
+const DIVERGENCE_DURATION: Duration = Duration::from_mins(20);
 
-/// This peer's authority to confirm that it lacks a record.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct AbsenceAuthority {
-    /// The number of machines in the recorded holder set, this one included.
-    pub recorded_machine_count: usize,
+/// A point in the history of the slice.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SliceVersion {
+    pub sequence_number: Version,
+    /// The [`SliceManager::get_monotonic_time`].
+    pub time: Duration,
 }
 
-/// What survives a restart. Chunk states do not: every chunk starts as `syncing`.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct PersistedState {
-    /// The slice length before rounding.
-    pub length: u64,
-    pub bytes_per_address: f64,
-    pub sizer: Sizer,
-    pub history: HolderHistory,
-    /// The online time that each address has spent as `partial` since it was last complete with
-    /// its history.
-    pub partial_seconds: RingMap<u32>,
-}
-
-impl PersistedState {
-    fn is_within_limits(&self) -> bool {
-        self.length <= RING_LENGTH && self.sizer.is_within_limits()
-    }
-}
-
-async fn read_persisted_state(
-    environment: &Environment,
-) -> Result<Option<PersistedState>, StoreError> {
-    environment
-        .run_state_file_job(move |files| files.read_value(STATE_FILE, FORMAT_VERSION))
-        .await
-}
-
-/// Whether the stored state is that of a founder before its first neighbor: it has a holder set, and
-/// no holder set or observation shows a peer other than `own_id`.
-pub(crate) async fn is_sole_recorded_holder(environment: &Environment, own_id: PeerId) -> bool {
-    let stored = read_persisted_state(environment).await;
-    let history = stored.unwrap_or_default().unwrap_or_default().history;
-    history != HolderHistory::default()
-        && HolderObservations::load(environment).await.times == ObservationTimes::default()
-        && (history.iter_range(AddressRange::FULL))
-            .all(|(_, set)| set.holders.iter().all(|holder| holder.peer_id == own_id))
-}
-
-pub(super) struct SliceState {
-    pub persisted: PersistedState,
-    /// Empty until the slice is first sized.
-    pub range: AddressRange,
+pub(crate) struct SliceState {
+    pub completeness: Completeness,
+    pub sizing: Sizing,
     pub is_sized: bool,
     pub max_slice_length: u64,
     /// When `max_slice_length` last fell, or was first advertised in this epoch.
     pub max_length_reduced_at: Instant,
-    pub chunks: ChunkTable,
     pub is_leaving: bool,
     /// Growth waits for deletions of handed-off records, or it could count those as present.
     pub running_deletion_count: usize,
-    pub has_possible_loss: bool,
-    /// The peer restarted without contacts, and has not yet seen another peer's history. The store
-    /// may be an old image, so its holder set keeps its time.
-    pub is_provisional: bool,
-    /// The addresses that became complete without any store that has their history, directly or by
-    /// a catch-up from such a holder. They get no holder set, so they confirm no absence. Each has
-    /// the time at which a holder of the history was last seen.
-    ranges_without_history: ObservationTimes,
-    pub observations: HolderObservations,
     /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
     pub surplus_range: AddressRange,
-    pub merge_progress: MergeProgress,
     /// The ranges outside the slice whose replicas may be on no holder.
     pub undelivered_ranges: RingMap<()>,
     /// The time of the last restart, epoch or merge at which the store had records.
     reconnected_at: Option<Instant>,
-    merge_count: u64,
-    epoch: u64,
-    /// When the latest successful round over each address started.
-    reconciled_at: RingMap<Instant>,
-    partition_suspected_at: Option<Instant>,
-    recent_holders: RecentHolders,
+    /// What `completeness` was last told, with whether there was a version conflict.
+    view: Option<(Arc<Neighborhood>, bool)>,
 }
 
-impl SliceState {
-    /// What this store knows about earlier holders.
-    pub fn clone_history(&self) -> (HolderHistory, ObservationTimes) {
-        (
-            self.persisted.history.clone(),
-            self.observations.times.clone(),
-        )
-    }
-
-    /// Records that `range` becomes complete although no reconciled store has its history, whose
-    /// last known holder was online at `held_at`. An own history that is outdated is discarded.
-    pub fn record_missing_history(&mut self, range: AddressRange, held_at: Timestamp) {
-        for (part, holder_set) in self.persisted.history.clone().iter_range(range) {
-            if holder_set.is_outdated(held_at) {
-                self.persisted.history.remove(part);
-            }
-        }
-        for gap in self.persisted.history.iter_gaps(range) {
-            for part in gap.intersect(self.range) {
-                self.ranges_without_history.insert(part, held_at);
-                self.observations.times.insert(part, held_at);
-                // After a restart, the search for a holder of the history is not repeated in full.
-                self.persisted.partial_seconds.insert(part, u32::MAX);
-            }
-        }
-    }
-
-    /// Records that `range` was reconciled with a store that has its history.
-    pub fn record_found_history(&mut self, range: AddressRange) {
-        for (part, _) in self.ranges_without_history.iter_range(range) {
-            self.persisted.partial_seconds.remove(part);
-        }
-        self.ranges_without_history.remove(range);
-    }
-
-    /// The parts of the own `slice` that are complete with their history.
-    fn list_ranges_with_history(&self, slice: &Slice) -> Vec<AddressRange> {
-        iter_complete_ranges(slice.chunks())
-            .flat_map(|range| self.ranges_without_history.iter_gaps(range))
-            .collect()
-    }
-}
-
-/// The addresses at which the remote peer of a round lacked the history.
-fn collect_ranges_without_history(outcome: &RoundOutcome) -> ObservationTimes {
-    let mut ranges = RingMap::default();
-    match &outcome.remote_ranges_without_history {
-        list if list.len() > MAX_CHUNK_COUNT => ranges.insert(AddressRange::FULL, Timestamp::MIN),
-        list => list
-            .iter()
-            .for_each(|&(range, held_at)| ranges.insert(range, held_at)),
-    }
-    ranges
-}
-
-/// Owns the slice. Every method first applies a new epoch and store damage, so no result is stale.
+/// Owns the slice. Every method first applies a new neighborhood and store damage, so no result is stale.
 pub(crate) struct SliceManager {
-    store: Arc<Store>,
-    membership: Arc<Membership>,
+    services: Arc<Services>,
     state: Mutex<SliceState>,
     slice: watch::Sender<Slice>,
-    pub(super) announcements: Mutex<Announcements>,
+    reported_slice: watch::Sender<Slice>,
+    duty_changes: watch::Sender<()>,
     pub(super) announcement_request: Notify,
     pub(super) verification_request: Notify,
     pub(super) persistence_request: Notify,
     persistence_lock: tokio::sync::Mutex<()>,
 }
 
+deref_to_services!(SliceManager);
+
 impl SliceManager {
     pub async fn load(
-        environment: &Arc<Environment>,
-        store: Arc<Store>,
-        membership: Arc<Membership>,
-        is_first_start: bool,
+        services: Arc<Services>,
+        mut persisted: PersistedState,
     ) -> Result<Self, StoreError> {
-        let mut persisted = read_persisted_state(environment)
-            .await
-            .inspect_err(|error| tracing::warn!(%error, "the stored slice is unreadable and is computed anew"))
-            .unwrap_or_default()
-            .filter(PersistedState::is_within_limits)
-            .unwrap_or_default();
-        // The history may describe a lost store, or a network whose founding was interrupted.
-        let is_history_stale =
-            (store.is_new() || is_first_start) && persisted.history != HolderHistory::default();
-        if is_history_stale {
-            persisted.history = HolderHistory::default();
+        // The claims may describe a store that has been lost.
+        let is_store_lost = services.store.is_new() && persisted.claims != RingMap::default();
+        if is_store_lost {
+            let clear_records = |claim: &mut Claim| claim.stored_through = Timestamp::MIN;
+            persisted
+                .claims
+                .update_range(AddressRange::FULL, clear_records);
         }
-        let neighborhood = membership.get_neighborhood();
-        let is_alone = neighborhood.is_known && neighborhood.neighbors.is_empty();
+        let own_id = services.identity.peer_key.peer_id();
         let state = SliceState {
-            persisted,
-            range: AddressRange::EMPTY,
+            completeness: Completeness::new(
+                own_id,
+                services.config.machine_id.clone(),
+                persisted.claims,
+            ),
+            sizing: persisted.sizing,
             is_sized: false,
             max_slice_length: 0,
             max_length_reduced_at: Instant::now(),
-            chunks: ChunkTable::default(),
             is_leaving: false,
             running_deletion_count: 0,
-            has_possible_loss: false,
-            is_provisional: is_alone && !is_first_start,
-            ranges_without_history: RingMap::default(),
-            observations: HolderObservations::load(environment).await,
             surplus_range: AddressRange::EMPTY,
-            merge_progress: MergeProgress::default(),
             undelivered_ranges: RingMap::default(),
-            reconnected_at: (!store.get_index().is_empty()).then(Instant::now),
-            merge_count: neighborhood.merge_count,
-            epoch: neighborhood.epoch,
-            reconciled_at: RingMap::default(),
-            partition_suspected_at: None,
-            recent_holders: RecentHolders::default(),
+            reconnected_at: None,
+            view: None,
         };
         let manager = Self {
-            store,
-            membership,
+            services,
             state: Mutex::new(state),
             slice: watch::Sender::default(),
-            announcements: Mutex::default(),
+            reported_slice: watch::Sender::default(),
+            duty_changes: watch::Sender::default(),
             announcement_request: Notify::new(),
             verification_request: Notify::new(),
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),
         };
-        if is_history_stale {
-            manager.persist_state(environment).await?;
+        if is_store_lost {
+            manager.persist_state().await?;
         }
         Ok(manager)
     }
 
     /// Durably makes this peer the complete holder of the whole ring.
-    pub async fn found_network(&self, environment: &Environment) -> Result<(), StoreError> {
-        self.set_length(&mut self.lock_state(), RING_LENGTH);
-        let whole_ring = Chunk {
-            range: AddressRange::FULL,
-            state: ChunkState::Complete,
-        };
-        self.promote_chunks([whole_ring], self.get_version(), Instant::now());
-        self.persist_state(environment).await
+    pub async fn found_network(&self) -> Result<(), StoreError> {
+        {
+            let mut state = self.lock_state();
+            self.set_length(&mut state, RING_LENGTH);
+            self.apply_event(&mut state, Event::NetworkFounded);
+        }
+        self.persist_state().await
     }
 
-    /// Makes the current [`PersistedState`] durable.
-    pub(super) async fn persist_state(&self, environment: &Environment) -> Result<(), StoreError> {
+    /// Makes the current sizing and claims durable.
+    pub async fn persist_state(&self) -> Result<(), StoreError> {
         let _write_guard = self.persistence_lock.lock().await;
-        let persisted = self.state.lock().persisted.clone();
-        environment
-            .run_state_file_job(move |files| {
-                files.write_value(STATE_FILE, FORMAT_VERSION, &persisted)
-            })
-            .await
+        let persisted = {
+            let state = self.state.lock();
+            PersistedState {
+                sizing: state.sizing.clone(),
+                claims: state.completeness.claims().clone(),
+            }
+        };
+        persisted.store(&self.environment).await
     }
 
     /// The current slice; empty until the neighborhood is first known. A replica acknowledges a
@@ -279,158 +149,75 @@ impl SliceManager {
         self.slice.subscribe()
     }
 
-    /// Read this before taking an index snapshot or looking up a record.
-    pub fn get_version(&self) -> SliceVersion {
-        self.lock_state().chunks.get_version()
+    /// Like [`Self::watch_slice`], for [`Completeness::build_reported_slice`].
+    pub fn watch_reported_slice(&self) -> watch::Receiver<Slice> {
+        let _state = self.lock_state();
+        self.reported_slice.subscribe()
     }
 
-    /// Whether an address of `range` joined the slice or returned to `syncing` after `version`.
-    pub fn has_reset_since(&self, range: AddressRange, version: SliceVersion) -> bool {
-        self.lock_state().chunks.has_reset_since(range, version)
+    /// The time of [`Completeness`]. Its origin lies a day before the start, so that a round whose
+    /// time bound lags the start does not count as recent.
+    pub fn get_monotonic_time(&self) -> Duration {
+        Duration::from_hours(24) + self.started_at.elapsed()
+    }
+
+    /// Read this before taking an index snapshot.
+    pub fn get_version(&self) -> SliceVersion {
+        SliceVersion {
+            sequence_number: self.lock_state().completeness.get_version(),
+            time: self.get_monotonic_time(),
+        }
     }
 
     /// The chunks covered without interruption since `version`, each with its lowest state since.
     pub fn get_chunks_since(&self, version: SliceVersion) -> Vec<Chunk> {
-        let state = self.lock_state();
-        state.chunks.get_chunks_since(state.range, version)
+        (self.lock_state().completeness).list_chunks_since(version.sequence_number)
     }
 
-    /// The parts of `range` that became complete without their history, each with the time at which
-    /// a holder of it was last seen. Read this before taking an index snapshot.
-    pub fn get_ranges_without_history(
+    /// The rounds that the incomplete ranges need.
+    pub fn get_duties(&self) -> Duties {
+        self.lock_state().completeness.duties().clone()
+    }
+
+    /// Reports changes of [`Self::get_duties`].
+    pub fn watch_duties(&self) -> watch::Receiver<()> {
+        self.duty_changes.subscribe()
+    }
+
+    /// Runs `look_up`, and returns its result with the meaning of a record that it lacks in `range`.
+    pub async fn answer_look_up<T>(
         &self,
         range: AddressRange,
-    ) -> Vec<(AddressRange, Timestamp)> {
-        let state = self.state.lock();
-        let parts = state.ranges_without_history.iter_range(range);
-        parts.map(|(part, held_at)| (part, *held_at)).collect()
-    }
-
-    /// Records a cross-checked round of catch-up, which completes the addresses, of any alignment,
-    /// at which the remote peer was complete.
-    pub fn record_catch_up(&self, version: SliceVersion, outcome: &RoundOutcome) {
-        let peer_id = outcome.report.peer_id;
-        if let Some(time) = self.record_round(version, peer_id, &RoundKind::Full, outcome) {
-            let ranges_without_history = collect_ranges_without_history(outcome);
-            for range in iter_complete_ranges(&outcome.remote_chunks) {
-                for (part, held_at) in ranges_without_history.iter_range(range) {
-                    self.lock_state().record_missing_history(part, *held_at);
-                }
-            }
-            let chunks = outcome.remote_chunks.iter().copied();
-            let complete_chunks = chunks.filter(|chunk| chunk.state == ChunkState::Complete);
-            self.promote_chunks(complete_chunks, version, time);
-        }
-    }
-
-    /// Records a successful round that this peer initiated after `version`. Returns the time up to
-    /// which this peer has the remote peer's records, if the round proves that.
-    pub fn record_round(
-        &self,
-        version: SliceVersion,
-        peer_id: PeerId,
-        kind: &RoundKind,
-        outcome: &RoundOutcome,
-    ) -> Option<Instant> {
-        let reconciled_at = self.get_reconciliation_time(version, outcome)?;
-        let level = match kind {
-            RoundKind::Handoff(_) => MergeLevel::Uploaded,
-            RoundKind::Gossip | RoundKind::Full => MergeLevel::Reconciled,
+        look_up: impl Future<Output = T>,
+    ) -> (T, Answer) {
+        let (version, mut answer) = {
+            let completeness = &self.lock_state().completeness;
+            (
+                completeness.get_version(),
+                completeness.get_answer(self.get_monotonic_time(), range),
+            )
         };
-        let merged_rings = &self.membership.get_neighborhood().merged_rings;
-        if merged_rings.iter().any(|ring| ring.contains(&peer_id)) {
-            (self.lock_state().merge_progress).record_round(peer_id, &outcome.remote_chunks, level);
-        }
-        if level == MergeLevel::Uploaded {
-            return None;
-        }
-        let complete_chunks = outcome
-            .remote_chunks
-            .iter()
-            .copied()
-            .filter(|chunk| chunk.state == ChunkState::Complete);
-        let ranges_without_history = collect_ranges_without_history(outcome);
-        let mut state = self.lock_state();
-        for chunk in complete_chunks {
-            state.reconciled_at.insert(chunk.range, reconciled_at);
-            for range in ranges_without_history.iter_gaps(chunk.range) {
-                state.record_found_history(range);
-            }
-        }
-        Some(reconciled_at)
-    }
-
-    /// The time up to which a round that started after `version` compared all timestamps. `None` if
-    /// a slow clock excluded so many that the round does not count.
-    pub(super) fn get_reconciliation_time(
-        &self,
-        version: SliceVersion,
-        outcome: &RoundOutcome,
-    ) -> Option<Instant> {
-        let started_at =
-            (self.membership.get_network_time()).saturating_sub(version.time.elapsed());
-        let lag = started_at.saturating_duration_since(outcome.time_bound);
-        if lag > MAX_TIME_BOUND_LAG
-            && self.membership.get_neighborhood().neighbors.len() >= MIN_NEIGHBORS_FOR_NETWORK_TIME
-        {
-            let peer_id = outcome.report.peer_id;
-            tracing::debug!(?peer_id, ?lag, "a slow clock excluded past timestamps");
-            return None;
-        }
-        Some(version.time - lag.min(MAX_TIME_BOUND_LAG))
-    }
-
-    /// `Some` if `address` has been complete since `version`, was reconciled in the last 5 minutes
-    /// and with any merged ring, and no partition has been suspected since. Call it after the
-    /// failed look-up.
-    pub fn get_absence_authority(
-        &self,
-        address: Address,
-        version: SliceVersion,
-    ) -> Option<AbsenceAuthority> {
-        let is_merge_finished = self.is_merge_finished(AddressRange::new(address, 1), version);
-        let state = self.lock_state();
-        let neighborhood = self.membership.get_neighborhood();
-        let holder_set = state.persisted.history.get(address)?;
-        let is_sole_holder = holder_set.iter_holders_at(address).count() == 1;
-        let is_recent = state.reconciled_at.get(address).is_some_and(|&time| {
-            time.elapsed() <= MAX_RECONCILIATION_AGE && Some(time) > state.partition_suspected_at
-        });
-        let has_authority = neighborhood.is_known
-            && !neighborhood.is_partition_suspected
-            && is_merge_finished
-            && state.chunks.is_complete_since(address, version)
-            && (is_recent || is_sole_holder);
-        has_authority.then(|| AbsenceAuthority {
-            recorded_machine_count: holder_set.count_machines_at(address),
-        })
-    }
-
-    /// Whether the store has had, since `version`, the records of any merged ring in `range`.
-    pub fn is_merge_finished(&self, range: AddressRange, version: SliceVersion) -> bool {
-        let neighborhood = self.membership.get_neighborhood();
-        let progress = &self.lock_state().merge_progress;
-        progress.advanced_at < Some(version.time)
-            && progress.has_reached_level(&neighborhood, range, MergeLevel::Reconciled)
-    }
-
-    /// Whether another peer has announced replicas in `range` that no holder may have yet. Call it
-    /// before the look-up.
-    pub fn is_handoff_pending(&self, range: AddressRange) -> bool {
-        let is_pending = (self.announcements.lock()).overlaps_range(range, Instant::now());
-        if is_pending {
+        if answer.verdict == Verdict::Vetoed(Veto::PendingHandoff) {
             self.verification_request.notify_one();
         }
-        is_pending
+        let result = look_up.await;
+        (self.lock_state().completeness).revise_answer(&mut answer, range, version);
+        (result, answer)
+    }
+
+    /// Whether a look-up of holders that started at `version` may be relied on.
+    pub fn is_view_intact_since(&self, version: SliceVersion) -> bool {
+        (self.lock_state().completeness).is_view_intact_since(version.sequence_number)
     }
 
     /// Reports that the store lacks records at `addresses` because it had no room or failed.
     pub fn report_unstored_records(&self, addresses: impl IntoIterator<Item = Address>) {
         let mut state = self.lock_state();
-        let chunk_length = compute_chunk_length(state.persisted.length);
-        for address in addresses {
-            let range = align_outward(AddressRange::new(address, 1), chunk_length);
-            state.reconciled_at.remove(range);
+        let ranges = addresses
+            .into_iter()
+            .map(|address| AddressRange::new(address, 1));
+        for range in align_to_chunks(&state, ranges) {
+            self.apply_event(&mut state, Event::RecordsUnstored(range));
         }
     }
 
@@ -439,83 +226,66 @@ impl SliceManager {
         drop(self.lock_state());
     }
 
-    /// Whether a chunk became complete without a majority of its recorded holders.
-    pub fn has_possible_loss(&self) -> bool {
-        let state = self.state.lock();
-        state.has_possible_loss || state.ranges_without_history != RingMap::default()
+    pub fn handle_event(&self, event: Event) {
+        self.apply_event(&mut self.lock_state(), event);
     }
 
-    /// Whether `verify_provisional_store` must succeed before a round or a read is served.
-    pub fn is_provisional(&self) -> bool {
-        self.state.lock().is_provisional
-    }
-
-    pub(super) fn lock_state(&self) -> MutexGuard<'_, SliceState> {
+    /// Locks the state, and first brings it up to date with the neighborhood and the store.
+    pub fn lock_state(&self) -> MutexGuard<'_, SliceState> {
         let mut state = self.state.lock();
         let neighborhood = self.membership.get_neighborhood();
-        if neighborhood.is_partition_suspected {
-            state.partition_suspected_at = Some(Instant::now());
-        }
-        state.merge_progress.apply_neighborhood(&neighborhood);
-        let is_reconnecting = !neighborhood.is_known
-            || (state.epoch, state.merge_count) != (neighborhood.epoch, neighborhood.merge_count);
-        if is_reconnecting {
-            state.observations.postpone_update();
-        }
-        if is_reconnecting && !self.store.get_index().is_empty() {
-            state.reconnected_at = Some(Instant::now());
-        }
-        state.merge_count = neighborhood.merge_count;
-        let mut stale_ranges = self.store.take_damaged_ranges();
-        if std::mem::replace(&mut state.epoch, neighborhood.epoch) != neighborhood.epoch {
-            stale_ranges.push(AddressRange::FULL);
-        }
-        if !stale_ranges.is_empty() {
-            // Resetting whole chunks keeps the advertised slice small under scattered damage.
-            let chunk_length = compute_chunk_length(state.persisted.length);
-            for range in stale_ranges {
-                state.chunks.reset_range(align_outward(range, chunk_length));
+        let has_conflict = self
+            .network
+            .transport()
+            .get_incompatible_version()
+            .is_some();
+        let is_unchanged = |(known, had_conflict): &(_, bool)| {
+            Arc::ptr_eq(known, &neighborhood) && *had_conflict == has_conflict
+        };
+        if !state.view.as_ref().is_some_and(is_unchanged) {
+            let previous = state.view.replace((neighborhood.clone(), has_conflict));
+            let is_reconnecting = previous.is_none_or(|(previous, _)| {
+                !previous.is_known
+                    || (previous.epoch, previous.merge_count)
+                        != (neighborhood.epoch, neighborhood.merge_count)
+            });
+            if is_reconnecting && !self.store.get_index().is_empty() {
+                state.reconnected_at = Some(Instant::now());
             }
-            self.publish_slice(&state);
+            self.apply_event(
+                &mut state,
+                Event::ViewChanged(create_view(&neighborhood, has_conflict)),
+            );
+        }
+        for range in align_to_chunks(&state, self.store.take_damaged_ranges()) {
+            self.apply_event(&mut state, Event::RecordsDamaged(range));
         }
         state
     }
 
-    /// Raises chunk states on the evidence of rounds that started after `version`.
-    pub(super) fn promote_chunks(
-        &self,
-        chunks: impl IntoIterator<Item = Chunk>,
-        version: SliceVersion,
-        reconciled_at: Instant,
-    ) {
-        let mut state = self.lock_state();
-        for chunk in chunks {
-            state.chunks.promote_chunk(chunk, version);
-            state.reconciled_at.insert(chunk.range, reconciled_at);
-        }
-        for range in state.list_ranges_with_history(&state.chunks.build_slice(state.range)) {
-            state.persisted.partial_seconds.remove(range);
-        }
-        if self.publish_slice(&state)
-            && self.slice.borrow().get_lowest_state(state.range) == Some(ChunkState::Complete)
-        {
-            self.record_holder_set(&mut state);
+    pub(super) fn apply_event(&self, state: &mut SliceState, event: Event) {
+        let now = self.get_monotonic_time();
+        (state.completeness).handle_event(now, Event::TimeRead(self.membership.get_network_time()));
+        state.completeness.handle_event(now, event);
+        while let Some(action) = state.completeness.poll_action() {
+            match action {
+                Action::PublishSlice => self.publish_slice(state),
+                Action::PersistClaims => self.persistence_request.notify_one(),
+                Action::RunRounds => self.duty_changes.send_replace(()),
+            }
         }
     }
 
-    /// Resizes the slice. The caller publishes it.
+    /// Resizes the slice.
     pub(super) fn set_length(&self, state: &mut SliceState, length: u64) {
-        let range = round_outward(self.membership.get_own_record().position(), length);
+        let range = round_outward(self.identity.peer_key.peer_id().position(), length);
         // An earlier process can have left replicas anywhere.
         let previous_range = if state.is_sized {
-            state.range
+            state.completeness.range()
         } else {
             AddressRange::FULL
         };
-        if state
-            .reconnected_at
-            .is_some_and(|time| time.elapsed() < DIVERGENCE_DURATION)
-        {
+        if (state.reconnected_at).is_some_and(|time| time.elapsed() < DIVERGENCE_DURATION) {
             for withdrawn_range in previous_range.subtract(range) {
                 state.undelivered_ranges.insert(withdrawn_range, ());
                 self.announcement_request.notify_one();
@@ -523,59 +293,66 @@ impl SliceManager {
         }
         state.undelivered_ranges.remove(range);
         state.is_sized = true;
-        state.persisted.length = length;
-        if range != state.range {
-            tracing::debug!(old_range = ?state.range, ?range, "slice resized");
-            state.chunks.resize(state.range, range);
-            state.range = range;
-            state.reconciled_at.remove(range.complement());
-            state.ranges_without_history.remove(range.complement());
-            state.persisted.history.remove(range.complement());
-            state.persisted.partial_seconds.remove(range.complement());
-            self.persistence_request.notify_one();
+        state.sizing.length = length;
+        if range != state.completeness.range() {
+            tracing::debug!(old_range = ?state.completeness.range(), ?range, "slice resized");
+            self.apply_event(state, Event::SliceResized(range));
         }
     }
 
-    /// Advertises the slice and `max_slice_length`, and returns whether the slice changed.
-    pub(super) fn publish_slice(&self, state: &SliceState) -> bool {
-        let slice = state.chunks.build_slice(state.range);
-        self.membership
-            .advertise_slice(slice.clone(), state.max_slice_length);
-        self.slice
-            .send_if_modified(|published| std::mem::replace(published, slice) != *published)
+    /// Advertises the slice and its maximum length.
+    pub(super) fn publish_slice(&self, state: &SliceState) {
+        let slice = state.completeness.build_slice();
+        let advertised_slice = match state.is_sized {
+            true => slice.clone(),
+            false => state
+                .sizing
+                .to_initial_slice(self.identity.peer_key.peer_id()),
+        };
+        (self.membership).advertise_slice(advertised_slice, state.max_slice_length);
+        let reported_slice = state.completeness.build_reported_slice();
+        for (sender, slice) in [(&self.slice, slice), (&self.reported_slice, reported_slice)] {
+            sender.send_if_modified(|published| std::mem::replace(published, slice) != *published);
+        }
     }
+}
 
-    /// Records the present holder set for the complete chunks, if it changed or is due for a
-    /// refresh, and updates the observations.
-    pub(super) fn record_holder_set(&self, state: &mut SliceState) {
-        if state.is_provisional {
-            return;
-        }
-        let own_record = self.membership.get_own_record();
-        let slice = self.slice.borrow().clone();
-        let neighborhood = self.membership.get_neighborhood();
-        let recorded_at = self.membership.get_network_time();
-        if (state.observations).update_times(
-            &neighborhood,
-            recorded_at,
-            &state.ranges_without_history,
-        ) {
-            self.persistence_request.notify_one();
-        }
-        let holder_set = Arc::new(HolderSet {
-            recorded_at,
-            holders: (state.recent_holders).update_holders(&own_record, &slice, &neighborhood),
-        });
-        for range in state.list_ranges_with_history(&slice) {
-            let current = state
-                .persisted
-                .history
-                .iter_range(range)
-                .filter(|(_, recorded)| recorded.is_equivalent_to(&holder_set));
-            if current.map(|(part, _)| part.length()).sum::<u64>() < range.length() {
-                state.persisted.history.insert(range, holder_set.clone());
-                self.persistence_request.notify_one();
-            }
-        }
+/// Resetting whole chunks keeps the advertised slice small under scattered faults.
+fn align_to_chunks(
+    state: &SliceState,
+    ranges: impl IntoIterator<Item = AddressRange>,
+) -> Vec<AddressRange> {
+    let chunk_length = compute_chunk_length(state.sizing.length);
+    let aligned = ranges
+        .into_iter()
+        .map(|range| align_outward(range, chunk_length));
+    let aligned = std::collections::BTreeSet::from_iter(aligned);
+    if aligned.is_empty() {
+        Vec::new()
+    } else {
+        merge_ranges(aligned)
+    }
+}
+
+fn create_view(neighborhood: &Neighborhood, has_version_conflict: bool) -> View {
+    let neighbors = neighborhood.neighbors.iter().map(|peer| Neighbor {
+        peer_id: peer.peer_id(),
+        machine_id: peer.machine_id.clone(),
+        slice: peer.slice.clone(),
+    });
+    View {
+        epoch: neighborhood.epoch,
+        known_range: match neighborhood.is_known {
+            false => AddressRange::EMPTY,
+            // A view of the maximum size will never cover more.
+            true if neighborhood.neighbors.len() >= MAX_REQUIRED_PEERS => AddressRange::FULL,
+            true => neighborhood.known_range,
+        },
+        neighbors: neighbors.collect(),
+        is_partition_suspected: neighborhood.is_partition_suspected,
+        has_version_conflict,
+        merge_count: neighborhood.merge_count,
+        is_merging: neighborhood.is_merging,
+        merged_rings: neighborhood.merged_rings.clone(),
     }
 }

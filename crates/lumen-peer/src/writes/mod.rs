@@ -41,7 +41,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use self::admission::Admission;
-pub(crate) use self::client::list_absent_records;
 use self::late_coordinators::LateCoordinators;
 use self::obstacles::Obstacles;
 use self::push_buffer::PushBuffer;

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_core::{AddressRange, IdPrefix, Timestamp, VerifiedRecord};
+use lumen_completeness::WRITE_QUORUM;
+use lumen_core::{AddressRange, ChunkState, IdPrefix, Slice, Timestamp, VerifiedRecord};
 use lumen_net::{MAX_FRAME_BYTES, NetError, Service, Stream, encode_batch};
 use lumen_peer::replication::frame::{Batch, Frame, Purpose, Request};
 use lumen_sim::{MockPeer, Simulation, run_simulation};
@@ -120,7 +121,8 @@ async fn serve_round(
     }
 }
 
-/// A returning peer and a joiner catch up from 5 honest holders and `mock_count` mocks.
+/// A returning peer and a joiner catch up from 5 honest holders and `mock_count` mocks. A write quorum
+/// of mocks could have a saved record, so the peers then stay `partial` for as long as those are holders.
 fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u64) {
     run_simulation(mock_count as u64, async |simulation| {
         let mut records = start_honest_peers(&simulation).await;
@@ -148,21 +150,43 @@ fn check_catch_up(behavior: Behavior, mock_count: usize, max_duration_seconds: u
                 None
             };
             let mock = MockPeer::start(&simulation);
-            mock.join_ring(&simulation, &format!("mock-{index}"), intercept_stream)
+            let membership = mock
+                .join_ring(&simulation, &format!("mock-{index}"), intercept_stream)
                 .await;
-            mocks.push(mock);
+            mocks.push((mock, membership));
         }
         sleep(Duration::from_secs(5)).await;
 
         peers[5].start().await;
         let joiner = simulation.add_peer(simulation.allocate_machine()).await;
-        let duration = simulation.wait_until_complete().await;
+        let expected_state = match mock_count {
+            ..WRITE_QUORUM => ChunkState::Complete,
+            _ => ChunkState::Partial,
+        };
+        let have_states = || {
+            [&peers[5], &joiner].map(|peer| peer.peer().get_status().state) == [expected_state; 2]
+        };
+        let timeout = Duration::from_secs(max_duration_seconds);
+        let duration = simulation
+            .wait_until("the peers have caught up", timeout, have_states)
+            .await;
         println!("{behavior:?}, {mock_count} mocks: {duration:?}");
-        assert!(duration < Duration::from_secs(max_duration_seconds));
         assert!(work_unit_count.load(Ordering::Relaxed) > 0);
         for peer in [&peers[5], &joiner] {
             assert_eq!(peer.count_missing_records(&records), 0);
+            let problems = peer.peer().get_status().problems;
+            let has_problem = problems
+                .iter()
+                .any(|problem| problem.code == "failing_holders");
+            assert_eq!(has_problem, expected_state == ChunkState::Partial);
         }
+        sleep(Duration::from_secs(10)).await;
+        assert!(have_states());
+
+        for (_, membership) in mocks.iter().skip(WRITE_QUORUM - 1) {
+            membership.advertise_slice(Slice::default(), 0);
+        }
+        assert!(simulation.wait_until_complete().await < timeout);
     });
 }
 

@@ -27,7 +27,7 @@ pub async fn accept_round(
 ) -> Result<(), NetError> {
     let step = Round::respond(input).handle_message(&request.message);
     let acceptance = Acceptance {
-        ranges_without_history: Vec::new(),
+        claims: Vec::new(),
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),
     };

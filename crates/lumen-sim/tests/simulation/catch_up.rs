@@ -107,18 +107,26 @@ fn large_difference_fills_the_downlink() {
     });
 }
 
+/// A write quorum of dead holders cannot be told from slow replicas until membership removes them.
 #[test]
-fn dead_neighbors_do_not_delay_a_small_difference() {
-    run_simulation(2, async |simulation| {
-        let fixture = Fixture::create(simulation, 50).await;
-        fixture
-            .sources
-            .iter()
-            .step_by(2)
-            .for_each(SimulatedPeer::kill);
-        fixture.returning.start().await;
-        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
-    });
+fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_write_quorum() {
+    for (dead_count, max_duration_seconds) in [(2, 2), (5, 20)] {
+        run_simulation(2, async |simulation| {
+            let fixture = Fixture::create(simulation, 50).await;
+            let dead_sources = fixture.sources.iter().step_by(2).take(dead_count);
+            dead_sources.for_each(SimulatedPeer::kill);
+            fixture.returning.start().await;
+            let has_records = || fixture.returning.count_missing_records(&fixture.missing) == 0;
+            let timeout = Duration::from_secs(2);
+            let duration = (fixture.simulation)
+                .wait_until("the peer has the records", timeout, has_records)
+                .await;
+            assert!(
+                duration + fixture.wait_for_catch_up().await
+                    < Duration::from_secs(max_duration_seconds)
+            );
+        });
+    }
 }
 
 #[test]
@@ -401,16 +409,16 @@ fn blocked_datagram_port_costs_no_timeout() {
 }
 
 #[test]
-fn push_in_flight_causes_no_wait_for_dead_holders() {
+fn complete_waits_for_three_slow_holders_although_all_others_agree() {
     run_simulation(15, async |simulation| {
         let mut fixture = Fixture::create(simulation, 0).await;
-        fixture.sources[7..].iter().for_each(SimulatedPeer::kill);
         fixture.missing = fixture.simulation.create_records(20, 100);
-        append_records(&fixture.sources[..3], &fixture.missing);
+        append_records(&fixture.sources[7..], &fixture.missing);
+        for replica in &fixture.sources[7..] {
+            replica.process().set_disk_latency(Duration::from_secs(20));
+        }
         fixture.returning.start().await;
-        sleep(Duration::from_secs(1)).await;
-        append_records(&fixture.sources[3..7], &fixture.missing);
-        assert!(fixture.wait_for_catch_up().await < Duration::from_secs(2));
+        assert!(fixture.wait_until_complete().await > Duration::from_secs(20));
     });
 }
 

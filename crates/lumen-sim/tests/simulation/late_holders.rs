@@ -107,6 +107,10 @@ fn complete_includes_records_of_holders_that_appear_after_many_listings() {
             for replica in replicas {
                 replica.start().await;
             }
+            sleep(Duration::from_secs(1)).await;
+            for holder in &holders[2..] {
+                holder.advertise_range(AddressRange::EMPTY);
+            }
             (simulation.wait_until("the peer is complete", TIMEOUT, || is_complete(&peer))).await;
             assert_eq!(returning.count_missing_records(&records), 0);
         });
@@ -114,37 +118,23 @@ fn complete_includes_records_of_holders_that_appear_after_many_listings() {
 }
 
 #[test]
-fn holder_whose_slice_keeps_growing_is_checked_exactly_twice() {
+fn stalling_holder_whose_slice_keeps_growing_does_not_delay_completion() {
     run_simulation(2, async |simulation| {
         let returning = simulation.add_peers(5).await.remove(4);
-        let holders = StallingHolder::start_group(&simulation, 5, returning.peer_id()).await;
-        let growing = &holders[0];
+        let growing = StallingHolder::start_group(&simulation, 1, returning.peer_id())
+            .await
+            .remove(0);
         let start = growing.peer_id.position() & 0xf000_0000;
-        let advertise_quarters = |quarter_count: u64| {
-            growing.advertise_range(AddressRange::new(start, quarter_count * RING_LENGTH / 4));
-        };
         returning.kill();
-        advertise_quarters(1);
-        holders[1].advertise_range(AddressRange::FULL);
-        holders[2].advertise_range(AddressRange::FULL);
+        growing.advertise_range(AddressRange::new(start, RING_LENGTH / 4));
         sleep(Duration::from_secs(120)).await;
 
         let peer = returning.start().await;
-        // The first request to a new holder shows that all earlier checks have ended.
-        let wait_for_next_listing = async |holder: &StallingHolder| {
-            holder.advertise_range(AddressRange::FULL);
-            holder.wait_for_request(&simulation, &peer, 0).await;
-        };
-        growing.wait_for_request(&simulation, &peer, 0).await;
-        wait_for_next_listing(&holders[3]).await;
-        let request_count = growing.get_request_count();
-        advertise_quarters(2);
-        (growing.wait_for_request(&simulation, &peer, request_count)).await;
-
-        wait_for_next_listing(&holders[4]).await;
-        let request_count = growing.get_request_count();
-        advertise_quarters(3);
-        (simulation.wait_until("the peer is complete", TIMEOUT, || is_complete(&peer))).await;
-        assert_eq!(growing.get_request_count(), request_count);
+        for step in 0..100 {
+            growing.advertise_range(AddressRange::new(start, RING_LENGTH / 4 + (step << 20)));
+            sleep(Duration::from_millis(20)).await;
+        }
+        assert!(is_complete(&peer));
+        assert_eq!(growing.get_request_count(), 1);
     });
 }

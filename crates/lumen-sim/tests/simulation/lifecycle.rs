@@ -52,24 +52,38 @@ fn peer_that_returns_after_leaving_takes_its_whole_slice_at_once() {
 }
 
 #[test]
-fn partial_time_accumulates_across_restarts() {
+fn half_of_the_holders_stay_partial_until_an_operator_accepts_the_loss() {
     run_simulation(2, async |simulation| {
         let peers = simulation.add_peers(4).await;
         sleep(Duration::from_secs(60)).await;
         peers.iter().for_each(SimulatedPeer::kill);
-        for (hours, expected_state) in [(23, ChunkState::Partial), (2, ChunkState::Complete)] {
+        for hours in [2, 1] {
             let survivors = [peers[0].start().await, peers[1].start().await];
             sleep(Duration::from_hours(hours)).await;
-            let statuses = survivors.map(|peer| peer.get_status());
-            assert_eq!(
-                statuses.each_ref().map(|status| status.state),
-                [expected_state; 2]
-            );
+            for status in survivors.map(|peer| peer.get_status()) {
+                assert_eq!(status.state, ChunkState::Partial);
+                let problem = status
+                    .problems
+                    .iter()
+                    .find(|problem| problem.code == "possible_loss");
+                assert!(problem.unwrap().message.contains("2 machines"));
+            }
         }
+        let report = peers[0].peer().accept_missing_holders().await.unwrap();
+        assert_eq!(report.completed_ranges, [lumen_core::AddressRange::FULL]);
+        assert!(simulation.wait_until_complete().await < Duration::from_secs(5));
+        assert_eq!(
+            peers[1]
+                .peer()
+                .accept_missing_holders()
+                .await
+                .unwrap()
+                .completed_ranges,
+            []
+        );
     });
 }
 
-/// To a machine whose monotonic clock stopped, every wall clock has jumped.
 #[test]
 fn write_after_a_suspend_has_the_current_time_before_the_link_is_up() {
     const SUSPEND_US: i64 = 8 * 3600 * 1_000_000;
@@ -185,7 +199,9 @@ fn lagging_time_bound_shortens_the_authority_to_confirm_absence() {
         let peers = add_peers_with_split_clocks(&simulation).await;
         let (fast_peer, slow_peers) = peers.split_last().unwrap();
         // From now on, every round of the fast peer fails.
-        fast_peer.disk().set_capacity(Some(0));
+        fast_peer
+            .process()
+            .set_disk_latency(Duration::from_hours(1));
         append_records(slow_peers, &simulation.create_records(20, 100));
         let (reader, absent_id) = (slow_peers[0].peer(), RecordId([7; 32]));
         sleep(Duration::from_secs(30)).await;

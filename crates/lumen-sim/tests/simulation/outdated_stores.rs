@@ -61,15 +61,24 @@ fn old_disk_images_do_not_count_toward_a_majority() {
 }
 
 #[test]
-fn majority_of_current_stores_recovers_after_a_long_outage() {
+fn majority_recovers_after_a_short_outage_and_only_all_holders_after_a_long_one() {
     run_simulation(2, async |simulation| {
         let peers = simulation.add_peers(5).await;
         sleep(Duration::from_mins(30)).await;
         peers.iter().for_each(SimulatedPeer::kill);
+        sleep(Duration::from_mins(5)).await;
+        start_peers(&peers[..4]).await;
+        sleep(Duration::from_mins(3)).await;
+        assert_read_error(&peers[..4], RecordId([7; 32]), ReadError::NotFound).await;
+
+        peers.iter().for_each(SimulatedPeer::kill);
         sleep(Duration::from_hours(48)).await;
         start_peers(&peers[..3]).await;
         sleep(Duration::from_mins(3)).await;
-        assert_read_error(&peers[..3], RecordId([7; 32]), ReadError::NotFound).await;
+        assert_read_error(&peers[..3], RecordId([7; 32]), ReadError::Unavailable).await;
+        peers[3].start().await;
+        sleep(Duration::from_secs(10)).await;
+        assert_read_error(&peers[..4], RecordId([7; 32]), ReadError::NotFound).await;
     });
 }
 
@@ -116,7 +125,7 @@ impl MovedNetwork {
         assert_recovery(&self.former_holders, &self.later_peers, &self.record).await;
     }
 
-    async fn assert_unavailable(&self, expected_state: ChunkState) {
+    async fn assert_unavailable(&self) {
         let peers = [
             &self.former_holders[..],
             std::slice::from_ref(&self.restored),
@@ -126,7 +135,7 @@ impl MovedNetwork {
         let slice = self.restored.peer().watch_slice().borrow().clone();
         assert_eq!(
             slice.get_state_at(self.record.address()),
-            Some(expected_state)
+            Some(ChunkState::Partial)
         );
     }
 }
@@ -137,9 +146,9 @@ fn old_disk_image_confirms_no_absence_in_a_range_that_has_moved() {
         let network = MovedNetwork::create(&simulation).await;
         network.restored.start().await;
         sleep(SUSPICION_WAIT).await;
-        network.assert_unavailable(ChunkState::Partial).await;
+        network.assert_unavailable().await;
         sleep(Duration::from_hours(24)).await;
-        network.assert_unavailable(ChunkState::Complete).await;
+        network.assert_unavailable().await;
         network.assert_recovery().await;
     });
 }
@@ -151,7 +160,7 @@ fn old_disk_image_does_not_supply_a_missing_history() {
         sleep(Duration::from_hours(25)).await;
         network.restored.start().await;
         sleep(Duration::from_mins(10)).await;
-        network.assert_unavailable(ChunkState::Complete).await;
+        network.assert_unavailable().await;
         network.assert_recovery().await;
     });
 }
@@ -227,7 +236,6 @@ impl StoppedNetwork {
 }
 
 #[test]
-#[ignore = "known fault: a catch-up cannot detect that its source recovered from outdated stores"]
 fn recovered_outdated_stores_do_not_complete_a_newer_store() {
     run_simulation(3, async |simulation| {
         let network = StoppedNetwork::create(&simulation).await;
@@ -282,7 +290,6 @@ fn store_completes_at_once_after_churn_replaced_all_recorded_holders() {
 }
 
 #[test]
-#[ignore = "known fault: a catch-up cannot detect that its source recovered from outdated stores"]
 fn founder_image_with_new_invitees_does_not_complete_a_newer_store() {
     run_simulation(3, async |simulation| {
         let founder = simulation.add_peers(1).await.remove(0);

@@ -25,11 +25,11 @@ pub async fn add_peer_with_ticket(
     peer
 }
 
-async fn assert_complete_and_unavailable(peers: &[SimulatedPeer], id: RecordId) {
+async fn assert_partial_and_unavailable(peers: &[SimulatedPeer], id: RecordId) {
     let (_, uncovered_ranges) = list_all_pages(&peers[0], UNFILTERED_QUERY).await;
     assert_eq!(uncovered_ranges, [AddressRange::FULL]);
     for peer in peers.iter().map(SimulatedPeer::peer) {
-        assert_eq!(peer.get_status().state, ChunkState::Complete);
+        assert_eq!(peer.get_status().state, ChunkState::Partial);
         assert_eq!(peer.read_record(id).await, Err(ReadError::Unavailable));
     }
 }
@@ -81,7 +81,7 @@ fn range_without_its_history_confirms_no_absence_until_a_holder_returns() {
         let peers = add_incomplete_peers(&simulation, &founder, 2).await;
         (simulation.network()).partition_machines([founder.machine()], Direction::Both);
         sleep(Duration::from_hours(25)).await;
-        assert_complete_and_unavailable(&peers, records[0].id()).await;
+        assert_partial_and_unavailable(&peers, records[0].id()).await;
 
         let successors = [
             add_peer_with_ticket(&simulation, &peers[0]).await,
@@ -91,7 +91,7 @@ fn range_without_its_history_confirms_no_absence_until_a_holder_returns() {
         peers.iter().for_each(SimulatedPeer::kill);
         for _ in 0..2 {
             sleep(Duration::from_secs(600)).await;
-            assert_complete_and_unavailable(&successors, records[0].id()).await;
+            assert_partial_and_unavailable(&successors, records[0].id()).await;
             successors.iter().for_each(SimulatedPeer::kill);
             tokio::join!(successors[0].start(), successors[1].start());
         }
@@ -128,7 +128,7 @@ fn sole_recorded_holder_waits_for_three_partial_holders() {
         // Every round of the founder fails.
         founder.disk().fail_syncs(0, u64::MAX);
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(peer.get_status().state, ChunkState::Partial);
+        assert_eq!(peer.get_status().state, ChunkState::Syncing);
         founder.disk().fail_syncs(0, 0);
         simulation.wait_until_complete().await;
         assert_eq!(founder.count_missing_records(&records), 0);
@@ -137,7 +137,7 @@ fn sole_recorded_holder_waits_for_three_partial_holders() {
 
 /// With two machines, each peer's network time is its own clock.
 #[test]
-fn rounds_that_a_slow_clock_limits_complete_no_recovery() {
+fn slow_clocks_of_other_holders_hide_no_record_from_a_recovery() {
     run_simulation(1, async |simulation| {
         let mut peers = Vec::new();
         for machine in [0, 1, 1, 1] {
@@ -151,11 +151,8 @@ fn rounds_that_a_slow_clock_limits_complete_no_recovery() {
         for peer in &peers {
             peer.start().await;
         }
-        sleep(Duration::from_secs(60)).await;
-        assert!(peers[0].peer().get_status().state < ChunkState::Complete);
-        simulation.get_clock(1).set_offset_us(0);
-        sleep(Duration::from_secs(1)).await;
-        simulation.wait_until_complete().await;
+        let is_complete = || peers[0].peer().get_status().state == ChunkState::Complete;
+        (simulation.wait_until("the peer is complete", Duration::from_secs(60), is_complete)).await;
         assert_eq!(peers[0].count_missing_records(&records), 0);
     });
 }

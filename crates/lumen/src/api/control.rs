@@ -9,6 +9,7 @@ use axum::response::IntoResponse;
 use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
 use lumen_peer::replication::{SyncError, SyncReport};
+use lumen_peer::slice::RecoveryReport;
 use lumen_store::{ScrubReport, StoreError};
 use tokio::time::timeout;
 
@@ -107,6 +108,20 @@ pub(super) async fn sync_with_peer(
 )]
 pub(super) async fn scrub_store(state: SharedState) -> Result<Json<ScrubReport>, ApiError> {
     Ok(Json(state.peer.scrub_store().await?))
+}
+
+/// Stop waiting for holders that are gone for good.
+#[utoipa::path(
+    post, path = "/v1/recover",
+    responses(
+        (status = 200, description = "What changed", body = RecoveryReport),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn accept_missing_holders(
+    state: SharedState,
+) -> Result<Json<RecoveryReport>, ApiError> {
+    Ok(Json(state.peer.accept_missing_holders().await?))
 }
 
 /// Stop all network traffic until a resume, also across restarts.

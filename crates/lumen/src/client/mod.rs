@@ -17,6 +17,7 @@ use lumen_core::{
 };
 use lumen_peer::PeerStatus;
 use lumen_peer::replication::SyncReport;
+use lumen_peer::slice::RecoveryReport;
 use lumen_store::ScrubReport;
 use serde::de::DeserializeOwned;
 
@@ -262,6 +263,12 @@ impl Client {
     pub async fn sync_with_peer(&self, peer_id: Option<PeerId>) -> Result<SyncReport, ClientError> {
         let body = serde_json::json!(SyncRequest { peer_id }).to_string();
         self.request_json(Method::POST, "/v1/sync", body.into())
+            .await
+    }
+
+    /// Declares that the holders for which the peer waits are gone for good.
+    pub async fn accept_missing_holders(&self) -> Result<RecoveryReport, ClientError> {
+        self.request_json(Method::POST, "/v1/recover", Bytes::new())
             .await
     }
 

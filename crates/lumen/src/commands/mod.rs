@@ -17,6 +17,7 @@ mod open;
 mod pause;
 mod peers;
 mod put;
+mod recover;
 mod relay;
 mod run;
 mod scrub;
@@ -86,6 +87,8 @@ enum Command {
     Sync(sync::Arguments),
     /// Verify the store and fetch damaged records again
     Scrub,
+    /// Stop waiting for holders that are gone for good; records that only they have count as absent
+    Recover,
     /// Stop all network traffic
     Pause,
     /// Resume network traffic and catch up
@@ -121,6 +124,7 @@ impl Command {
             Self::Coverage => coverage::run_command(context).await,
             Self::Sync(arguments) => sync::run_command(context, arguments).await,
             Self::Scrub => scrub::run_command(context).await,
+            Self::Recover => recover::run_command(context).await,
             Self::Pause => pause::run_command(context, true).await,
             Self::Resume => pause::run_command(context, false).await,
             Self::Leave(arguments) => leave::run_command(context, arguments).await,

@@ -29,6 +29,7 @@ const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// The delay after a source's failure doubles between these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const MAX_DOUBLING_COUNT: u32 = 10;
 
 /// A holder that advertises part of the needed ranges as complete.
 pub(super) struct Source {
@@ -71,16 +72,43 @@ fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]
 }
 
 /// Dials `peer` and sends an empty frame, because the pool soon closes a connection without a stream.
-pub(super) async fn connect_peer(network: &Network, peer: &PeerRecord) -> Result<(), NetError> {
+async fn connect_peer(network: &Network, peer: &PeerRecord) -> Result<(), NetError> {
     let mut stream = network.open_stream(&peer.address, Service::Sync).await?;
     stream.sender.send_frame(&[]).await
 }
 
+/// A retry delay that doubles with each failure.
+#[derive(Default)]
+pub(super) struct Backoff {
+    failure_count: u32,
+    pub retry_at: Option<Instant>,
+}
+
+impl Backoff {
+    /// Returns the delay. Concurrent rounds that fail together count once.
+    pub fn record_failure(&mut self) -> Duration {
+        let delay = MAX_RETRY_DELAY.min(self.scale_duration(MIN_RETRY_DELAY));
+        if !self.is_running() {
+            self.retry_at = Some(Instant::now() + delay);
+            self.failure_count += 1;
+        }
+        delay
+    }
+
+    /// Doubles `duration` for each failure.
+    pub fn scale_duration(&self, duration: Duration) -> Duration {
+        duration * (1 << self.failure_count.min(MAX_DOUBLING_COUNT))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.retry_at.is_some_and(|time| time > Instant::now())
+    }
+}
+
 #[derive(Default)]
 struct History {
-    failure_count: u32,
+    backoff: Backoff,
     preemption_count: u32,
-    retry_at: Option<Instant>,
     dial_started_at: Option<Instant>,
 }
 
@@ -134,12 +162,12 @@ impl Sources {
         let (mut sources, mut undialed) = (Vec::new(), Vec::new());
         for (peer_id, peer) in holders {
             let history = self.histories.entry(peer_id).or_default();
-            let is_backing_off = history.retry_at.is_some_and(|retry_at| retry_at > now);
+            let is_backing_off = history.backoff.is_running();
             let create_source = |link| Source {
                 peer: peer.clone(),
                 link,
                 is_backing_off,
-                penalty: history.failure_count + history.preemption_count,
+                penalty: history.backoff.failure_count + history.preemption_count,
             };
             match (
                 self.replication.network.get_round_trip_time(&peer_id),
@@ -193,20 +221,12 @@ impl Sources {
         );
     }
 
-    /// When the running dial to `peer_id` began.
-    pub fn get_dial_start(&self, peer_id: &PeerId) -> Option<Instant> {
-        self.histories.get(peer_id)?.dial_started_at
-    }
-
     pub fn record_failure(&mut self, peer_id: PeerId) {
-        let history = self.histories.entry(peer_id).or_default();
-        let now = Instant::now();
-        // Concurrent rounds that fail together count once.
-        if history.retry_at.is_none_or(|retry_at| retry_at <= now) {
-            let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(history.failure_count));
-            history.retry_at = Some(now + delay.min(MAX_RETRY_DELAY));
-            history.failure_count += 1;
-        }
+        self.histories
+            .entry(peer_id)
+            .or_default()
+            .backoff
+            .record_failure();
     }
 
     pub fn record_preemption(&mut self, peer_id: PeerId) {
@@ -221,7 +241,7 @@ impl Sources {
             .values()
             .flat_map(|history| {
                 [
-                    history.retry_at,
+                    history.backoff.retry_at,
                     history.dial_started_at.map(|time| time + hedge_delay),
                 ]
             })

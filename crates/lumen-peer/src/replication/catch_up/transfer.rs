@@ -124,7 +124,7 @@ impl Transfer<'_> {
     async fn run_rounds(&mut self) -> Result<(), StoreError> {
         loop {
             let slice = self.replication.slice.get_slice();
-            let incomplete = get_incomplete_ranges(&slice);
+            let incomplete = self.replication.slice.get_duties().transfers;
             for unit in &self.running {
                 if !slice.range().contains_range(unit.range) {
                     unit.abort_handle.abort();

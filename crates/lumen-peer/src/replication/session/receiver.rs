@@ -180,7 +180,6 @@ fn get_key(ingested: &IngestedRecord) -> (IdPrefix, Timestamp) {
 fn count_records(session: &Session, records: &[&IngestedRecord]) {
     let replication = &session.replication;
     let new_records = records.iter().copied().filter(|ingested| ingested.is_new);
-    (session.monitor).add_received_ids(records.iter().map(|ingested| get_key(ingested).0));
     session.monitor.add_new_records(
         new_records
             .clone()

@@ -1,0 +1,291 @@
+//! The second phase of catch-up: one round with every holder that `lumen_completeness` names.
+//!
+//! The rounds usually agree in one round trip. Otherwise IDs are offered first, so that each record
+//! is fetched from only one holder. A timeout here only decides when a round is tried again: what
+//! the finished rounds prove is not decided here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use lumen_completeness::{Duties, Event};
+use lumen_core::ranges::{get_incomplete_ranges, merge_ranges, subtract_ranges};
+use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
+use lumen_net::NetError;
+use lumen_store::StoreError;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::sources::{Backoff, MAX_SOURCE_COUNT};
+use super::transfer::FinishedUnit;
+use crate::membership::PeerRecord;
+use crate::replication::frame::Purpose;
+use crate::replication::initiator::Initiator;
+use crate::replication::monitor::RoundMonitor;
+use crate::replication::{Replication, RoundOutcome, SyncError};
+use crate::slice::SliceVersion;
+
+/// With two round trips, the silence after which a holder is late.
+const LATE_MARGIN: Duration = Duration::from_millis(50);
+/// How long a round may deliver no new record. It doubles with each failure of the holder, so a
+/// round on a link of any speed finishes in the end.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The failures of consecutive passes.
+#[derive(Default)]
+pub(super) struct Checks(BTreeMap<PeerId, Backoff>);
+
+/// What the checks of one pass share.
+struct Pass<'a> {
+    replication: &'a Arc<Replication>,
+    units: &'a [FinishedUnit],
+    /// From before the transfer.
+    version: SliceVersion,
+    round_trip_time: Duration,
+    ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
+}
+
+impl Checks {
+    /// When the next outstanding check may start.
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.0.values().filter_map(|backoff| backoff.retry_at).min()
+    }
+
+    /// Tries each outstanding check once, also those that become due meanwhile.
+    pub async fn run_pass(
+        &mut self,
+        replication: &Arc<Replication>,
+        units: &[FinishedUnit],
+        version: SliceVersion,
+    ) -> Result<(), StoreError> {
+        let slice = &replication.slice;
+        let mut duty_changes = slice.watch_duties();
+        let duties = slice.get_duties();
+        self.0
+            .retain(|peer_id, _| duties.checks.contains_key(peer_id));
+        if duties.checks.is_empty() {
+            return Ok(());
+        }
+        // Every round would only find the same records that do not fit.
+        if replication.store.get_room_bytes() < MAX_RECORD_BYTES as u64
+            && get_incomplete_ranges(&slice.get_slice()).is_empty()
+        {
+            return Err(StoreError::Full);
+        }
+        // Records beyond the own admission limit are left out of every round.
+        replication.membership.wait_for_network_time().await;
+        let pass = Pass {
+            replication,
+            units,
+            version,
+            round_trip_time: get_median_round_trip_time(replication, &duties),
+            ranges_without_quorum: watch::Sender::default(),
+        };
+        let mut running = FuturesUnordered::new();
+        // The ranges that were checked with each holder; all of them while a check runs, or if it failed.
+        let mut finished_ranges: BTreeMap<PeerId, Vec<AddressRange>> = BTreeMap::new();
+        loop {
+            let duties = slice.get_duties();
+            if duties.checked_ranges.is_empty() {
+                return Ok(());
+            }
+            pass.ranges_without_quorum.send_if_modified(|ranges| {
+                std::mem::replace(ranges, duties.ranges_without_quorum) != *ranges
+            });
+            for holder in &replication.membership.get_neighborhood().neighbors {
+                let peer_id = holder.peer_id();
+                let Some(due) = duties.checks.get(&peer_id) else {
+                    continue;
+                };
+                let backoff = self.0.entry(peer_id).or_default();
+                let finished = finished_ranges.get(&peer_id);
+                let remove_finished = |ranges: &[AddressRange]| {
+                    subtract_ranges(
+                        merge_ranges(ranges.iter().copied()),
+                        finished.into_iter().flatten().copied(),
+                    )
+                };
+                if backoff.is_running()
+                    || running.len() == MAX_SOURCE_COUNT
+                    || remove_finished(due).is_empty()
+                {
+                    continue;
+                }
+                // A second check covers all the rest, so that a growing slice causes no third one.
+                let ranges = remove_finished(finished.map_or(due, |_| &duties.checked_ranges));
+                let covered =
+                    merge_ranges(ranges.iter().chain(finished.into_iter().flatten()).copied());
+                finished_ranges.insert(peer_id, vec![AddressRange::FULL]);
+                let check = pass.check_holder(
+                    holder.clone(),
+                    ranges,
+                    backoff.scale_duration(PROGRESS_TIMEOUT),
+                );
+                running.push(check.map(move |result| (peer_id, covered, result)));
+            }
+            tokio::select! {
+                biased;
+                next = running.next() => {
+                    let Some((peer_id, covered, result)) = next else {
+                        return Ok(());
+                    };
+                    if result? {
+                        finished_ranges.insert(peer_id, covered);
+                    }
+                    // Also after a success, the state machine can ask for the holder again.
+                    self.0.entry(peer_id).or_default().record_failure();
+                }
+                Ok(()) = duty_changes.changed() => {}
+            }
+        }
+    }
+}
+
+/// Zero without a connection to any holder.
+fn get_median_round_trip_time(replication: &Replication, duties: &Duties) -> Duration {
+    let get_time = |peer_id| replication.network.get_round_trip_time(peer_id);
+    let mut times = Vec::from_iter(duties.checks.keys().filter_map(get_time));
+    times.sort_unstable();
+    times.get(times.len() / 2).copied().unwrap_or_default()
+}
+
+impl Pass<'_> {
+    /// Reports the result to the slice state, and returns whether every round succeeded.
+    async fn check_holder(
+        &self,
+        holder: Arc<PeerRecord>,
+        ranges: Vec<AddressRange>,
+        progress_timeout: Duration,
+    ) -> Result<bool, StoreError> {
+        let (slice, peer_id) = (&self.replication.slice, holder.peer_id());
+        for range in ranges {
+            let (version, monitor) = (slice.get_version(), RoundMonitor::new());
+            // A range that was added or reset during the pass also needs the records saved since its start.
+            let has_reset = (slice.lock_state().completeness)
+                .has_reset_since(range, self.version.sequence_number);
+            let cutoff = if has_reset { version } else { self.version };
+            let result = tokio::select! {
+                biased;
+                result = self.run_round(&holder, range, cutoff, &monitor) => result,
+                () = self.wait_until_skippable(&holder, range, &monitor, progress_timeout) => Err(NetError::Timeout.into()),
+                () = self.wait_for_stall(&holder, &monitor, progress_timeout) => Err(NetError::Timeout.into()),
+            };
+            match result {
+                Ok(outcome) => self.replication.report_round(
+                    SliceVersion {
+                        time: cutoff.time,
+                        ..version
+                    },
+                    None,
+                    &outcome,
+                ),
+                Err(SyncError::Store(error)) => return Err(error),
+                Err(error) => {
+                    tracing::debug!(?peer_id, ?range, %error, "a check failed");
+                    slice.handle_event(Event::CheckFailed(peer_id, version.sequence_number));
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Fetches what `holder` stored before `cutoff`. It is dialed only if a probe shows a difference.
+    async fn run_round(
+        &self,
+        holder: &PeerRecord,
+        range: AddressRange,
+        cutoff: SliceVersion,
+        monitor: &Arc<RoundMonitor>,
+    ) -> Result<RoundOutcome, SyncError> {
+        let replication = self.replication;
+        let create_initiator = || Initiator {
+            replication,
+            peer: holder,
+            range,
+            purpose: Purpose::CrossCheck {
+                max_arrival_age: replication.slice.get_monotonic_time() - cutoff.time,
+            },
+            monitor,
+        };
+        // A probe without these records avoids discovering them again with every holder.
+        let other_units =
+            (self.units.iter()).filter(|unit| unit.source.peer_id() != holder.peer_id());
+        let uploaded_ids = other_units.flat_map(|unit| unit.uploaded_ids.iter().copied());
+        let omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
+        if (!omitted_ids.is_empty() || !replication.network.is_connected(&holder.peer_id()))
+            && let Some(outcome) = create_initiator().probe_agreement(omitted_ids).await?
+        {
+            return Ok(outcome);
+        }
+        create_initiator().run_round(None).await
+    }
+
+    /// Returns once the other holders suffice and this one is late. Until then it is awaited,
+    /// because it may have a record that has lost its other replicas.
+    async fn wait_until_skippable(
+        &self,
+        holder: &PeerRecord,
+        range: AddressRange,
+        monitor: &RoundMonitor,
+        progress_timeout: Duration,
+    ) {
+        let has_quorum = |ranges: &Vec<AddressRange>| !ranges.iter().any(|it| it.overlaps(range));
+        let _ = self
+            .ranges_without_quorum
+            .subscribe()
+            .wait_for(has_quorum)
+            .await;
+        // Discovering what a stale holder lacks can take long without a stall.
+        if holder.slice.get_lowest_state(range) == Some(ChunkState::Complete)
+            || monitor.get_progress().records_received > 0
+        {
+            let _ = timeout(
+                2 * progress_timeout,
+                monitor.wait_for_stall(self.get_late_delay()),
+            )
+            .await;
+        }
+    }
+
+    /// Returns once the round has delivered no new record for `progress_timeout`.
+    async fn wait_for_stall(
+        &self,
+        holder: &PeerRecord,
+        monitor: &RoundMonitor,
+        progress_timeout: Duration,
+    ) {
+        let (network, peer_id) = (&self.replication.network, holder.peer_id());
+        let progress_timeout =
+            progress_timeout + 8 * (self.round_trip_time + network.get_queuing_delay());
+        let silence = async {
+            // Only membership can tell that a holder is offline, so it starts to find out early.
+            monitor
+                .wait_for_stall(2 * self.get_late_delay() + network.get_queuing_delay())
+                .await;
+            self.replication.membership.report_unreachable(peer_id);
+            monitor.wait_for_stall(progress_timeout).await;
+            // A change of the own address can silence all connections at once.
+            if !network.is_saturated() {
+                network.close_stalled_connections(&peer_id, progress_timeout);
+            }
+        };
+        let lack_of_records = async {
+            while monitor.get_progress().unproductive_wait < progress_timeout {
+                sleep(progress_timeout / 8).await;
+                monitor.wait_for_ingest().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = silence => {}
+            () = lack_of_records => {}
+        }
+    }
+
+    fn get_late_delay(&self) -> Duration {
+        2 * self.round_trip_time + LATE_MARGIN
+    }
+}

@@ -1,0 +1,88 @@
+//! The file `slice.state`.
+
+use std::sync::Arc;
+
+use lumen_completeness::{Claim, HolderSet};
+use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, RingMap, Slice};
+use lumen_store::{StateFiles, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::Environment;
+use crate::placement::{Sizer, round_outward};
+
+const STATE_FILE: &str = "slice";
+const FORMAT_VERSION: u16 = 3;
+
+/// What placement keeps across a restart.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sizing {
+    /// The slice length before rounding.
+    pub length: u64,
+    pub bytes_per_address: f64,
+    pub sizer: Sizer,
+}
+
+impl Sizing {
+    /// What a restarted peer advertises until it knows its neighborhood. With an empty slice it
+    /// would count as no holder, although it is online and may have a record's only replicas.
+    pub fn to_initial_slice(&self, own_id: PeerId) -> Slice {
+        Slice::with_state(
+            round_outward(own_id.position(), self.length),
+            ChunkState::Syncing,
+        )
+    }
+}
+
+/// What survives a restart. Chunk states do not: every chunk starts as `syncing`.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PersistedState {
+    pub sizing: Sizing,
+    pub claims: RingMap<Claim>,
+}
+
+impl PersistedState {
+    /// An unreadable file gives the state of a new peer, which claims nothing.
+    pub async fn load(environment: &Environment) -> Self {
+        (environment.run_state_file_job(read_file).await)
+            .inspect_err(|error| tracing::warn!(%error, "the stored slice is unreadable and is computed anew"))
+            .unwrap_or_default()
+            .filter(|state| state.sizing.length <= RING_LENGTH && state.sizing.sizer.is_within_limits())
+            .unwrap_or_default()
+    }
+
+    pub async fn store(self, environment: &Environment) -> Result<(), StoreError> {
+        let write_file =
+            move |files: StateFiles| files.write_value(STATE_FILE, FORMAT_VERSION, &self);
+        environment.run_state_file_job(write_file).await
+    }
+
+    /// Whether this is the state of a founder before its first neighbor.
+    pub fn is_sole_recorded_holder(&self, own_id: PeerId) -> bool {
+        let claims = self.claims.iter_range(AddressRange::FULL);
+        let mut holders = claims
+            .flat_map(|(_, claim)| &claim.last_holders.holders)
+            .peekable();
+        holders.peek().is_some() && holders.all(|holder| holder.peer_id == own_id)
+    }
+}
+
+fn read_file(files: StateFiles) -> Result<Option<PersistedState>, StoreError> {
+    match files.read_value(STATE_FILE, FORMAT_VERSION) {
+        Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
+            Ok(files.read_value(STATE_FILE, 2)?.map(migrate_version_2))
+        }
+        result => result,
+    }
+}
+
+/// Version 2 has a holder set in place of each claim, and then timers that no longer exist.
+fn migrate_version_2(
+    (sizing, holder_sets, _): (Sizing, RingMap<Arc<HolderSet>>, RingMap<u32>),
+) -> PersistedState {
+    let claims = (holder_sets.iter_range(AddressRange::FULL))
+        .map(|(range, set)| (range, Claim::from_holder_set(set.clone(), Arc::default())));
+    PersistedState {
+        sizing,
+        claims: claims.collect(),
+    }
+}

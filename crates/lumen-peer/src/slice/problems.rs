@@ -1,0 +1,62 @@
+//! Why parts of the slice stay `partial`, for the status.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lumen_completeness::Obstacle;
+use lumen_core::Problem;
+
+use super::SliceManager;
+
+const MAX_LISTED_MACHINE_COUNT: usize = 8;
+
+pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
+    let (mut failing, mut missing) = (BTreeSet::new(), None);
+    for (_, obstacle) in slice.get_duties().obstacles {
+        match obstacle {
+            Obstacle::FailingHolders(machine_ids) => failing.extend(machine_ids),
+            Obstacle::MissingHolders(machine_ids) => {
+                missing
+                    .get_or_insert_with(BTreeSet::new)
+                    .extend(machine_ids);
+            }
+        }
+    }
+    let mut problems = Vec::new();
+    if !failing.is_empty() {
+        let message = format!(
+            "Part of this slice stays partial, because sync rounds with the holders on {} have not \
+            finished. The peer keeps retrying. If this lasts, check the network connection and the \
+            rate limits, and tell the operators of those machines.",
+            format_machines(&failing)
+        );
+        problems.push(Problem::new("failing_holders", message));
+    }
+    if let Some(machine_ids) = missing {
+        let cause = if machine_ids.is_empty() {
+            "no reachable store has its earlier records".to_owned()
+        } else {
+            format!(
+                "its last holders on {} have not returned",
+                format_machines(&machine_ids)
+            )
+        };
+        let message = format!(
+            "Part of this slice stays partial, because all of its holders were offline at once and \
+            {cause}. Writes work, but a missing record is reported as unavailable. Start those \
+            peers. Only if they are gone for good, run `lumen recover`."
+        );
+        problems.push(Problem::new("possible_loss", message));
+    }
+    problems
+}
+
+fn format_machines(machine_ids: &BTreeSet<Arc<str>>) -> String {
+    let listed = machine_ids.iter().take(MAX_LISTED_MACHINE_COUNT);
+    let names = Vec::from_iter(listed.map(|machine_id| format!("{machine_id:?}"))).join(", ");
+    match machine_ids.len() {
+        1 => format!("machine {names}"),
+        count @ ..=MAX_LISTED_MACHINE_COUNT => format!("{count} machines ({names})"),
+        count => format!("{count} machines ({names} and others)"),
+    }
+}
