@@ -1,4 +1,4 @@
-//! Records what a peer stores at the instant at which a range first becomes `complete`.
+//! Records what a peer stores at the instant at which a range becomes `complete`.
 
 use std::sync::{Arc, Weak};
 
@@ -17,8 +17,8 @@ pub(crate) struct CatchUpTracker {
     neighborhood: watch::Receiver<Arc<Neighborhood>>,
     /// The start of the process, until it has a slice.
     started_at: Option<Timestamp>,
-    slice_range: AddressRange,
-    /// The ranges that have not been complete yet, each with the start of its catch-up.
+    slice: Slice,
+    /// The ranges that are not complete, each with the start of its catch-up.
     pending_ranges: Vec<(AddressRange, Timestamp)>,
 }
 
@@ -29,7 +29,7 @@ impl CatchUpTracker {
             store: Arc::downgrade(peer.store()),
             neighborhood: peer.watch_neighborhood(),
             started_at: Some(started_at),
-            slice_range: AddressRange::EMPTY,
+            slice: Slice::default(),
             pending_ranges: Vec::new(),
         }
     }
@@ -39,8 +39,20 @@ impl CatchUpTracker {
         let Some(store) = self.store.upgrade() else {
             return Vec::new();
         };
-        let previous_range = std::mem::replace(&mut self.slice_range, slice.range());
-        for range in slice.range().subtract(previous_range) {
+        let previous_slice = std::mem::replace(&mut self.slice, slice.clone());
+        // After a resume or an isolation, a complete range catches up again.
+        for previous_chunk in previous_slice.chunks() {
+            for chunk in slice.chunks() {
+                if previous_chunk.state == ChunkState::Complete
+                    && chunk.state < ChunkState::Complete
+                {
+                    let ranges = chunk.range.intersect(previous_chunk.range);
+                    self.pending_ranges
+                        .extend(ranges.map(|range| (range, time)));
+                }
+            }
+        }
+        for range in slice.range().subtract(previous_slice.range()) {
             let started_at = self.started_at.take().unwrap_or(time);
             self.pending_ranges.push((range, started_at));
         }

@@ -1,6 +1,8 @@
-//! A machine's wall clock.
+//! True time, and a machine's wall clock.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use lumen_core::Timestamp;
 use lumen_peer::Clock;
@@ -9,16 +11,41 @@ use tokio::time::Instant;
 /// True time at the start of every simulation: 2027-01-01T00:00:00Z.
 pub const START_TIME: Timestamp = Timestamp(1_798_761_600_000_000);
 
+/// The monotonic clock plus the time for which it has been stopped. Clones share it.
+#[derive(Clone)]
+pub(crate) struct TrueClock {
+    pub start: Instant,
+    skipped_us: Arc<AtomicI64>,
+}
+
+impl TrueClock {
+    pub fn start() -> Self {
+        Self {
+            start: Instant::now(),
+            skipped_us: Arc::default(),
+        }
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        let skipped_us = self.skipped_us.load(Ordering::Relaxed);
+        Timestamp(START_TIME.saturating_add(self.start.elapsed()).0 + skipped_us)
+    }
+
+    pub fn skip_time(&self, duration: Duration) {
+        (self.skipped_us).fetch_add(duration.as_micros() as i64, Ordering::Relaxed);
+    }
+}
+
 /// True time plus an offset that a test can step.
 pub struct SimulatedClock {
-    start: Instant,
+    true_clock: TrueClock,
     offset_us: AtomicI64,
 }
 
 impl SimulatedClock {
-    pub(crate) fn new(start: Instant) -> Self {
+    pub(crate) fn new(true_clock: TrueClock) -> Self {
         Self {
-            start,
+            true_clock,
             offset_us: AtomicI64::new(0),
         }
     }
@@ -36,6 +63,6 @@ impl SimulatedClock {
 
 impl Clock for SimulatedClock {
     fn get_time(&self) -> Timestamp {
-        Timestamp(START_TIME.saturating_add(self.start.elapsed()).0 + self.get_offset_us())
+        Timestamp(self.true_clock.get_time().0 + self.get_offset_us())
     }
 }

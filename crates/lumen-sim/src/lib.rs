@@ -39,7 +39,7 @@ pub use network::{
     Direction, IDLE_TIMEOUT, LinkProfile, MachineIndex, MessageCounts, PacketFaults,
     SimulatedNetwork, TRAFFIC_CLASS_NAMES,
 };
-pub use peer::{SimulatedPeer, StartError, WRITE_TIMEOUT};
+pub use peer::{DiskImage, SimulatedPeer, StartError, WRITE_TIMEOUT};
 pub use process::Process;
 pub use runtime::run_simulation;
 pub use simulation::Simulation;

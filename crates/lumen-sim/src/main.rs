@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use clap::Parser;
 use lumen_sim::START_TIME;
-use lumen_sim::checker::{Report, check_history, read_history, write_history};
-use lumen_sim::scenario::Scenario;
+use lumen_sim::checker::{MissCounts, Report, check_history, read_history, write_history};
+use lumen_sim::scenario::{Fault, Scenario, get_default_faults};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 #[global_allocator]
@@ -33,6 +33,8 @@ enum Command {
         /// The number of threads; 0 is one per core.
         #[arg(long, default_value_t = 0)]
         jobs: usize,
+        #[command(flatten)]
+        selection: FaultSelection,
     },
     /// Run an experiment on membership, routing or slices in a large network.
     #[command(subcommand)]
@@ -40,12 +42,42 @@ enum Command {
     /// Run and check a large network under load, churn, clock skew and one partition.
     Load(lumen_sim::scenario::LoadTest),
     /// Print the history of one seed as JSON Lines.
-    History { seed: u64 },
+    History {
+        seed: u64,
+        #[command(flatten)]
+        selection: FaultSelection,
+    },
     /// Check one run's history, given as one or more JSON Lines files, and print the report.
     Check {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+}
+
+#[derive(clap::Args)]
+struct FaultSelection {
+    /// Give every seed this first fault.
+    #[arg(long)]
+    fault: Option<Fault>,
+    /// Combine it with no other fault.
+    #[arg(long, requires = "fault")]
+    alone: bool,
+    /// Draw from the first N kinds of faults, to replay a line of `regression_seeds.txt`.
+    #[arg(long, value_name = "N", value_parser = 1..=Fault::ALL.len() as i64)]
+    kinds: Option<i64>,
+}
+
+impl FaultSelection {
+    fn draw_scenario(&self, seed: u64) -> Scenario {
+        let kinds =
+            (self.kinds).map_or(get_default_faults(), |count| &Fault::ALL[..count as usize]);
+        match self.fault {
+            Some(fault) => {
+                Scenario::from_first_fault(seed, fault, if self.alone { &[] } else { kinds })
+            }
+            None => Scenario::from_fault_kinds(seed, kinds),
+        }
+    }
 }
 
 fn parse_seed_range(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -57,17 +89,21 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 
 fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match Command::parse() {
-        Command::Run { seeds, jobs } => {
+        Command::Run {
+            seeds,
+            jobs,
+            selection,
+        } => {
             anyhow::ensure!(!seeds.iter().any(Range::is_empty), "a seed range is empty");
             rayon::ThreadPoolBuilder::new()
                 .num_threads(jobs)
                 .build_global()?;
-            run_campaign(seeds)
+            run_campaign(seeds, &selection)
         }
-        Command::History { seed } => {
+        Command::History { seed, selection } => {
             write_history(
                 BufWriter::new(std::io::stdout()),
-                &Scenario::from_seed(seed).record_history(),
+                &selection.draw_scenario(seed).record_history(),
             )?;
             true
         }
@@ -97,9 +133,9 @@ fn check_files(files: &[PathBuf]) -> anyhow::Result<bool> {
     Ok(report.violations.is_empty())
 }
 
-/// Prints the violations of `seed`, if any. Returns `None` if the run panicked.
-fn run_seed(seed: u64) -> Option<(Scenario, Report)> {
-    let scenario = Scenario::from_seed(seed);
+/// Prints the violations of `scenario`, if any. Returns `None` if the run panicked.
+fn run_scenario(scenario: Scenario) -> Option<(Scenario, Report)> {
+    let seed = scenario.seed;
     let Ok(report) = std::panic::catch_unwind(|| check_history(&scenario.record_history())) else {
         println!("seed {seed} panicked: {scenario:?}");
         return None;
@@ -128,7 +164,7 @@ fn run_seed(seed: u64) -> Option<(Scenario, Report)> {
     Some((scenario, report))
 }
 
-fn run_campaign(seeds: Vec<Range<u64>>) -> bool {
+fn run_campaign(seeds: Vec<Range<u64>>, selection: &FaultSelection) -> bool {
     let start = Instant::now();
     let report_progress = |(index, seed): (usize, u64)| {
         if index > 0 && index.is_multiple_of(PROGRESS_SEED_COUNT) {
@@ -142,7 +178,7 @@ fn run_campaign(seeds: Vec<Range<u64>>) -> bool {
         .enumerate()
         .map(report_progress)
         .par_bridge()
-        .map(run_seed)
+        .map(|seed| run_scenario(selection.draw_scenario(seed)))
         .collect();
     let runs: Vec<_> = results.iter().flatten().collect();
     let passed_count = runs
@@ -155,7 +191,27 @@ fn run_campaign(seeds: Vec<Range<u64>>) -> bool {
         start.elapsed()
     );
     print_statistics(&runs);
-    passed_count == results.len()
+    let churn_misses = MissCounts {
+        miss_count: runs
+            .iter()
+            .map(|(_, report)| report.churn_misses.miss_count)
+            .sum(),
+        unavailable_count: runs
+            .iter()
+            .map(|(_, report)| report.churn_misses.unavailable_count)
+            .sum(),
+    };
+    println!(
+        "misses under churn alone: {}, of which {} unavailable{}",
+        churn_misses.miss_count,
+        churn_misses.unavailable_count,
+        if churn_misses.exceeds_bound() {
+            ", which violates the bound of 0.1%"
+        } else {
+            ""
+        }
+    );
+    passed_count == results.len() && !churn_misses.exceeds_bound()
 }
 
 fn print_statistics(runs: &[&(Scenario, Report)]) {
@@ -207,7 +263,13 @@ fn print_statistics(runs: &[&(Scenario, Report)]) {
         sum_counts(|report| report.incomplete_catch_up_count),
     );
     println!(
-        "reads: {} found, {} unavailable, {} not_found, of which {} under the partition exception",
+        "listing pages: {}, of which {} named an uncovered range; {} departures",
+        sum_counts(|report| report.listing_count),
+        sum_counts(|report| report.uncovered_listing_count),
+        sum_counts(|report| report.leave_count),
+    );
+    println!(
+        "reads: {} found, {} unavailable, {} not_found, of which {} under the exception of P3",
         sum_counts(|report| report.found_read_count),
         sum_counts(|report| report.unavailable_read_count),
         sum_counts(|report| report.not_found_read_count),

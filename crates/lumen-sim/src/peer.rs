@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{PeerId, RecordId, VerifiedRecord};
+use lumen_core::{PeerId, RecordId, Timestamp, VerifiedRecord};
 use lumen_net::PeerAddress;
 use lumen_peer::writes::{WriteResult, WriteStatus};
 use lumen_peer::{Identity, NetworkChoice, Peer, PeerConfig, PeerError};
@@ -26,6 +26,14 @@ pub enum StartError {
     /// The process was killed while it started.
     #[error("the process was killed while it started")]
     Killed,
+}
+
+/// A backup of a data directory.
+pub struct DiskImage {
+    /// The peer whose keys the image has.
+    pub peer_id: PeerId,
+    time: Timestamp,
+    disk: SimulatedDisk,
 }
 
 /// A peer across restarts. Clones share it.
@@ -134,6 +142,11 @@ impl SimulatedPeer {
     /// The contacts of the tickets with which the latest process started.
     pub(crate) fn get_ticket_contacts(&self) -> Vec<PeerAddress> {
         self.0.state.lock().ticket_contacts.clone()
+    }
+
+    /// Whether the peer has started on its present disk.
+    pub(crate) fn has_joined(&self) -> bool {
+        self.0.state.lock().has_joined
     }
 
     /// The data directory.
@@ -310,6 +323,24 @@ impl SimulatedPeer {
                 .simulation
                 .record_observation(Observation::DiskLost { peer_id });
         }
+    }
+
+    /// Copies the data directory. Panics before the first start.
+    pub fn take_image(&self) -> DiskImage {
+        DiskImage {
+            peer_id: self.peer_id(),
+            time: self.0.simulation.get_true_time(),
+            disk: self.disk().clone_image(),
+        }
+    }
+
+    /// Like [`SimulatedPeer::restore_disk`], and records the age of `image` in the history.
+    pub fn restore_image(&self, image: DiskImage) {
+        self.restore_disk(image.disk);
+        (self.0.simulation).record_observation(Observation::DiskRestored {
+            peer_id: image.peer_id,
+            image_time: image.time,
+        });
     }
 
     /// Kills the peer and gives it an empty disk, so that it starts with new keys.

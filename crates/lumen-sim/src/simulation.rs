@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::catch_up_tracker::CatchUpTracker;
 use crate::checker::{Event, Observation};
+use crate::clock::TrueClock;
 use crate::{
-    MachineIndex, Process, START_TIME, SimulatedClock, SimulatedDisk, SimulatedNetwork,
-    SimulatedPeer,
+    MachineIndex, Process, SimulatedClock, SimulatedDisk, SimulatedNetwork, SimulatedPeer,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -32,7 +32,7 @@ pub(crate) fn format_machine_name(machine: MachineIndex) -> String {
 /// The handle that [`run_simulation`](crate::run_simulation) passes to a test. Clones share it.
 #[derive(Clone)]
 pub struct Simulation {
-    start: Instant,
+    true_clock: TrueClock,
     network: Arc<SimulatedNetwork>,
     rng: Arc<Mutex<Xoshiro256PlusPlus>>,
     state: Arc<Mutex<SimulationState>>,
@@ -53,7 +53,7 @@ impl Simulation {
     pub(crate) fn new(seed: u64, runtimes: Vec<Handle>) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
-            start: Instant::now(),
+            true_clock: TrueClock::start(),
             network: SimulatedNetwork::start(rng.random(), runtimes),
             rng: Arc::new(Mutex::new(rng)),
             history: Arc::default(),
@@ -81,6 +81,8 @@ impl Simulation {
             observation,
             Observation::Write { .. }
                 | Observation::Read { .. }
+                | Observation::Listing { .. }
+                | Observation::IndexChanged { .. }
                 | Observation::DiskInspected { .. }
         ) {
             tracing::debug!(?observation);
@@ -92,18 +94,18 @@ impl Simulation {
     }
 
     /// Adds every slice of `peer` to the history, however briefly it lasts, and the records with
-    /// which each range first becomes complete.
+    /// which each range becomes complete.
     pub(crate) fn record_slice_changes(&self, peer_id: PeerId, peer: &Peer, process: &Process) {
         // Capturing the whole simulation would form a reference cycle through `process`.
-        let (history, start) = (self.history.clone(), self.start);
-        let started_at = START_TIME.saturating_add(process.started_at - start);
+        let (history, true_clock) = (self.history.clone(), self.true_clock.clone());
+        let started_at = (self.get_true_time()).saturating_sub(process.started_at.elapsed());
         let mut catch_ups = CatchUpTracker::new(peer_id, peer, started_at);
         let mut slices = peer.watch_slice();
         slices.mark_changed();
         process.set_poll_hook(move || {
             let slice = slices.borrow_and_update();
             if slice.has_changed() {
-                let (slice, time) = (slice.clone(), START_TIME.saturating_add(start.elapsed()));
+                let (slice, time) = (slice.clone(), true_clock.get_time());
                 let mut observations = catch_ups.observe_slice(&slice, time);
                 observations.push(Observation::SliceChanged { peer_id, slice });
                 tracing::debug!(observation = ?observations[observations.len() - 1]);
@@ -120,6 +122,14 @@ impl Simulation {
         (self.history.lock().iter()).any(|event| predicate(&event.observation))
     }
 
+    /// The values that `select` returns for the observations so far.
+    pub(crate) fn collect_observations<T>(
+        &self,
+        select: impl Fn(&Observation) -> Option<T>,
+    ) -> Vec<T> {
+        Vec::from_iter((self.history.lock().iter()).filter_map(|event| select(&event.observation)))
+    }
+
     /// Returns and clears the history.
     pub fn take_history(&self) -> Vec<Event> {
         std::mem::take(&mut self.history.lock())
@@ -130,14 +140,24 @@ impl Simulation {
         &self.network
     }
 
-    /// The virtual time since the start.
+    /// The virtual time since the start, on the monotonic clock.
     pub fn get_elapsed_time(&self) -> Duration {
-        self.start.elapsed()
+        self.true_clock.start.elapsed()
     }
 
     /// The time on a clock without offset.
     pub fn get_true_time(&self) -> Timestamp {
-        START_TIME.saturating_add(self.start.elapsed())
+        self.true_clock.get_time()
+    }
+
+    /// Lets `duration` pass while every machine is off or suspended: true time and the wall clocks
+    /// advance, and the monotonic clock does not. The peers that were online then resume.
+    pub fn skip_time(&self, duration: Duration) {
+        tracing::info!(?duration, "time skipped");
+        let peers = self.get_online_peers();
+        peers.iter().for_each(SimulatedPeer::suspend);
+        self.true_clock.skip_time(duration);
+        peers.iter().for_each(SimulatedPeer::resume);
     }
 
     /// Calls `draw` with the simulation's seeded RNG.
@@ -150,7 +170,7 @@ impl Simulation {
         let clocks = &mut self.state.lock().clocks;
         clocks
             .entry(machine)
-            .or_insert_with(|| Arc::new(SimulatedClock::new(self.start)))
+            .or_insert_with(|| Arc::new(SimulatedClock::new(self.true_clock.clone())))
             .clone()
     }
 

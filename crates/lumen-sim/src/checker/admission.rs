@@ -76,10 +76,10 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
         report.add_case(
             Property::Admission,
             *peer_id,
-            *outcome != WriteOutcome::Failed,
+            !matches!(outcome, WriteOutcome::Failed | WriteOutcome::Canceled),
         );
         let property = match (verification, outcome) {
-            (_, WriteOutcome::Failed) => continue,
+            (_, WriteOutcome::Failed | WriteOutcome::Canceled) => continue,
             (Err(error), WriteOutcome::Refused(code)) if code == error.code() => continue,
             (Err(_), _) => Property::Integrity,
             (Ok(timestamp), WriteOutcome::Refused(code))

@@ -41,13 +41,15 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
             _ => *started_at,
         };
         let bounds = get_admission_bounds(timeline, author, Interval::new(*started_at, decided_at));
-        (timestamp <= bounds.start).then_some(AdmissibleWrite {
-            id,
-            author_id: *peer_id,
-            author,
-            interval: Interval::new(*started_at, event.time),
-            outcome,
-        })
+        (timestamp <= bounds.start && *outcome != WriteOutcome::Canceled).then_some(
+            AdmissibleWrite {
+                id,
+                author_id: *peer_id,
+                author,
+                interval: Interval::new(*started_at, event.time),
+                outcome,
+            },
+        )
     })
 }
 
@@ -109,21 +111,25 @@ fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> b
 }
 
 /// Whether, throughout `interval`, there is no partition, the author can join, and it and
-/// acknowledging holders on 3 other machines are online with working disks.
+/// acknowledging holders on 3 other machines are online with working disks and links.
 fn is_savable(
     timeline: &Timeline,
     author: &PeerTimeline,
     address: Address,
     interval: Interval,
 ) -> bool {
+    let is_usable = |peer: &PeerTimeline| {
+        peer.is_healthy_throughout(interval)
+            && (peer.slow_link.get_values(interval)).all(|is_slow| !is_slow)
+    };
     let is_usable_holder = |peer: &PeerTimeline| {
         peer.get_states(address, interval)
             .all(|state| state >= Some(ChunkState::Partial))
             && peer.machine != author.machine
-            && peer.is_healthy_throughout(interval)
+            && is_usable(peer)
     };
     let holders = timeline.iter_possible_holders(address);
-    author.is_healthy_throughout(interval)
+    is_usable(author)
         && !timeline.is_partitioned_during(interval)
         && can_join(timeline, author, interval)
         && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))

@@ -5,8 +5,10 @@ use std::time::Duration;
 use lumen_core::{PeerId, RecordId};
 
 use super::admission::get_admission_bounds;
-use super::timeline::{Interval, PeerTimeline, Timeline, iter_items_in_range};
-use super::{Observation, Property, Report};
+use super::timeline::{
+    Interval, PeerTimeline, Timeline, count_distinct_machines, iter_items_in_range,
+};
+use super::{CONVERGENCE_DEADLINE, Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
 /// The time in which the start of a peer, or a change of its slice or address, reaches its neighbors.
 const ANNOUNCEMENT_TIME: Duration = Duration::from_secs(5);
@@ -51,9 +53,10 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// Whether `peer` must admit the saved record `id`, and can reach all its replicas throughout
-/// `interval`. A record with fewer copies cannot be found without waiting for every dead holder.
-fn is_record_obtainable(
+/// Whether `peer` must admit the saved record `id`, and can reach enough of its copies throughout
+/// `interval`: a write quorum, or one that has had 10 minutes to spread. A record with fewer copies
+/// cannot be found without waiting for every dead holder. The speed of a link is irrelevant.
+pub(super) fn is_record_obtainable(
     timeline: &Timeline,
     peer: &PeerTimeline,
     id: &RecordId,
@@ -61,31 +64,31 @@ fn is_record_obtainable(
     is_in_ring: impl Fn(&PeerId) -> bool,
 ) -> bool {
     let record = &timeline.records[id];
-    let mut replica_ids = record.save.iter().flat_map(|save| save.replica_ids);
-    replica_ids.all(|replica_id| {
-        is_in_ring(replica_id)
-            && is_replica_reachable(timeline, peer, timeline.get_peer(replica_id), id, interval)
-    }) && !peer.has_lost_data_during(interval)
+    let count_reachable_machines = |peer_ids: &mut dyn Iterator<Item = &PeerId>, interval| {
+        let holders = peer_ids
+            .filter(|id| is_in_ring(id))
+            .map(|id| timeline.get_peer(id));
+        count_distinct_machines(holders.filter(|holder| {
+            holder.is_holder_throughout(id.address(), interval)
+                && holder.is_healthy_throughout(interval)
+                && !timeline.are_separated(peer, holder, interval)
+        }))
+    };
+    let since_write = Interval::new(record.submitted_at, interval.end);
+    let mut copies = (record.save.iter().flat_map(|save| save.replica_ids))
+        .filter(|replica_id| {
+            !timeline
+                .get_peer(replica_id)
+                .has_lost_data_during(since_write)
+        })
+        .chain(timeline.iter_intact_copies(id, interval));
+    let long_interval = interval.extend_backward(CONVERGENCE_DEADLINE);
+    let mut old_copies = timeline.iter_intact_copies(id, long_interval);
+    (count_reachable_machines(&mut copies, interval.extend_backward(ANNOUNCEMENT_TIME))
+        >= REQUIRED_MACHINE_COUNT - 1
+        || count_reachable_machines(&mut old_copies, long_interval) > 0)
+        && !peer.has_lost_data_during(interval)
         && (record.verification.as_ref()).is_ok_and(|timestamp| {
             *timestamp <= get_admission_bounds(timeline, peer, interval).start
         })
-}
-
-/// Whether `replica` is an intact holder of `id`, in any chunk state, that `peer` can know and dial.
-fn is_replica_reachable(
-    timeline: &Timeline,
-    peer: &PeerTimeline,
-    replica: &PeerTimeline,
-    id: &RecordId,
-    interval: Interval,
-) -> bool {
-    let interval = Interval::new(
-        interval.start.saturating_sub(ANNOUNCEMENT_TIME),
-        interval.end,
-    );
-    let since_write = Interval::new(timeline.records[id].submitted_at, interval.end);
-    replica.is_healthy_throughout(interval)
-        && !replica.has_lost_data_during(since_write)
-        && (replica.get_states(id.address(), interval)).all(|state| state.is_some())
-        && !(timeline.get_partitions(interval)).any(|partition| partition.separates(peer, replica))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
-use lumen_core::{AddressRange, IdPrefix, PeerId, RecordId, Slice, Timestamp};
+use lumen_core::{AddressRange, IdPrefix, PeerId, PublicKey, RecordId, Slice, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Inventory;
@@ -103,7 +103,7 @@ pub enum Observation {
         durable_peer_ids: Vec<PeerId>,
     },
     /// `range` became `complete` with `stored_ids` in it. The peer's process started, or the range
-    /// joined its slice, at `started_at`. During and soon after a partition, only the peer's
+    /// joined its slice or ceased to be complete, at `started_at`. During and soon after a partition, only the peer's
     /// `neighbor_ids` count as reachable. Optional.
     CaughtUp {
         peer_id: PeerId,
@@ -133,6 +133,54 @@ pub enum Observation {
     /// No chain of surviving addresses, in either direction, connects the peer to one that has a
     /// slice, itself included. Optional.
     RingUnreachable { peer_id: PeerId },
+    /// The peer's index gained and lost these records since its previous sample, at most a second
+    /// ago. Optional: without it, only the copies that a `saved` response names are known.
+    IndexChanged {
+        peer_id: PeerId,
+        added_ids: Vec<IdPrefix>,
+        removed_ids: Vec<IdPrefix>,
+    },
+    /// A client requested a page of a listing, or a whole export, at `started_at`. `ids` are the
+    /// hashes of the returned records, in their order.
+    Listing {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        scope: ListingScope,
+        ids: Vec<RecordId>,
+        uncovered_ranges: Vec<AddressRange>,
+    },
+    /// A `leave` that began at `started_at` succeeded. `copies` has each record that was still on
+    /// the peer's disk, with the peers that had it fsynced.
+    Left {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        copies: Vec<(RecordId, Vec<PeerId>)>,
+    },
+    /// Follows `DiskLost` if the new disk is the peer's own image from `image_time`.
+    DiskRestored {
+        peer_id: PeerId,
+        image_time: Timestamp,
+    },
+    /// The peer's link or rate limit started or ceased to be so slow that writes may time out.
+    LinkImpaired { peer_id: PeerId, is_impaired: bool },
+    /// The only fault from now on is churn of 20% per hour, and every machine that other faults
+    /// took has returned with its disk. Optional: without it, `unavailable` has no bound.
+    FaultsEnded,
+}
+
+/// The records for which a response to a listing accounts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListingScope {
+    /// The lowest ID.
+    pub first_id: IdPrefix,
+    /// The cursor of the next page; `None` at the end of the ring.
+    pub end_id: Option<IdPrefix>,
+    /// The earliest timestamp, inclusive.
+    pub since: Option<Timestamp>,
+    /// The latest timestamp, exclusive.
+    pub until: Option<Timestamp>,
+    /// The only author.
+    pub author: Option<PublicKey>,
 }
 
 /// The response to a write.
@@ -147,6 +195,8 @@ pub enum WriteOutcome {
     Refused(String),
     /// An error for the whole request, no response, or a query for an unknown write.
     Failed,
+    /// The client stopped waiting before the timeout.
+    Canceled,
 }
 
 /// The response to a read.

@@ -3,8 +3,9 @@
 //! The checker recomputes hashes and signatures, takes machines, clocks and faults from the test,
 //! and takes stored records from disk inspections. Slices are the only input that peers report:
 //! a slice states what its peer must hold, and the slices together must cover the ring. Reported
-//! reconnections can only make a verdict stricter.
+//! reconnections and indexes can only make a verdict stricter.
 
+mod absence;
 mod admission;
 mod availability;
 mod catch_up;
@@ -13,13 +14,18 @@ mod durability;
 mod history;
 mod inventory;
 mod judged_peers;
+mod leave;
+mod lineage;
+mod listings;
 mod reads;
 mod timeline;
+mod unavailability;
 
 use std::time::Duration;
 
 pub use history::{
-    Event, MachineName, Observation, ReadOutcome, WriteOutcome, read_history, write_history,
+    Event, ListingScope, MachineName, Observation, ReadOutcome, WriteOutcome, read_history,
+    write_history,
 };
 pub use inventory::{DiskInspector, Inventory};
 pub use judged_peers::{JudgedPeers, PeerCounts};
@@ -27,6 +33,8 @@ use lumen_core::{PeerId, Timestamp};
 use serde::Serialize;
 pub(crate) use timeline::RING_MERGE_TIME;
 use timeline::Timeline;
+pub use unavailability::MissCounts;
+pub(crate) use unavailability::{MIN_PERSISTENCE_TIME, RECOVERY_DEADLINE};
 
 /// The time within which peers converge, and the age from which a read may not miss a record.
 pub const CONVERGENCE_DEADLINE: Duration = Duration::from_secs(600);
@@ -49,12 +57,16 @@ pub enum Property {
     RoundCost,
     /// A range becomes `complete` only with every earlier saved record whose replicas are reachable.
     CatchUp,
-    /// At least 99% of the savable writes are saved, reads recover, and no peer fails by itself.
+    /// At least 99% of the savable writes are saved, `unavailable` is rare and ends, and no peer fails by itself.
     Availability,
     /// Every address ends with holders on at least 4 machines.
     Coverage,
     /// The history has the events without which the other predicates would hold vacuously.
     Completeness,
+    /// P3: a listing or an export has every saved record outside the ranges that it names.
+    Listing,
+    /// `leave` succeeds only once 4 other machines have every record of the peer.
+    Leave,
 }
 
 /// A failed predicate.
@@ -95,6 +107,14 @@ pub struct Report {
     pub unavailable_read_count: u64,
     /// Old records reported as absent under the exception for partitions.
     pub excused_read_count: u64,
+    /// The misses under churn alone.
+    pub churn_misses: MissCounts,
+    /// Responses to listings.
+    pub listing_count: u64,
+    /// Those of them that named an uncovered range.
+    pub uncovered_listing_count: u64,
+    /// Successful calls of `leave`.
+    pub leave_count: u64,
     /// Inspected deletions of saved records.
     pub deletion_count: u64,
     /// Inspections of a range at the moment when it became `complete`, outside partitions.
@@ -135,6 +155,10 @@ pub fn check_history(events: &[Event]) -> Report {
         convergence::check_coverage,
         catch_up::check_catch_ups,
         reads::check_reads,
+        listings::check_listings,
+        leave::check_departures,
+        unavailability::check_rate,
+        unavailability::check_recovery,
         admission::check_write_outcomes,
         admission::check_stored_records,
         check_round_costs,

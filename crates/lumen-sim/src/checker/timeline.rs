@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{
-    Address, AddressRange, ChunkState, PeerId, RecordError, RecordId, Slice, Timestamp,
-    VerifiedRecord,
+    Address, AddressRange, ChunkState, IdPrefix, PeerId, PublicKey, RecordError, RecordId, Slice,
+    Timestamp, VerifiedRecord,
 };
 
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
 
 /// Two rings merge within this time after a heal. Until then, the partition still has effects.
 pub(crate) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
+
+/// How much later than a change of a slice or an index its sample may be.
+pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
 
 /// Holders are indexed by the address without this many low bits.
 const ADDRESS_BUCKET_BITS: u32 = 22;
@@ -35,6 +38,19 @@ impl Interval {
 
     pub fn from_start(start: Timestamp) -> Self {
         Self::new(start, Timestamp::MAX)
+    }
+
+    /// The `duration` up to `end`.
+    pub fn from_end(end: Timestamp, duration: Duration) -> Self {
+        Self::new(end.saturating_sub(duration), end)
+    }
+
+    pub fn extend_backward(self, duration: Duration) -> Self {
+        Self::new(self.start.saturating_sub(duration), self.end)
+    }
+
+    pub fn extend_forward(self, duration: Duration) -> Self {
+        Self::new(self.start, self.end.saturating_add(duration))
     }
 
     pub fn overlaps(self, other: Self) -> bool {
@@ -74,6 +90,7 @@ pub(super) struct PeerTimeline<'a> {
     pub machine: &'a str,
     online: Series<bool>,
     impaired: Series<bool>,
+    pub slow_link: Series<bool>,
     pub slices: Series<Slice>,
     pub ticket_contacts: Series<&'a [PeerId]>,
     /// When the disk was lost or damaged.
@@ -91,6 +108,15 @@ impl PeerTimeline<'_> {
 
     pub fn is_online_during(&self, interval: Interval) -> bool {
         self.online.get_values(interval).any(|is_online| *is_online)
+    }
+
+    /// The times within `interval` at which the peer went offline.
+    pub fn iter_offline_times(&self, interval: Interval) -> impl Iterator<Item = Timestamp> {
+        (self.online.0.iter().skip(1))
+            .filter(move |(time, is_online)| {
+                !is_online && interval.overlaps(Interval::from_instant(*time))
+            })
+            .map(|(time, _)| *time)
     }
 
     pub fn is_online_at_end(&self) -> bool {
@@ -125,6 +151,12 @@ impl PeerTimeline<'_> {
         self.slices
             .get_values(interval)
             .map(move |slice| slice.get_state_at(address))
+    }
+
+    /// Whether the peer is online with `address` in its slice, in any state, throughout `interval`.
+    pub fn is_holder_throughout(&self, address: Address, interval: Interval) -> bool {
+        self.is_online_throughout(interval)
+            && (self.get_states(address, interval)).all(|state| state.is_some())
     }
 
     pub fn has_record_at_end(&self, id: &RecordId) -> bool {
@@ -183,6 +215,7 @@ impl Save<'_> {
 pub(super) struct RecordTimeline<'a> {
     /// The signed timestamp, or why the checker's own verification refuses the record.
     pub verification: Result<Timestamp, RecordError>,
+    pub author: Option<PublicKey>,
     pub submitted_at: Timestamp,
     pub is_always_refused: bool,
     pub save: Option<Save<'a>>,
@@ -196,7 +229,10 @@ pub(super) struct Timeline<'a> {
     pub records: BTreeMap<RecordId, RecordTimeline<'a>>,
     pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
     pub load_ended_at: Option<Timestamp>,
+    pub faults_ended_at: Option<Timestamp>,
     pub is_truncated: bool,
+    /// When each record was in which peer's index.
+    indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
     rings: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
@@ -264,6 +300,53 @@ impl<'a> Timeline<'a> {
     /// The peers that have the record `id` at the end.
     pub fn get_final_copies(&self, id: &RecordId) -> &[PeerId] {
         self.final_copies.get(id).map_or(&[], Vec::as_slice)
+    }
+
+    /// The peers whose index had the record `id`, each with the interval in which it did.
+    pub fn get_indexed_copies(&self, id: &RecordId) -> &[(PeerId, Interval)] {
+        (self.indexed_copies.get(&id.prefix())).map_or(&[], Vec::as_slice)
+    }
+
+    /// The peers whose index had an undamaged copy of the record `id` throughout `interval`.
+    pub fn iter_intact_copies(
+        &self,
+        id: &RecordId,
+        interval: Interval,
+    ) -> impl Iterator<Item = &PeerId> {
+        let interval = interval.extend_forward(MAX_SAMPLING_DELAY);
+        (self.get_indexed_copies(id).iter())
+            .filter(move |(peer_id, indexed)| {
+                let since_arrival = Interval::new(indexed.start, interval.end);
+                indexed.start <= interval.start
+                    && interval.end < indexed.end
+                    && !(self.get_peer(peer_id))
+                        .has_lost_data_during(since_arrival.extend_backward(MAX_SAMPLING_DELAY))
+            })
+            .map(|(peer_id, _)| peer_id)
+    }
+
+    /// Whether a partition, or the merge after it, separates the two peers during `interval`.
+    pub fn are_separated(
+        &self,
+        first: &PeerTimeline,
+        second: &PeerTimeline,
+        interval: Interval,
+    ) -> bool {
+        (self.get_partitions(interval)).any(|partition| partition.separates(first, second))
+    }
+
+    /// Whether one partition, without its merge, separates the two peers throughout `interval`.
+    pub fn are_separated_throughout(
+        &self,
+        first: &PeerTimeline,
+        second: &PeerTimeline,
+        interval: Interval,
+    ) -> bool {
+        self.get_partitions(interval).any(|partition| {
+            partition.separates(first, second)
+                && partition.interval.start <= interval.start
+                && partition.interval.end > interval.end.saturating_add(RING_MERGE_TIME)
+        })
     }
 
     /// A peer that the history does not mention is never online and has an empty machine name.
@@ -348,6 +431,27 @@ impl<'a> Timeline<'a> {
                 .get_peer_mut(peer_id)
                 .impaired
                 .set_value(time, *is_impaired),
+            Observation::LinkImpaired {
+                peer_id,
+                is_impaired,
+            } => (self.get_peer_mut(peer_id).slow_link).set_value(time, *is_impaired),
+            Observation::IndexChanged {
+                peer_id,
+                added_ids,
+                removed_ids,
+            } => {
+                for id in removed_ids {
+                    let copies = self.indexed_copies.entry(*id).or_default();
+                    if let Some((_, interval)) = copies.iter_mut().rfind(|copy| copy.0 == *peer_id)
+                    {
+                        interval.end = time;
+                    }
+                }
+                for id in added_ids {
+                    let copies = self.indexed_copies.entry(*id).or_default();
+                    copies.push((*peer_id, Interval::from_start(time)));
+                }
+            }
             Observation::DiskInspected { peer_id, inventory } => self
                 .get_peer_mut(peer_id)
                 .inventories
@@ -371,6 +475,7 @@ impl<'a> Timeline<'a> {
                 .or_default()
                 .set_value(time, *offset_us),
             Observation::LoadEnded => self.load_ended_at = Some(time),
+            Observation::FaultsEnded => self.faults_ended_at = self.faults_ended_at.or(Some(time)),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {
                 peer_id,
@@ -379,12 +484,15 @@ impl<'a> Timeline<'a> {
                 outcome,
             } => {
                 let id = RecordId::from_record_bytes(record);
-                self.records.entry(id).or_insert_with(|| RecordTimeline {
-                    verification: VerifiedRecord::verify(Bytes::copy_from_slice(record))
-                        .map(|record| record.timestamp()),
-                    submitted_at: *started_at,
-                    is_always_refused: true,
-                    save: None,
+                self.records.entry(id).or_insert_with(|| {
+                    let result = VerifiedRecord::verify(Bytes::copy_from_slice(record));
+                    RecordTimeline {
+                        author: result.as_ref().ok().map(|record| record.author()),
+                        verification: result.map(|record| record.timestamp()),
+                        submitted_at: *started_at,
+                        is_always_refused: true,
+                        save: None,
+                    }
                 });
                 self.add_write_outcome(time, *peer_id, &id, outcome);
             }
@@ -399,6 +507,9 @@ impl<'a> Timeline<'a> {
             }
             Observation::PeerFailed { .. }
             | Observation::Read { .. }
+            | Observation::Listing { .. }
+            | Observation::Left { .. }
+            | Observation::DiskRestored { .. }
             | Observation::Round { .. }
             | Observation::CaughtUp { .. }
             | Observation::SaveInspected { .. }

@@ -276,7 +276,7 @@ impl SimulatedNetwork {
             })
     }
 
-    fn get_link_profile(&self, machine: MachineIndex) -> LinkProfile {
+    pub(crate) fn get_link_profile(&self, machine: MachineIndex) -> LinkProfile {
         let state = self.read_state();
         *state
             .profiles

@@ -1,7 +1,7 @@
 //! The state of a running scenario, and the recorded actions from which faults are composed.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use lumen_store::StoreOptions;
 use rand::RngExt;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::Scenario;
@@ -21,7 +22,8 @@ use crate::checker::Observation;
 use crate::executor::DEFAULT_DISK_LATENCY;
 use crate::simulation::format_machine_name;
 use crate::{
-    Direction, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer, Simulation, StartError,
+    Direction, DiskImage, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer, Simulation,
+    StartError,
 };
 
 /// Lets compaction start, and the observer see the deletions, before a departed peer exits.
@@ -35,6 +37,10 @@ pub(super) struct Cluster<'a> {
     pub contact_graph: RefCell<ContactGraph>,
     /// The machines whose peers stopped before the archive was written.
     pub stale_machines: RefCell<Vec<MachineIndex>>,
+    /// The founder with its image from before its first neighbor.
+    pub founder_image: RefCell<Option<(SimulatedPeer, DiskImage)>>,
+    /// The indexes of the peers with a slow link or a rate limit, with their normal link.
+    slow_links: RefCell<BTreeMap<usize, LinkProfile>>,
     /// The indexes of the peers that never start again.
     retired_peers: RefCell<BTreeSet<usize>>,
     /// The indexes of the peers whose disks are full, failing or slow.
@@ -50,6 +56,8 @@ impl<'a> Cluster<'a> {
             client_state: RefCell::new(ClientState::new(simulation)),
             contact_graph: RefCell::default(),
             stale_machines: RefCell::default(),
+            founder_image: RefCell::default(),
+            slow_links: RefCell::default(),
             retired_peers: RefCell::default(),
             impaired_peers: RefCell::default(),
         }
@@ -117,6 +125,13 @@ impl<'a> Cluster<'a> {
         Vec::from_iter(peers.map(|peer| peer.machine()).collect::<BTreeSet<_>>())
     }
 
+    pub fn get_online_machines(&self) -> Vec<MachineIndex> {
+        let peers = self.simulation.get_online_peers();
+        Vec::from_iter(BTreeSet::from_iter(
+            peers.iter().map(SimulatedPeer::machine),
+        ))
+    }
+
     /// Creates a machine with a home link and a round trip of 10 to 150 ms to others.
     pub fn create_machine(&self) -> MachineIndex {
         let machine = self.simulation.allocate_machine();
@@ -162,6 +177,9 @@ impl<'a> Cluster<'a> {
         if self.is_disk_impaired(peer) {
             self.mark_disk_impaired(peer);
         }
+        if self.slow_links.borrow().contains_key(&peer.index()) {
+            self.record_link_state(peer, true);
+        }
     }
 
     /// Starts each of `peers` after its own random delay in `seconds`.
@@ -173,20 +191,78 @@ impl<'a> Cluster<'a> {
         .await;
     }
 
-    /// Starts a departure. Like `lumen leave`, it ends the process once everything is handed off.
-    pub fn leave_network(
-        &self,
-        peer: &SimulatedPeer,
-        timeout: Duration,
-    ) -> impl Future<Output = Option<()>> + use<> {
-        let simulated_peer = peer.clone();
-        peer.call_peer(async move |peer| {
+    /// Like `lumen leave`, ends the process once everything is handed off. Returns whether it did.
+    pub async fn leave_network(&self, peer: &SimulatedPeer, timeout: Duration) -> bool {
+        let (started_at, simulated_peer) = (self.simulation.get_true_time(), peer.clone());
+        let (sender, receiver) = oneshot::channel();
+        // The peer's own task ends the process, also if this call is canceled.
+        let departure = peer.call_peer(async move |peer| {
             tracing::info!("leaving");
             if peer.leave_network(timeout).await == LeaveProgress::default() {
+                let _ = sender.send(());
                 sleep(EXIT_DELAY).await;
                 simulated_peer.shut_down().await;
             }
-        })
+        });
+        let has_left = receiver.await.is_ok();
+        if has_left && (super::are_pending_checks_enabled()) {
+            self.observer.inspect_departure(peer, started_at);
+        }
+        departure.await;
+        has_left
+    }
+
+    /// Restores `image` unless another fault has erased or destroyed the disk since it was taken.
+    pub fn restore_image(&self, peer: &SimulatedPeer, image: DiskImage) {
+        if peer.peer_id() == image.peer_id && peer.has_joined() && !self.is_retired(peer) {
+            peer.restore_image(image);
+        }
+    }
+
+    /// Gives a stopped peer a download limit, both limits, or a link with `bytes_per_second`.
+    pub fn limit_link(&self, peer: &SimulatedPeer, bytes_per_second: u64) {
+        let (network, rate) = (self.simulation.network(), Some(bytes_per_second));
+        let profile = network.get_link_profile(peer.machine());
+        let mut affected_peers = vec![peer.clone()];
+        let kind = self.draw_number(0..4);
+        tracing::info!(peer = peer.index(), bytes_per_second, kind, "slow link");
+        if kind == 0 {
+            affected_peers = self.simulation.get_machine_peers(peer.machine());
+            let slow_profile = LinkProfile {
+                upload_bytes_per_second: rate,
+                download_bytes_per_second: rate,
+                ..profile
+            };
+            network.set_link_profile(peer.machine(), slow_profile);
+        } else {
+            peer.configure(|config| {
+                config.limits.download_bytes_per_second = rate;
+                config.limits.upload_bytes_per_second = rate.filter(|_| kind == 1);
+            });
+        }
+        for peer in affected_peers {
+            (self.slow_links.borrow_mut().entry(peer.index())).or_insert(profile);
+            self.record_link_state(&peer, true);
+        }
+    }
+
+    fn record_link_state(&self, peer: &SimulatedPeer, is_impaired: bool) {
+        if let Some(peer_id) = peer.get_last_peer_id() {
+            (self.simulation).record_observation(Observation::LinkImpaired {
+                peer_id,
+                is_impaired,
+            });
+        }
+    }
+
+    /// Kills a peer with a slow link, because only a start applies the new rates.
+    fn repair_link(&self, peer: &SimulatedPeer) {
+        if let Some(profile) = self.slow_links.borrow_mut().remove(&peer.index()) {
+            peer.kill();
+            peer.configure(|config| config.limits = Default::default());
+            (self.simulation.network()).set_link_profile(peer.machine(), profile);
+            self.record_link_state(peer, false);
+        }
     }
 
     pub fn retire_peer(&self, peer: &SimulatedPeer) {
@@ -274,6 +350,30 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Whether every machine is online with its own disk, other than those of peers that have left.
+    pub fn have_all_machines_returned(&self) -> bool {
+        let lost_ids = self
+            .simulation
+            .collect_observations(|observation| match observation {
+                Observation::DiskLost { peer_id } | Observation::DiskDamaged { peer_id } => {
+                    Some(*peer_id)
+                }
+                _ => None,
+            });
+        let departed_ids = self
+            .simulation
+            .collect_observations(|observation| match observation {
+                Observation::Left { peer_id, .. } => Some(*peer_id),
+                _ => None,
+            });
+        let peers = self.simulation.get_peers();
+        let offline_ids = (peers.iter().filter(|peer| !peer.is_online()))
+            .filter_map(SimulatedPeer::get_last_peer_id);
+        offline_ids
+            .chain(lost_ids)
+            .all(|peer_id| departed_ids.contains(&peer_id))
+    }
+
     /// Ends every fault and starts every peer that is not retired. Clocks stay wrong.
     pub async fn remove_faults(&self) {
         self.heal_partitions();
@@ -284,6 +384,7 @@ impl<'a> Cluster<'a> {
         for peer in &peers {
             peer.disk().cancel_crash();
             self.repair_disk(peer);
+            self.repair_link(peer);
             peer.resume();
         }
         join_all(peers.iter().map(|peer| self.start_peer(peer))).await;

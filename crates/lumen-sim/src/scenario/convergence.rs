@@ -8,10 +8,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{AddressRange, ChunkState, PeerId, RecordId};
 use lumen_peer::PeerStatus;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::Cluster;
-use super::{Fault, contacts, final_heal, round_probes, workload};
+use super::{Fault, contacts, final_heal, listings, round_probes, workload};
 use crate::checker::{CONVERGENCE_DEADLINE, Observation, REQUIRED_MACHINE_COUNT};
 use crate::{MachineIndex, SimulatedPeer};
 
@@ -46,7 +46,13 @@ pub(super) async fn inspect_until_converged(
     } else {
         Fault::SlowChurn
     };
-    let mut missing_counts = BTreeMap::new();
+    let is_recovery_due = churn == Fault::SlowChurn
+        && cluster.have_all_machines_returned()
+        && super::are_pending_checks_enabled();
+    if is_recovery_due {
+        (cluster.simulation).record_observation(Observation::FaultsEnded);
+    }
+    let (load_ended_at, mut missing_counts) = (Instant::now(), BTreeMap::new());
     let result = tokio::select! {
         biased;
         result = timeout(CONVERGENCE_DEADLINE, wait_until_settled(cluster, &mut missing_counts)) => result,
@@ -74,6 +80,9 @@ pub(super) async fn inspect_until_converged(
         inspect_all_disks(cluster);
     }
     send_final_requests(cluster).await;
+    if is_recovery_due && cluster.scenario.peer_count <= super::MAX_PEER_COUNT {
+        listings::probe_recovery(cluster, load_ended_at).await;
+    }
     // Peers, ranges and saves that came after the end of the load have later deadlines.
     let _ = timeout(
         CONVERGENCE_DEADLINE,

@@ -8,11 +8,10 @@ use crate::checker::Observation;
 
 pub(super) async fn restore_old_disks(cluster: &Cluster<'_>) {
     let restore_disk = async |peer: SimulatedPeer| {
-        let (peer_id, image) = (peer.peer_id(), peer.disk().clone_image());
+        let image = peer.take_image();
         cluster.sleep_randomly(10.0..90.0).await;
-        // Another fault may have erased or destroyed the disk meanwhile.
-        if peer.is_online() && peer.peer_id() == peer_id {
-            peer.restore_disk(image);
+        if peer.is_online() {
+            cluster.restore_image(&peer, image);
             cluster.start_peers(&[peer], 0.1..30.0).await;
         }
     };

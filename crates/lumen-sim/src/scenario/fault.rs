@@ -5,19 +5,22 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 
 use super::cluster::Cluster;
-use super::{churn_faults, clock_faults, disk_faults, network_faults, process_faults};
+use super::{
+    capacity_faults, churn_faults, clock_faults, departure_faults, disk_faults, network_faults,
+    outage_faults, process_faults,
+};
 
 /// Defines [`Fault`] from each kind's name and the function that injects it.
 macro_rules! define_faults {
     ($($(#[$attribute:meta])* $name:ident => $injector:path,)*) => {
         /// A kind of fault.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
         pub enum Fault {
             $($(#[$attribute])* $name,)*
         }
 
         impl Fault {
-            /// Every kind.
+            /// Every kind. New kinds go last, so that `regression_seeds.txt` can name a prefix.
             pub const ALL: &[Self] = &[$(Self::$name,)*];
 
             /// Injects the fault until the future is dropped. Its effects last until
@@ -87,9 +90,36 @@ define_faults! {
     SlowDisk => disk_faults::slow_disks,
     /// Fsync fails and loses the dirty pages.
     FailingSync => disk_faults::fail_syncs,
+    /// Authors leave soon after a write, and delete their data directory.
+    Departure => departure_faults::leave_and_delete_directories,
+    /// Every machine is suspended for up to 10 days, which stops its monotonic clock.
+    MachineSuspend => outage_faults::suspend_machines,
+    /// Peers catch up on megabytes behind a slow link or a rate limit.
+    SlowLink => capacity_faults::limit_links,
+    /// Every quota but one fills up, and then 2 holders stop.
+    FullQuotas => capacity_faults::fill_quotas,
+    /// The whole network stops twice, for up to 10 days. Up to 2 machines return with an old image.
+    LongOutage => outage_faults::stop_network_twice,
+    /// After an outage of up to 10 days, former holders return long before the last ones.
+    StaggeredOutage => outage_faults::stagger_outage,
+    /// After such an outage, the first peers to return have an old image of their disk.
+    OutageWithOldImages => outage_faults::restore_images_after_outage,
 }
 
 impl Fault {
+    /// Whether the fault is a long or costly sequence of stages. It can only be a run's first
+    /// fault, and gets a small network.
+    pub(super) fn is_staged(self) -> bool {
+        matches!(
+            self,
+            Self::SlowLink
+                | Self::FullQuotas
+                | Self::LongOutage
+                | Self::StaggeredOutage
+                | Self::OutageWithOldImages
+        )
+    }
+
     /// The length of a fault phase whose first fault is this one.
     pub(super) fn draw_duration(self, rng: &mut impl Rng) -> Duration {
         Duration::from_secs(match self {
@@ -100,6 +130,13 @@ impl Fault {
             },
             Self::SlowChurn => 20 * 60,
             Self::FastChurn => 10 * 60,
+            Self::SlowLink => rng.random_range(200..=400),
+            Self::FullQuotas => capacity_faults::FULL_QUOTAS_DURATION.as_secs(),
+            Self::LongOutage => outage_faults::MIN_OUTAGE_FAULT_DURATION.as_secs(),
+            Self::StaggeredOutage | Self::OutageWithOldImages => {
+                let divergence_minutes = [1, 5, 20, 20, 70][rng.random_range(0..5)];
+                outage_faults::MIN_OUTAGE_FAULT_DURATION.as_secs() + 60 * divergence_minutes
+            }
             _ => rng.random_range(60..=200),
         })
     }

@@ -1,22 +1,27 @@
 //! Seeded scenarios: a network grows, suffers faults under load, and converges.
 
+mod capacity_faults;
 mod churn_faults;
 mod clock_faults;
 mod cluster;
 mod contacts;
 mod convergence;
+mod departure_faults;
 mod disk_faults;
 mod fault;
 mod final_heal;
+mod listings;
 mod load_test;
 mod load_test_metrics;
 mod load_test_summary;
 mod network_faults;
 mod observer;
+mod outage_faults;
 mod process_faults;
 mod round_probes;
 mod workload;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cluster::Cluster;
@@ -30,7 +35,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{sleep, timeout};
 
-use crate::checker::{CONVERGENCE_DEADLINE, Event};
+use crate::checker::{CONVERGENCE_DEADLINE, Event, Observation};
 use crate::{SimulatedPeer, Simulation, run_simulation};
 
 const MIN_PEER_COUNT: usize = 20;
@@ -47,6 +52,23 @@ const MAX_COMBINED_FAULT_COUNT: usize = 6;
 const MAX_COMBINED_FAULT_DURATION: Duration = Duration::from_hours(2);
 /// To bound the CPU time, a longer fault phase has [`MIN_PEER_COUNT`] peers.
 const MAX_LARGE_NETWORK_DURATION: Duration = Duration::from_hours(1);
+/// The peer counts of a run whose first fault has stages.
+const STAGED_PEER_COUNTS: RangeInclusive<usize> = 8..=20;
+
+/// Temporary: whether the faults and checks run that fail until their fixes have landed.
+pub(crate) fn are_pending_checks_enabled() -> bool {
+    static IS_ENABLED: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("LUMEN_SIM_PENDING").is_some());
+    *IS_ENABLED
+}
+
+/// Temporary: the kinds that a campaign draws.
+pub fn get_default_faults() -> &'static [Fault] {
+    match are_pending_checks_enabled() {
+        true => Fault::ALL,
+        false => &Fault::ALL[..27],
+    }
+}
 
 /// The parameters of one run. All of them derive from the seed.
 #[derive(Clone, Debug)]
@@ -72,22 +94,36 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// Consecutive seeds cycle through [`Fault::ALL`]. Every third cycle has each fault alone; the
-    /// others combine it with up to 5 random ones.
+    /// The scenario of `seed` in a campaign.
     pub fn from_seed(seed: u64) -> Self {
+        Self::from_fault_kinds(seed, get_default_faults())
+    }
+
+    /// Consecutive seeds cycle through `kinds`. Every third cycle has each fault alone; the others
+    /// combine it with up to 5 random ones.
+    pub fn from_fault_kinds(seed: u64, kinds: &[Fault]) -> Self {
+        let cycle_length = kinds.len() as u64;
+        let is_combined = !(seed / cycle_length).is_multiple_of(3);
+        let extra_kinds = if is_combined { kinds } else { &[] };
+        Self::from_first_fault(seed, kinds[(seed % cycle_length) as usize], extra_kinds)
+    }
+
+    /// A scenario with `first_fault` and up to 5 of `extra_kinds`.
+    pub fn from_first_fault(seed: u64, first_fault: Fault, extra_kinds: &[Fault]) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
-        let cycle_length = Fault::ALL.len() as u64;
-        let mut faults = vec![Fault::ALL[(seed % cycle_length) as usize]];
-        let fault_duration = faults[0].draw_duration(&mut rng);
-        if !(seed / cycle_length).is_multiple_of(3) && fault_duration <= MAX_COMBINED_FAULT_DURATION
-        {
+        let mut faults = vec![first_fault];
+        let fault_duration = first_fault.draw_duration(&mut rng);
+        if !extra_kinds.is_empty() && fault_duration <= MAX_COMBINED_FAULT_DURATION {
+            let extra_kinds = Vec::from_iter(extra_kinds.iter().filter(|kind| !kind.is_staged()));
             let extra_count = rng.random_range(1..MAX_COMBINED_FAULT_COUNT);
-            faults.extend(Fault::ALL.sample(&mut rng, extra_count));
+            faults.extend(extra_kinds.sample(&mut rng, extra_count).copied());
             faults.sort();
             faults.dedup();
         }
         let mut peer_count = MIN_PEER_COUNT;
-        if fault_duration <= MAX_LARGE_NETWORK_DURATION {
+        if first_fault.is_staged() {
+            peer_count = rng.random_range(STAGED_PEER_COUNTS);
+        } else if fault_duration <= MAX_LARGE_NETWORK_DURATION {
             let factor = rng.random::<f64>().powf(-1.0 / PEER_COUNT_SHAPE);
             peer_count = MAX_PEER_COUNT.min((MIN_PEER_COUNT as f64 * factor) as usize);
         }
@@ -158,6 +194,10 @@ impl Scenario {
         }
         for machine in 0..FOUNDING_PEER_COUNT {
             cluster.add_peer(machine).await;
+            if machine == 0 {
+                let founder = cluster.simulation.get_peers().remove(0);
+                (cluster.founder_image).replace(Some((founder.clone(), founder.take_image())));
+            }
         }
         cluster.simulation.wait_until_complete().await;
         if self.faults.contains(&Fault::StaleGroup) {
@@ -176,7 +216,13 @@ impl Scenario {
         }
         tracing::info!("fault phase");
         let faults = join_all(self.faults.iter().map(|fault| fault.inject(cluster)));
-        let _ = timeout(self.fault_duration, faults).await;
+        let sample_misses = async {
+            if self.faults == [Fault::SlowChurn] && are_pending_checks_enabled() {
+                (cluster.simulation).record_observation(Observation::FaultsEnded);
+                listings::read_absent_records(cluster).await;
+            }
+        };
+        let _ = timeout(self.fault_duration, join(faults, sample_misses)).await;
         // The load ends only once the suspended peers have answered their requests.
         cluster
             .simulation

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lumen_core::{IdPrefix, PeerId, RecordId};
+use lumen_core::{AddressRange, IdPrefix, PeerId, RecordId, Timestamp};
 use lumen_store::{Store, StoreOptions};
 use lumen_sync::RegionIndex;
 use tokio::time::sleep;
@@ -21,6 +21,8 @@ const MAX_FULLY_INSPECTED_PEER_COUNT: usize = 1000;
 pub(super) struct Observer<'a> {
     /// Multiplies the sampling interval. Its square is the number of saves per inspected one.
     sampling_factor: usize,
+    /// Only networks of a campaign's size record every copy of every record.
+    is_tracking_indexes: bool,
     simulation: &'a Simulation,
     samples: RefCell<BTreeMap<PeerId, RegionIndex>>,
     saved_ids: RefCell<BTreeMap<IdPrefix, RecordId>>,
@@ -50,6 +52,7 @@ impl<'a> Observer<'a> {
     pub fn new(simulation: &'a Simulation, peer_count: usize) -> Self {
         Self {
             sampling_factor: peer_count.div_ceil(MAX_FULLY_INSPECTED_PEER_COUNT),
+            is_tracking_indexes: peer_count <= super::MAX_PEER_COUNT,
             simulation,
             samples: RefCell::default(),
             saved_ids: RefCell::default(),
@@ -98,6 +101,28 @@ impl<'a> Observer<'a> {
             });
     }
 
+    /// Records the copies of what `peer` still has, just after its `leave` has succeeded.
+    pub fn inspect_departure(&self, peer: &SimulatedPeer, started_at: Timestamp) {
+        self.sample_peers();
+        let (peers, mut stores) = (self.simulation.get_peers(), DurableStores::default());
+        let find_copies = |id| {
+            let copies = peers
+                .iter()
+                .filter(|other| stores.contains_record(other, &id));
+            (id, Vec::from_iter(copies.map(SimulatedPeer::peer_id)))
+        };
+        self.simulation.record_observation(Observation::Left {
+            peer_id: peer.peer_id(),
+            started_at,
+            copies: Vec::from_iter(
+                self.take_inventory(peer)
+                    .valid_ids
+                    .into_iter()
+                    .map(find_copies),
+            ),
+        });
+    }
+
     /// A store that cannot be recovered holds nothing.
     pub fn take_inventory(&self, peer: &SimulatedPeer) -> Inventory {
         self.inspector
@@ -110,6 +135,7 @@ impl<'a> Observer<'a> {
         let (status, index) = (peer.peer().get_status(), peer.peer().store().get_index());
         let peer_id = status.peer_id;
         let previous_index = self.samples.borrow_mut().insert(peer_id, index.clone());
+        self.record_index_changes(peer_id, &previous_index.clone().unwrap_or_default(), &index);
         if let Some(previous_index) = previous_index {
             let saved_ids = self.saved_ids.borrow();
             let deleted_ids: Vec<_> = previous_index
@@ -131,6 +157,22 @@ impl<'a> Observer<'a> {
                         durable_peer_ids,
                     });
             }
+        }
+    }
+
+    fn record_index_changes(&self, peer_id: PeerId, previous: &RegionIndex, index: &RegionIndex) {
+        let subtract = |first: &RegionIndex, second: &RegionIndex| {
+            let ids = first.iter_range(AddressRange::FULL).map(|entry| entry.id);
+            Vec::from_iter(ids.filter(|id| second.get(id).is_none()))
+        };
+        let iter_ids =
+            |index| RegionIndex::iter_range(index, AddressRange::FULL).map(|entry| entry.id);
+        if self.is_tracking_indexes && !iter_ids(previous).eq(iter_ids(index)) {
+            (self.simulation).record_observation(Observation::IndexChanged {
+                peer_id,
+                added_ids: subtract(index, previous),
+                removed_ids: subtract(previous, index),
+            });
         }
     }
 

@@ -21,11 +21,7 @@ async fn restart_machine(cluster: &Cluster<'_>, peer: &SimulatedPeer) {
 }
 
 pub(super) async fn crash_in_disk_operations(cluster: &Cluster<'_>) {
-    let crash_peer = async |peer: SimulatedPeer| {
-        // A departure that the crash interrupts puts handoff and compaction among the operations.
-        if cluster.draw_bool(0.3) {
-            drop(cluster.leave_network(&peer, CRASH_TIMEOUT));
-        }
+    let crash_repeatedly = async |peer: &SimulatedPeer| {
         // The later crashes are scheduled before the restart, so they hit recovery and catch-up.
         for _ in 0..cluster.draw_number(1..=3) {
             let kind = if cluster.draw_bool(0.5) {
@@ -34,7 +30,7 @@ pub(super) async fn crash_in_disk_operations(cluster: &Cluster<'_>) {
                 CrashKind::ProcessKill
             };
             peer.schedule_crash(cluster.draw_number(0..40), kind);
-            restart_machine(cluster, &peer).await;
+            restart_machine(cluster, peer).await;
             cluster
                 .simulation
                 .try_wait_until(CRASH_TIMEOUT, || peer.is_stopped())
@@ -43,7 +39,14 @@ pub(super) async fn crash_in_disk_operations(cluster: &Cluster<'_>) {
             peer.shut_down().await;
         }
         peer.disk().cancel_crash();
-        restart_machine(cluster, &peer).await;
+        restart_machine(cluster, peer).await;
+    };
+    let crash_peer = async |peer: SimulatedPeer| {
+        // A departure that the crash interrupts puts handoff and compaction among the operations.
+        let is_leaving = cluster.draw_bool(0.3);
+        let leave_network =
+            async { is_leaving && cluster.leave_network(&peer, CRASH_TIMEOUT).await };
+        tokio::join!(biased; leave_network, crash_repeatedly(&peer));
     };
     cluster.repeat_on_random_peers(3, crash_peer).await;
 }

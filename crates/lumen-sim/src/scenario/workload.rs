@@ -7,8 +7,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::{
-    ChunkState, MAX_FUTURE_OFFSET, MAX_PAYLOAD_BYTES, PeerId, RecordId, SecretKey, Timestamp,
-    VerifiedRecord,
+    ChunkState, MAX_FUTURE_OFFSET, MAX_PAYLOAD_BYTES, PeerId, PublicKey, RecordId, SecretKey,
+    Timestamp, VerifiedRecord,
 };
 use lumen_peer::reads::ReadError;
 use lumen_peer::writes::{WriteResult, WriteStatus};
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::contacts::record_unreachable_ring;
+use super::listings::{export_records, list_random_records};
 use super::observer::DurableStores;
 use crate::checker::{Observation, ReadOutcome, WriteOutcome};
 use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
@@ -24,6 +25,8 @@ use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
 pub(super) const ARCHIVE_RECORD_COUNT: usize = 100;
 const WRITE_REQUEST_COUNT: usize = 100;
 const READ_REQUEST_COUNT: usize = 200;
+const LISTING_REQUEST_COUNT: usize = 3;
+const BATCH_RECORD_COUNT: usize = 20;
 const AUTHOR_COUNT: usize = 8;
 const SECOND_US: i64 = 1_000_000;
 
@@ -71,6 +74,12 @@ pub(super) async fn run_load(cluster: &Cluster<'_>, duration: Duration) {
             return read_random_record(cluster, syncing_peer.flatten().unwrap_or(&random_peer))
                 .await;
         }
+        if request_index >= READ_REQUEST_COUNT + WRITE_REQUEST_COUNT {
+            return match cluster.draw_bool(0.3) {
+                true => drop(export_records(cluster, &random_peer).await),
+                false => list_random_records(cluster, &random_peer).await,
+            };
+        }
         let peer = if cluster.draw_bool(0.5) {
             &random_peer
         } else {
@@ -90,9 +99,10 @@ pub(super) async fn run_load(cluster: &Cluster<'_>, duration: Duration) {
         )
         .await;
     };
-    let requests: FuturesUnordered<_> = (0..READ_REQUEST_COUNT + WRITE_REQUEST_COUNT)
-        .map(send_request)
-        .collect();
+    let requests: FuturesUnordered<_> =
+        (0..READ_REQUEST_COUNT + WRITE_REQUEST_COUNT + LISTING_REQUEST_COUNT)
+            .map(send_request)
+            .collect();
     requests.collect::<()>().await;
 }
 
@@ -104,6 +114,36 @@ pub(super) async fn write_ordinary_records(
 ) -> BTreeSet<MachineIndex> {
     let records = (0..record_count).map(|_| sign_record(cluster, draw_past_offset_us(cluster)));
     write_records(cluster, peer, records.collect()).await.0
+}
+
+/// Writes a batch of valid records through a random peer, and returns their IDs.
+pub(super) async fn write_random_batch(cluster: &Cluster<'_>) -> Vec<RecordId> {
+    let peer = cluster.choose_online_peer().await;
+    write_large_records(
+        cluster,
+        &peer,
+        BATCH_RECORD_COUNT,
+        cluster.draw_number(16..500),
+    )
+    .await
+}
+
+/// Writes valid records with `payload_bytes` each in one request, and returns their IDs.
+pub(super) async fn write_large_records(
+    cluster: &Cluster<'_>,
+    peer: &SimulatedPeer,
+    record_count: usize,
+    payload_bytes: usize,
+) -> Vec<RecordId> {
+    let sign_record = |_| sign_payload(cluster, draw_past_offset_us(cluster), payload_bytes);
+    let records = Vec::from_iter((0..record_count).map(sign_record));
+    let ids = Vec::from_iter(
+        records
+            .iter()
+            .map(|record| RecordId::from_record_bytes(record)),
+    );
+    write_records(cluster, peer, records).await;
+    ids
 }
 
 /// Writes valid records in one request. Returns its latency if any of them is saved.
@@ -206,6 +246,27 @@ pub(super) async fn query_unresolved_writes(cluster: &Cluster<'_>) -> usize {
     pending_count
 }
 
+/// Records a write as canceled if the end of a phase cancels its client.
+struct UnansweredWrite<'a> {
+    simulation: &'a Simulation,
+    peer_id: PeerId,
+    started_at: Timestamp,
+    records: Vec<Bytes>,
+}
+
+impl Drop for UnansweredWrite<'_> {
+    fn drop(&mut self) {
+        for record in self.records.drain(..) {
+            self.simulation.record_observation(Observation::Write {
+                peer_id: self.peer_id,
+                started_at: self.started_at,
+                record: record.into(),
+                outcome: WriteOutcome::Canceled,
+            });
+        }
+    }
+}
+
 async fn write_records(
     cluster: &Cluster<'_>,
     peer: &SimulatedPeer,
@@ -213,12 +274,19 @@ async fn write_records(
 ) -> (BTreeSet<MachineIndex>, Option<Duration>) {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     let request = records.clone();
+    let mut unanswered_write = UnansweredWrite {
+        simulation: cluster.simulation,
+        peer_id,
+        started_at,
+        records,
+    };
     let (response, latency) = peer
         .call_peer(async move |peer| {
             measure_latency(peer.write_records(request, WRITE_TIMEOUT)).await
         })
         .await
         .unzip();
+    let records = std::mem::take(&mut unanswered_write.records);
     let results = response.and_then(Result::ok).unwrap_or_default();
     if latency >= Some(WRITE_TIMEOUT) {
         record_unreachable_ring(cluster, peer);
@@ -303,6 +371,10 @@ pub(super) fn draw_zipf_index(cluster: &Cluster<'_>, item_count: usize) -> usize
     ((item_count + 1) as f64).powf(cluster.draw_number(0.0..1.0)) as usize - 1
 }
 
+pub(super) fn draw_author(cluster: &Cluster<'_>) -> PublicKey {
+    cluster.client_state.borrow().author_keys[draw_zipf_index(cluster, AUTHOR_COUNT)].public_key()
+}
+
 /// A fifth of the records are late uploads, from an hour to 80 years old.
 fn draw_past_offset_us(cluster: &Cluster<'_>) -> i64 {
     let age_hours = if cluster.draw_bool(0.2) {
@@ -336,7 +408,15 @@ fn sign_record(cluster: &Cluster<'_>, offset_us: i64) -> Bytes {
     } else {
         500
     };
-    let mut payload = vec![0; cluster.draw_number(16..=max_payload_bytes)];
+    sign_payload(
+        cluster,
+        offset_us,
+        cluster.draw_number(16..=max_payload_bytes),
+    )
+}
+
+fn sign_payload(cluster: &Cluster<'_>, offset_us: i64, payload_bytes: usize) -> Bytes {
+    let mut payload = vec![0; payload_bytes];
     cluster
         .simulation
         .with_rng(|rng| rng.fill_bytes(&mut payload));

@@ -1,7 +1,7 @@
 //! A fixed subset of the campaign's seeds.
 
 use lumen_sim::checker::check_history;
-use lumen_sim::scenario::{Fault, Scenario};
+use lumen_sim::scenario::{Fault, Scenario, get_default_faults};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 /// Bounds the time of the slowest seed.
@@ -22,7 +22,7 @@ fn assert_scenarios_pass(scenarios: impl Iterator<Item = Scenario> + Send) {
 
 #[test]
 fn every_fault_passes_alone_and_combined() {
-    let seeds = 0..2 * Fault::ALL.len() as u64;
+    let seeds = 0..2 * get_default_faults().len() as u64;
     assert_scenarios_pass(seeds.map(Scenario::from_seed).map(|scenario| Scenario {
         peer_count: scenario.peer_count.min(MAX_PEER_COUNT),
         machine_count: scenario.machine_count.min(MAX_PEER_COUNT),
@@ -32,14 +32,18 @@ fn every_fault_passes_alone_and_combined() {
 
 #[test]
 fn every_seed_that_once_failed_passes() {
-    let lines = include_str!("../../regression_seeds.txt")
-        .lines()
-        .filter(|line| !line.starts_with('#'));
-    assert_scenarios_pass(
-        lines
-            .flat_map(str::split_whitespace)
-            .map(|seed| Scenario::from_seed(seed.parse().unwrap())),
-    );
+    let (mut kinds, mut scenarios) = (Fault::ALL, Vec::new());
+    let lines = include_str!("../../regression_seeds.txt").lines();
+    for word in lines
+        .filter(|line| !line.starts_with('#'))
+        .flat_map(str::split_whitespace)
+    {
+        match word.strip_prefix("--kinds=") {
+            Some(count) => kinds = &Fault::ALL[..count.parse().unwrap()],
+            None => scenarios.push(Scenario::from_fault_kinds(word.parse().unwrap(), kinds)),
+        }
+    }
+    assert_scenarios_pass(scenarios.into_iter());
 }
 
 #[test]

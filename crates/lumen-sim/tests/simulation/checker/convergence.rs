@@ -1,6 +1,6 @@
 //! P2, the coverage of the ring and the completeness of catch-ups.
 
-use lumen_core::{AddressRange, ChunkState, Timestamp};
+use lumen_core::{AddressRange, ChunkState};
 use lumen_sim::checker::{Observation, Property};
 
 use super::history::{History, LOAD_END_SECONDS, SAVE_SECONDS, create_record, get_peer_id};
@@ -45,29 +45,6 @@ fn peer_that_is_syncing_or_without_a_slice_at_the_deadline_fails() {
             .add_inventory(600, 5, &[&create_record(SAVE_SECONDS)])
             .assert_violations(&[Property::Convergence]);
     }
-}
-
-#[test]
-fn catch_up_without_an_earlier_record_fails_if_its_replicas_were_online() {
-    let create_history = |start_seconds: i64| {
-        let observation = Observation::CaughtUp {
-            peer_id: get_peer_id(9),
-            started_at: Timestamp(start_seconds * 1_000_000),
-            range: AddressRange::FULL,
-            neighbor_ids: Vec::new(),
-            stored_ids: [].into(),
-        };
-        History::new()
-            .add_slice(SAVE_SECONDS + 1, 2, AddressRange::FULL, ChunkState::Syncing)
-            .add_event(SAVE_SECONDS + 10, observation)
-    };
-    create_history(SAVE_SECONDS - 1).assert_violations(&[]);
-    let history = create_history(SAVE_SECONDS + 1);
-    history.assert_violations(&[Property::CatchUp]);
-    let peer_id = get_peer_id(2);
-    history
-        .add_event(SAVE_SECONDS + 5, Observation::PeerOffline { peer_id })
-        .assert_violations(&[]);
 }
 
 #[test]

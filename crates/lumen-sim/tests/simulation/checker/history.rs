@@ -13,6 +13,10 @@ pub fn get_peer_id(index: u8) -> PeerId {
     PeerId([index; 32])
 }
 
+pub fn get_time(seconds: i64) -> Timestamp {
+    Timestamp(seconds * 1_000_000)
+}
+
 pub fn create_record(seconds: i64) -> VerifiedRecord {
     VerifiedRecord::sign(
         &SecretKey::from_bytes([1; 32]),
@@ -113,6 +117,32 @@ impl History {
         )
     }
 
+    pub fn stop_peers(self, seconds: i64, indexes: &[u8]) -> Self {
+        indexes.iter().fold(self, |history, index| {
+            let peer_id = get_peer_id(*index);
+            history.add_event(seconds, Observation::PeerOffline { peer_id })
+        })
+    }
+
+    pub fn start_peers(self, seconds: i64, indexes: &[u8]) -> Self {
+        indexes.iter().fold(self, |history, index| {
+            let (peer_id, machine) = (get_peer_id(*index), index.to_string());
+            history.add_event(seconds, Observation::PeerOnline { peer_id, machine })
+        })
+    }
+
+    /// The indexes of the peers gain the record.
+    pub fn add_copies(self, seconds: i64, indexes: &[u8]) -> Self {
+        indexes.iter().fold(self, |history, index| {
+            let observation = Observation::IndexChanged {
+                peer_id: get_peer_id(*index),
+                added_ids: vec![history.record.id().prefix()],
+                removed_ids: Vec::new(),
+            };
+            history.add_event(seconds, observation)
+        })
+    }
+
     pub fn add_partition(self, seconds: i64, machine_count: u8) -> Self {
         self.add_event(
             seconds,
@@ -154,6 +184,13 @@ impl History {
     pub fn count_peers(&self, property: Property) -> [usize; 3] {
         let counts = check_history(&self.events).judged_peers.count_peers()[&property];
         [counts.judged, counts.partly_judged, counts.unjudged]
+    }
+
+    pub fn has_violation(&self, property: Property) -> bool {
+        let violations = check_history(&self.events).violations;
+        violations
+            .iter()
+            .any(|violation| violation.property == property)
     }
 
     #[track_caller]

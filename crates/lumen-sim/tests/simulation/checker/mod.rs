@@ -2,10 +2,15 @@
 
 mod admission;
 mod availability;
+mod catch_up;
 mod convergence;
 mod durability;
 mod history;
+mod leave;
+mod listings;
+mod outages;
 mod reads;
+mod unavailability;
 
 use lumen_sim::checker::{Observation, Property, check_history, read_history, write_history};
 

@@ -75,11 +75,11 @@ fn reader_that_joined_the_ring_of_the_other_side_is_judged_like_its_members() {
             .add_rings(SAVE_SECONDS + 891, ring)
             .add_read(900, ReadOutcome::NotFound)
     };
-    // Nobody on the other side was online to see the partition begin.
+    // Nobody on the other side saw the partition begin, or was online long enough to store a holder.
     let create_stale_history = |ring: &[u8]| {
         let (peer_id, machine) = (get_peer_id(8), "8".into());
         create_history(&[8], ring)
-            .add_event(100, Observation::PeerOffline { peer_id })
+            .add_event(30, Observation::PeerOffline { peer_id })
             .add_event(950, Observation::PeerOnline { peer_id, machine })
     };
     create_stale_history(&[8, 9]).assert_violations(&[]);
@@ -125,7 +125,7 @@ fn merged_ring_excuses_no_miss_although_the_first_replicas_are_offline() {
     let create_history = |ring: &[u8]| {
         let (peer_id, machine, machines) = (get_peer_id(8), "8".into(), ["8".into()].into());
         let mut history = History::new()
-            .add_event(100, Observation::PeerOffline { peer_id })
+            .add_event(30, Observation::PeerOffline { peer_id })
             .add_event(SAVE_SECONDS + 700, Observation::Partitioned { machines })
             .add_event(
                 SAVE_SECONDS + 750,

@@ -1,0 +1,342 @@
+//! Judges a response which implies that a record does not exist, and applies the exception of P3.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lumen_completeness::{Miss, Outage};
+use lumen_core::{ChunkState, PeerId, RecordId, Timestamp};
+
+use super::CONVERGENCE_DEADLINE;
+use super::lineage::trace_lineages;
+use super::timeline::{
+    Interval, MAX_SAMPLING_DELAY, Partition, PeerTimeline, RING_MERGE_TIME, Save, Timeline,
+};
+
+/// No reachable holder descends from the founder by a chain of complete stores.
+const NO_LINEAGE: Outage = Outage {
+    duration: Duration::ZERO,
+    last_machine_count: 0,
+    missing_machine_count: 0,
+};
+/// How long the news of a reconnection takes to reach the holders.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
+/// How long a holder must be online before every reader is sure to ask it.
+const DISCOVERY_TIME: Duration = Duration::from_secs(30);
+/// Machines that stop within this time of each other stop at once.
+const SIMULTANEITY_MARGIN: Duration = Duration::from_secs(1);
+
+pub(super) enum Verdict {
+    /// The record was not saved over 10 minutes earlier.
+    Correct,
+    /// Faults destroyed every copy.
+    Destroyed,
+    /// The exception of P3 applies.
+    Exempt,
+    /// The record's age, and why the exception does not apply.
+    Wrong(String),
+}
+
+/// Judges the claim of the peer `reader_id`, during `interval`, that the record `id` is absent.
+pub(super) fn judge_absence(
+    timeline: &Timeline,
+    reader_id: PeerId,
+    interval: Interval,
+    id: &RecordId,
+) -> Verdict {
+    let Some(save) = (timeline.records.get(id)).and_then(|record| record.save.as_ref()) else {
+        return Verdict::Correct;
+    };
+    let age = interval.start.saturating_duration_since(save.time);
+    let claim = AbsenceClaim {
+        timeline,
+        reader_id,
+        reader: timeline.get_peer(&reader_id),
+        interval,
+        id,
+        save,
+    };
+    if age <= CONVERGENCE_DEADLINE {
+        Verdict::Correct
+    } else if claim.is_record_destroyed() {
+        Verdict::Destroyed
+    } else if let Some(evidence) = claim.find_evidence()
+        && !claim.is_exempt_by_ring()
+    {
+        Verdict::Wrong(format!("saved {age:.0?} earlier, although {evidence}"))
+    } else {
+        Verdict::Exempt
+    }
+}
+
+/// A claim that an old saved record is absent.
+struct AbsenceClaim<'a> {
+    timeline: &'a Timeline<'a>,
+    reader_id: PeerId,
+    reader: &'a PeerTimeline<'a>,
+    interval: Interval,
+    id: &'a RecordId,
+    save: &'a Save<'a>,
+}
+
+impl AbsenceClaim<'_> {
+    /// Whether the absence is true: faults hit all 4 original disks, and no disk has the record.
+    fn is_record_destroyed(&self) -> bool {
+        let interval = Interval::new(
+            self.timeline.records[self.id].submitted_at,
+            self.interval.end,
+        );
+        self.save.get_peer_ids().all(|peer_id| {
+            self.timeline
+                .get_peer(peer_id)
+                .has_lost_data_during(interval)
+        }) && !self
+            .timeline
+            .peers
+            .values()
+            .any(|peer| peer.has_record_at_end(self.id))
+    }
+
+    /// Describes the facts unless the exception applies to them.
+    fn find_evidence(&self) -> Option<String> {
+        let copy_id = self.find_reachable_copy();
+        let mut facts = Miss {
+            is_copy_reachable: copy_id.is_some(),
+            ..Miss::default()
+        };
+        if !facts.is_exempt() {
+            return Some(format!("peer {:?} is reachable and has it", copy_id?));
+        }
+        let is_partitioned = self.timeline.is_partitioned_during(self.interval);
+        let partitions = Vec::from_iter(self.timeline.get_partitions(self.interval));
+        // Of several partitions, the least evident one may be the one that hides the record.
+        let partition_facts = partitions
+            .iter()
+            .map(|partition| self.get_partition_facts(partition));
+        facts = partition_facts
+            .max_by_key(Miss::is_exempt)
+            .unwrap_or_default();
+        if !self.is_complete_holder_reachable() {
+            facts.outages.push(NO_LINEAGE);
+        }
+        if !is_partitioned || crate::scenario::are_pending_checks_enabled() {
+            facts.has_due_ancestor |= self.has_overdue_holder();
+            facts.mass_loss_age = (facts
+                .mass_loss_age
+                .into_iter()
+                .chain(self.find_mass_stop_age()))
+            .min();
+            facts.outages.extend(self.list_outages());
+        }
+        (!facts.is_exempt()).then(|| format!("reachable holders have evidence: {facts:?}"))
+    }
+
+    /// The peers that have had the record, possibly more than once.
+    fn iter_former_copies(&self) -> impl Iterator<Item = &PeerId> {
+        let copies = self.timeline.get_indexed_copies(self.id);
+        (self.save.get_peer_ids()).chain(copies.iter().map(|(peer_id, _)| peer_id))
+    }
+
+    fn find_reachable_copy(&self) -> Option<&PeerId> {
+        let since_save = Interval::new(self.save.time, self.interval.end);
+        let original_ids = (self.save.get_peer_ids())
+            .filter(|peer_id| !(self.timeline.get_peer(peer_id)).has_lost_data_during(since_save));
+        // A peer that has just returned, or has just fetched its copy across a healed partition, may
+        // be in a ring that has yet to find the reader's.
+        let merge_interval = self.interval.extend_backward(RING_MERGE_TIME);
+        let (online_interval, copy_interval) =
+            match self.timeline.is_partitioned_during(self.interval) {
+                true => (self.interval, merge_interval),
+                false => (merge_interval, self.interval),
+            };
+        (original_ids.chain(self.timeline.iter_intact_copies(self.id, copy_interval))).find(
+            |peer_id| {
+                **peer_id == self.reader_id
+                    || (!self.is_unaware_of(peer_id)
+                        && (self.timeline.get_peer(peer_id)).is_online_throughout(online_interval))
+            },
+        )
+    }
+
+    /// The holders of the record's address that the reader has had time to discover.
+    fn iter_reachable_holders(&self) -> impl Iterator<Item = (&PeerId, &PeerTimeline<'_>)> {
+        self.timeline.peers.iter().filter(|(_, peer)| {
+            let interval = self.interval.extend_backward(DISCOVERY_TIME);
+            peer.is_holder_throughout(self.id.address(), interval) && !self.is_separated_from(peer)
+        })
+    }
+
+    /// Whether P2 made the record due at a reachable holder before a copy went offline.
+    fn has_overdue_holder(&self) -> bool {
+        let (timeline, address) = (self.timeline, self.id.address());
+        let is_due_at = |holder: &PeerTimeline, source_id: &PeerId, time: Timestamp| {
+            let source = timeline.get_peer(source_id);
+            let interval = Interval::from_end(time, CONVERGENCE_DEADLINE + SIMULTANEITY_MARGIN);
+            let interval = Interval::new(interval.start, time.saturating_sub(SIMULTANEITY_MARGIN));
+            holder.is_holder_throughout(address, interval)
+                && !holder.has_lost_data_during(Interval::new(interval.start, self.interval.end))
+                && !timeline.are_separated(holder, source, interval)
+                && source.is_online_throughout(interval)
+                && (*source_id != self.save.author_id
+                    || source.is_holder_throughout(address, interval))
+                && (timeline.iter_intact_copies(self.id, interval)).any(|id| id == source_id)
+        };
+        self.iter_reachable_holders().any(|(_, holder)| {
+            (self.iter_copy_departures())
+                .any(|(source_id, time)| is_due_at(holder, source_id, time))
+        })
+    }
+
+    /// Each time since the save at which a peer that has had the record went offline.
+    fn iter_copy_departures(&self) -> impl Iterator<Item = (&PeerId, Timestamp)> {
+        let since_save = Interval::new(self.save.time, self.interval.start);
+        self.iter_former_copies().flat_map(move |peer_id| {
+            let times = (self.timeline.get_peer(peer_id)).iter_offline_times(since_save);
+            times.map(move |time| (peer_id, time))
+        })
+    }
+
+    /// The time since the reader saw a copy stop with half of the machines, which stay away.
+    fn find_mass_stop_age(&self) -> Option<Duration> {
+        let times = self.iter_copy_departures().map(|(_, time)| time);
+        let time = times
+            .filter(|time| {
+                let before = time.saturating_sub(SIMULTANEITY_MARGIN);
+                let since =
+                    Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), self.interval.end);
+                let count_machines = |has_remained| {
+                    self.timeline.count_machines(|_, peer| {
+                        peer.is_online_throughout(Interval::from_instant(before))
+                            && !self.is_separated_from(peer)
+                            && peer.is_online_during(since) == has_remained
+                    })
+                };
+                (self.reader).is_online_throughout(Interval::new(before, self.interval.end))
+                    && count_machines(false) >= count_machines(true)
+            })
+            .max()?;
+        Some(self.interval.end.saturating_duration_since(time))
+    }
+
+    /// The outages that the reachable holders can know of.
+    fn list_outages(&self) -> Vec<Outage> {
+        let end = self.interval.end.saturating_add(MAX_SAMPLING_DELAY);
+        let lineages = trace_lineages(self.timeline, self.id.address(), end);
+        let is_lineage_unbroken = lineages.iter().any(|(peer_id, lineage)| {
+            lineage.is_unbroken_since(self.interval.start)
+                && !self.is_separated_from(self.timeline.get_peer(peer_id))
+        });
+        let outage = (self.iter_reachable_holders())
+            .find_map(|(peer_id, _)| lineages.get(peer_id)?.find_outage(self.timeline, end));
+        Vec::from_iter(
+            outage
+                .into_iter()
+                .chain((!is_lineage_unbroken).then_some(NO_LINEAGE)),
+        )
+    }
+
+    /// After a heal, a peer without a ring can join that of the other side. Its miss is then exempt
+    /// only if it would be for every member from that side. If that ring has already found one of
+    /// the record's peers, the reader must have joined within [`RECONNECTION_DELAY`].
+    fn is_exempt_by_ring(&self) -> bool {
+        let interval = Interval::new(
+            self.interval.start.saturating_sub(RECONNECTION_DELAY),
+            self.interval.end.saturating_add(MAX_SAMPLING_DELAY),
+        );
+        let is_joining = (self.reader.slices)
+            .get_values(Interval::new(interval.start, self.interval.start))
+            .any(|slice| slice.range().is_empty());
+        (self.timeline.get_rings(self.reader_id, interval)).any(|ring| {
+            let mut claims = (ring.iter())
+                .map(|member_id| AbsenceClaim {
+                    reader_id: *member_id,
+                    reader: self.timeline.get_peer(member_id),
+                    ..*self
+                })
+                .filter(|claim| self.is_separated_from(claim.reader))
+                .peekable();
+            (is_joining || self.is_record_in_another_ring(ring, interval))
+                && claims.peek().is_some()
+                && claims.all(|claim| claim.find_evidence().is_none())
+        })
+    }
+
+    /// Whether `ring` has none of the record's 4 peers, and another ring has one of them or a
+    /// complete holder. A merged ring also lacks those peers if they are offline.
+    fn is_record_in_another_ring(&self, ring: &BTreeSet<PeerId>, interval: Interval) -> bool {
+        let saving_ids = BTreeSet::from_iter(self.save.get_peer_ids().copied());
+        let may_have_record = |(peer_id, peer): (&PeerId, &PeerTimeline)| {
+            !ring.contains(peer_id)
+                && peer.is_online_during(interval)
+                && self.timeline.get_rings(*peer_id, interval).next().is_some()
+                && (saving_ids.contains(peer_id)
+                    || peer
+                        .get_states(self.id.address(), interval)
+                        .any(|state| state == Some(ChunkState::Complete)))
+        };
+        ring.is_disjoint(&saving_ids) && self.timeline.peers.iter().any(may_have_record)
+    }
+
+    fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
+        (self.timeline).are_separated(self.reader, peer, self.interval)
+    }
+
+    /// Whether a partition separates the reader from the peer, or has healed so recently that they
+    /// have not yet shared a ring, or one has no neighbor beyond it. Until then, the heal cannot be
+    /// observed.
+    fn is_unaware_of(&self, peer_id: &PeerId) -> bool {
+        let peer = self.timeline.get_peer(peer_id);
+        let latest_time = self.interval.start.saturating_sub(RECONNECTION_DELAY);
+        self.timeline
+            .get_partitions(self.interval)
+            .any(|partition| {
+                let has_reconnected = |side: &PeerTimeline| {
+                    (side.reconnection_times.iter())
+                        .any(|time| (partition.interval.start..latest_time).contains(time))
+                };
+                let interval = Interval::new(partition.interval.start, latest_time);
+                let has_shared_ring = (self.timeline.get_rings(self.reader_id, interval))
+                    .any(|ring| ring.contains(peer_id));
+                partition.separates(self.reader, peer)
+                    && !(has_shared_ring && has_reconnected(self.reader) && has_reconnected(peer))
+            })
+    }
+
+    fn is_complete_holder_reachable(&self) -> bool {
+        let interval = self.interval.extend_forward(MAX_SAMPLING_DELAY);
+        self.timeline.peers.values().any(|peer| {
+            peer.is_online_during(interval)
+                && !self.is_separated_from(peer)
+                && peer
+                    .get_states(self.id.address(), interval)
+                    .any(|state| state == Some(ChunkState::Complete))
+        })
+    }
+
+    fn get_partition_facts(&self, partition: &Partition) -> Miss {
+        let start = partition.interval.start;
+        let duration = self.interval.end.saturating_duration_since(start);
+        let count_online_machines = |is_separated| {
+            self.timeline.count_machines(|_, peer| {
+                partition.separates(self.reader, peer) == is_separated
+                    && peer.is_online_throughout(Interval::from_instant(start))
+            })
+        };
+        let (near_machine_count, far_machine_count) =
+            (count_online_machines(false), count_online_machines(true));
+        if near_machine_count == 0 {
+            // The whole side returned into the partition, and must first search for the others.
+            return Miss {
+                mass_loss_age: (duration < RING_MERGE_TIME).then_some(duration),
+                ..Miss::default()
+            };
+        }
+        let is_evident = far_machine_count >= near_machine_count
+            && (self.reader).is_online_throughout(Interval::new(start, self.interval.end));
+        Miss {
+            has_due_ancestor: start.saturating_duration_since(self.save.time)
+                > CONVERGENCE_DEADLINE,
+            mass_loss_age: is_evident.then_some(duration),
+            ..Miss::default()
+        }
+    }
+}

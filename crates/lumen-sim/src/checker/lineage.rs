@@ -1,0 +1,302 @@
+//! What the stores at one address can know about outages, from the true history.
+//!
+//! A lineage is unbroken while a chain of complete, online holders links it to the founder. A
+//! holder that stops remembers the other holders. On its return it awaits them, until it meets a
+//! store that descends from one of them, or until the rest can have left through churn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lumen_completeness::Outage;
+use lumen_core::{Address, ChunkState, PeerId, Timestamp};
+
+use super::timeline::{Interval, Timeline, count_distinct_machines};
+use super::{MachineName, Observation};
+
+/// A holder is sure to have stored another one that has been complete for this long.
+const STORAGE_DELAY: Duration = Duration::from_secs(60);
+/// A holder cannot have noticed a departure within this time before its own.
+const DETECTION_DELAY: Duration = Duration::from_secs(5);
+
+/// A peer, and how often it has been restored from an image.
+type StoreId = (PeerId, u32);
+/// The latest time from which a store descends from each other store.
+type Ancestry = BTreeMap<StoreId, Timestamp>;
+
+/// The other holders at the time when a store went offline.
+#[derive(Clone)]
+struct LastHolders {
+    time: Timestamp,
+    /// The machines of `store_ids` and of the store itself.
+    machine_count: usize,
+    store_ids: BTreeSet<StoreId>,
+    /// Those that the store has not met since.
+    awaited_ids: BTreeSet<PeerId>,
+}
+
+impl LastHolders {
+    fn get_outage(&self, timeline: &Timeline, end: Timestamp) -> Outage {
+        let awaited_peers = self.awaited_ids.iter().map(|id| timeline.get_peer(id));
+        Outage {
+            duration: end.saturating_duration_since(self.time),
+            last_machine_count: self.machine_count,
+            missing_machine_count: count_distinct_machines(awaited_peers),
+        }
+    }
+}
+
+/// What one store knows.
+#[derive(Clone, Default)]
+pub(super) struct Lineage {
+    /// The latest interval in which the lineage was unbroken.
+    unbroken_interval: Option<Interval>,
+    restore_count: u32,
+    ancestry: Ancestry,
+    last_holders: Vec<LastHolders>,
+}
+
+impl Lineage {
+    /// Whether the lineage was unbroken at any time from `time` on.
+    pub fn is_unbroken_since(&self, time: Timestamp) -> bool {
+        (self.unbroken_interval).is_some_and(|interval| interval.end >= time)
+    }
+
+    /// An outage after which this store still awaits holders at `time`.
+    pub fn find_outage(&self, timeline: &Timeline, time: Timestamp) -> Option<Outage> {
+        let holders = self
+            .last_holders
+            .iter()
+            .find(|holders| !holders.awaited_ids.is_empty())?;
+        Some(holders.get_outage(timeline, time))
+    }
+
+    fn is_awaiting_holders(&self) -> bool {
+        (self.last_holders.iter()).any(|holders| !holders.awaited_ids.is_empty())
+    }
+
+    fn is_unbroken(&self) -> bool {
+        self.is_unbroken_since(Timestamp::MAX)
+    }
+
+    fn start_unbroken_interval(&mut self, time: Timestamp) {
+        if !self.is_unbroken() {
+            self.unbroken_interval = Some(Interval::from_start(time));
+        }
+    }
+
+    fn end_unbroken_interval(&mut self, time: Timestamp) {
+        if let Some(interval) = &mut self.unbroken_interval {
+            interval.end = interval.end.min(time);
+        }
+    }
+}
+
+struct Tracer<'a> {
+    timeline: &'a Timeline<'a>,
+    lineages: BTreeMap<PeerId, Lineage>,
+    /// The state of the address at each online peer.
+    online_states: BTreeMap<PeerId, Option<ChunkState>>,
+    /// The same at the time of each offline peer's stop, because a resume reports no slice.
+    offline_states: BTreeMap<PeerId, Option<ChunkState>>,
+    partitions: Vec<&'a BTreeSet<MachineName>>,
+}
+
+/// Returns the lineage at `end` of each store that has been complete at `address`.
+pub(super) fn trace_lineages(
+    timeline: &Timeline,
+    address: Address,
+    end: Timestamp,
+) -> BTreeMap<PeerId, Lineage> {
+    let mut tracer = Tracer {
+        timeline,
+        lineages: BTreeMap::new(),
+        online_states: BTreeMap::new(),
+        offline_states: BTreeMap::new(),
+        partitions: Vec::new(),
+    };
+    let events = &timeline.events[..timeline.events.partition_point(|event| event.time <= end)];
+    let mut image_times =
+        BTreeSet::from_iter(events.iter().filter_map(|event| match event.observation {
+            Observation::DiskRestored {
+                peer_id,
+                image_time,
+            } => Some((image_time, peer_id)),
+            _ => None,
+        }));
+    let (mut images, mut changed_at) = (BTreeMap::new(), None);
+    for event in events {
+        let time = event.time;
+        // A restart and its first slice are simultaneous.
+        if let Some(changed_at) = changed_at.take_if(|changed_at| *changed_at < time) {
+            tracer.reconcile_stores(changed_at);
+        }
+        for (image_time, peer_id) in image_times.extract_if(.., |image| image.0 < time) {
+            tracer.reconcile_stores(image_time);
+            images.insert(
+                (image_time, peer_id),
+                tracer.stop_store(&peer_id, image_time),
+            );
+        }
+        match &event.observation {
+            Observation::PeerOnline { peer_id, .. } => {
+                if tracer.lineages.is_empty() {
+                    // The first peer founds the network.
+                    (tracer.lineages.entry(*peer_id).or_default()).start_unbroken_interval(time);
+                }
+                let state = tracer.offline_states.remove(peer_id).flatten();
+                tracer.online_states.entry(*peer_id).or_insert(state);
+            }
+            Observation::PeerOffline { peer_id } => {
+                tracer.reconcile_stores(time);
+                if let Some(lineage) = tracer.stop_store(peer_id, time) {
+                    tracer.lineages.insert(*peer_id, lineage);
+                }
+                let state = tracer.online_states.remove(peer_id).flatten();
+                tracer.offline_states.insert(*peer_id, state);
+            }
+            Observation::SliceChanged { peer_id, slice } => {
+                let state = slice.get_state_at(address);
+                if !tracer.set_state(peer_id, state, time) {
+                    continue;
+                }
+            }
+            Observation::DiskLost { peer_id } | Observation::DiskDamaged { peer_id } => {
+                if let Some(lineage) = tracer.lineages.get_mut(peer_id) {
+                    lineage.last_holders.clear();
+                }
+            }
+            Observation::DiskRestored {
+                peer_id,
+                image_time,
+            } => {
+                let image = images.get(&(*image_time, *peer_id)).cloned().flatten();
+                let lineage = tracer.lineages.entry(*peer_id).or_default();
+                *lineage = Lineage {
+                    restore_count: lineage.restore_count + 1,
+                    ..image.unwrap_or_default()
+                };
+            }
+            Observation::Partitioned { machines } => {
+                tracer.reconcile_stores(time);
+                tracer.partitions.push(machines);
+            }
+            Observation::Healed => tracer.partitions.clear(),
+            _ => continue,
+        }
+        changed_at = Some(time);
+    }
+    tracer.reconcile_stores(end);
+    tracer.lineages
+}
+
+impl Tracer<'_> {
+    /// Returns whether the state has changed.
+    fn set_state(&mut self, peer_id: &PeerId, state: Option<ChunkState>, time: Timestamp) -> bool {
+        let Some(previous_state) = self.online_states.get_mut(peer_id) else {
+            return false;
+        };
+        if std::mem::replace(previous_state, state) == state {
+            return false;
+        }
+        if state == Some(ChunkState::Complete) {
+            self.lineages.entry(*peer_id).or_default();
+        } else if let (None, Some(lineage)) = (state, self.lineages.get_mut(peer_id)) {
+            lineage.end_unbroken_interval(time);
+        }
+        true
+    }
+
+    /// The lineage that the peer's store would have after a stop at `time`.
+    fn stop_store(&self, peer_id: &PeerId, time: Timestamp) -> Option<Lineage> {
+        let mut lineage = self.lineages.get(peer_id)?.clone();
+        let recent = Interval::from_end(time, STORAGE_DELAY);
+        let is_last_holder = |(other_id, other): &(&PeerId, &Lineage)| {
+            let [peer, other_peer] = [peer_id, other_id].map(|id| self.timeline.get_peer(id));
+            *other_id != peer_id
+                && other.is_unbroken_since(time.saturating_sub(DETECTION_DELAY))
+                && (other.unbroken_interval).is_some_and(|unbroken| unbroken.start <= recent.start)
+                && !self.timeline.are_separated(peer, other_peer, recent)
+        };
+        if lineage.is_unbroken() {
+            let holders = self.lineages.iter().filter(is_last_holder);
+            let store_ids =
+                BTreeSet::from_iter(holders.map(|(id, other)| (*id, other.restore_count)));
+            lineage.last_holders.push(LastHolders {
+                time,
+                machine_count: count_distinct_machines(
+                    (store_ids.iter().map(|(id, _)| id).chain([peer_id]))
+                        .map(|id| self.timeline.get_peer(id)),
+                ),
+                awaited_ids: store_ids.iter().map(|(id, _)| *id).collect(),
+                store_ids,
+            });
+        }
+        lineage.end_unbroken_interval(time);
+        Some(lineage)
+    }
+
+    fn reconcile_stores(&mut self, time: Timestamp) {
+        let mut sides = BTreeMap::<_, BTreeSet<PeerId>>::new();
+        for peer_id in self.online_states.keys() {
+            if self.lineages.contains_key(peer_id) {
+                let machine = self.timeline.get_peer(peer_id).machine;
+                let side = self.partitions.iter().map(|side| side.contains(machine));
+                sides
+                    .entry(Vec::from_iter(side))
+                    .or_default()
+                    .insert(*peer_id);
+            }
+        }
+        for peer_ids in sides.values() {
+            self.reconcile_side(peer_ids, time);
+        }
+    }
+
+    /// Lets `peer_ids`, which are online and connected, exchange what they know.
+    fn reconcile_side(&mut self, peer_ids: &BTreeSet<PeerId>, time: Timestamp) {
+        let mut ancestry = Ancestry::new();
+        for (peer_id, lineage) in &mut self.lineages {
+            if !peer_ids.contains(peer_id) {
+                continue;
+            }
+            for holders in &mut lineage.last_holders {
+                holders.awaited_ids.retain(|id| !peer_ids.contains(id));
+                if holders.get_outage(self.timeline, time).resembles_churn() {
+                    holders.awaited_ids.clear();
+                }
+            }
+            let has_met_all = !lineage.last_holders.is_empty() && !lineage.is_awaiting_holders();
+            if has_met_all && self.online_states[peer_id].is_some() {
+                lineage.start_unbroken_interval(time);
+            }
+            // A store that awaits a holder lacks that holder's last records, like its descendants.
+            if lineage.is_unbroken() && !lineage.is_awaiting_holders() {
+                let store_id = (*peer_id, lineage.restore_count);
+                for (ancestor_id, time) in lineage.ancestry.iter().chain([(&store_id, &time)]) {
+                    let latest_time = ancestry.entry(*ancestor_id).or_insert(*time);
+                    *latest_time = *time.max(latest_time);
+                }
+            }
+        }
+        if ancestry.is_empty() {
+            return;
+        }
+        for (peer_id, lineage) in &mut self.lineages {
+            if !peer_ids.contains(peer_id) {
+                continue;
+            }
+            lineage.last_holders.retain(|holders| {
+                let is_ancestor = |id| {
+                    ancestry
+                        .get(id)
+                        .is_some_and(|time| *time >= holders.time.saturating_sub(STORAGE_DELAY))
+                };
+                !holders.awaited_ids.is_empty() && !holders.store_ids.iter().any(is_ancestor)
+            });
+            if self.online_states[peer_id] == Some(ChunkState::Complete) {
+                lineage.start_unbroken_interval(time);
+                lineage.ancestry.extend(&ancestry);
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! P3: a listing or an export has every saved record outside the ranges that it names as uncovered.
+
+use lumen_core::RecordId;
+
+use super::absence::{Verdict, judge_absence};
+use super::catch_up::is_record_obtainable;
+use super::timeline::{Interval, RecordTimeline, Timeline};
+use super::{ListingScope, Observation, Property, Report};
+
+pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        let Observation::Listing {
+            peer_id,
+            started_at,
+            scope,
+            ids,
+            uncovered_ranges,
+        } = &event.observation
+        else {
+            continue;
+        };
+        report.listing_count += 1;
+        report.uncovered_listing_count += u64::from(!uncovered_ranges.is_empty());
+        report.add_case(Property::Listing, *peer_id, uncovered_ranges.is_empty());
+        let interval = Interval::new(*started_at, event.time);
+        let describe_omission =
+            |id: &RecordId| match judge_absence(timeline, *peer_id, interval, id) {
+                Verdict::Wrong(reason) => Some(format!("omits record {id:?}, {reason}")),
+                // Unlike a read, a listing includes a record that was saved a moment earlier.
+                Verdict::Correct => (!timeline.is_partitioned_during(interval)
+                    && is_record_obtainable(
+                        timeline,
+                        timeline.get_peer(peer_id),
+                        id,
+                        interval,
+                        |_| true,
+                    ))
+                .then(|| format!("omits record {id:?}, although its replicas are reachable")),
+                Verdict::Destroyed | Verdict::Exempt => None,
+            };
+        let mut omitted_ids = timeline.get_saved_records().filter(|(id, record, save)| {
+            save.time < *started_at
+                && is_in_scope(scope, id, record)
+                && ids.binary_search(id).is_err()
+                && !(uncovered_ranges.iter()).any(|range| range.contains(id.address()))
+        });
+        let description = describe_invalid_ids(timeline, scope, ids)
+            .or_else(|| omitted_ids.find_map(|(id, ..)| describe_omission(id)));
+        if let Some(description) = description {
+            let message = format!("a listing through peer {peer_id:?} {description}");
+            report.add_violation(Property::Listing, event.time, message);
+        }
+    }
+}
+
+/// Whether `record` is valid and matches `scope`.
+fn is_in_scope(scope: &ListingScope, id: &RecordId, record: &RecordTimeline) -> bool {
+    scope.first_id <= id.prefix()
+        && scope.end_id.is_none_or(|end_id| id.prefix() < end_id)
+        && (scope.author.is_none() || scope.author == record.author)
+        && record.verification.as_ref().is_ok_and(|timestamp| {
+            scope.since.is_none_or(|since| since <= *timestamp)
+                && scope.until.is_none_or(|until| *timestamp < until)
+        })
+}
+
+fn describe_invalid_ids(
+    timeline: &Timeline,
+    scope: &ListingScope,
+    ids: &[RecordId],
+) -> Option<String> {
+    if !ids.is_sorted_by(|id, next_id| id < next_id) {
+        return Some("repeats a record or is not in ID order".into());
+    }
+    let is_expected = |id| {
+        (timeline.records.get(id))
+            .is_some_and(|record| !record.is_always_refused && is_in_scope(scope, id, record))
+    };
+    let id = ids.iter().find(|id| !is_expected(id))?;
+    Some(format!(
+        "has record {id:?}, which is forged, refused or outside {scope:?}"
+    ))
+}

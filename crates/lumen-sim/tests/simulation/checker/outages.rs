@@ -1,0 +1,113 @@
+//! The exception of P3 for copies that are switched off.
+
+use lumen_core::{AddressRange, ChunkState};
+use lumen_sim::checker::{Observation, Property, ReadOutcome};
+
+use super::history::{History, SAVE_SECONDS, get_peer_id, get_time};
+
+const SAVING_PEERS: &[u8] = &[0, 1, 2, 3];
+
+/// Whether peer 9 may not report the record as absent 1,900 s after the save.
+fn is_miss_wrong(history: History) -> bool {
+    (history.add_read(1900, ReadOutcome::NotFound)).has_violation(Property::Integrity)
+}
+
+/// The record's 4 peers stop a second after the save.
+fn create_history() -> History {
+    History::new().stop_peers(SAVE_SECONDS + 1, SAVING_PEERS)
+}
+
+#[test]
+fn miss_is_exempt_if_the_few_copies_stopped_at_once() {
+    assert!(!is_miss_wrong(create_history()));
+}
+
+#[test]
+fn any_reachable_copy_ends_the_exception() {
+    assert!(is_miss_wrong(
+        create_history().add_copies(SAVE_SECONDS, &[5])
+    ));
+    assert!(is_miss_wrong(
+        create_history().start_peers(SAVE_SECONDS + 1700, &[0])
+    ));
+    // A returning peer has 2 minutes to find the ring.
+    assert!(!is_miss_wrong(
+        create_history().start_peers(SAVE_SECONDS + 1800, &[0])
+    ));
+}
+
+#[test]
+fn holder_that_had_10_minutes_to_fetch_the_record_ends_the_exception() {
+    let create_history = |age_seconds| {
+        (History::new().add_copies(SAVE_SECONDS, SAVING_PEERS))
+            .stop_peers(SAVE_SECONDS + age_seconds, SAVING_PEERS)
+    };
+    assert!(!is_miss_wrong(create_history(590)));
+    assert!(is_miss_wrong(create_history(610)));
+}
+
+#[test]
+fn loss_of_half_of_the_machines_ends_the_exception() {
+    assert!(is_miss_wrong(
+        create_history().stop_peers(SAVE_SECONDS + 1, &[4])
+    ));
+    assert!(!is_miss_wrong(
+        create_history().stop_peers(SAVE_SECONDS + 100, &[4])
+    ));
+}
+
+#[test]
+fn majority_of_former_holders_may_not_confirm_an_absence() {
+    let former_peers = &[4, 5, 6, 7, 8, 9];
+    let history = (create_history().stop_peers(500, former_peers))
+        .start_peers(SAVE_SECONDS + 1000, former_peers);
+    assert!(is_miss_wrong(history));
+}
+
+#[test]
+fn last_holders_may_confirm_an_absence_once_all_but_a_brief_minority_have_returned() {
+    let restart_network = |outage_seconds: i64, returning_peers: &[u8]| {
+        (create_history().stop_peers(SAVE_SECONDS + 100, &[4, 5, 6, 7, 8, 9]))
+            .start_peers(SAVE_SECONDS + 100 + outage_seconds, returning_peers)
+    };
+    assert!(!is_miss_wrong(restart_network(1000, &[4, 5, 6, 7, 8, 9])));
+    assert!(is_miss_wrong(restart_network(1000, &[5, 6, 7, 8, 9])));
+    assert!(!is_miss_wrong(restart_network(100, &[6, 7, 8, 9])));
+    assert!(is_miss_wrong(restart_network(100, &[7, 8, 9])));
+}
+
+#[test]
+fn old_image_is_exempt_only_until_a_newer_store_returns() {
+    // The image of peer 9 predates its neighbors. Peers 7 and 8 stop just before the save.
+    let create_history = || {
+        let (peer_id, image_time) = (get_peer_id(9), get_time(10));
+        create_history()
+            .stop_peers(SAVE_SECONDS - 1, &[7, 8])
+            .stop_peers(SAVE_SECONDS + 1, &[4, 5, 6, 9])
+            .add_event(SAVE_SECONDS + 2, Observation::DiskLost { peer_id })
+            .add_event(
+                SAVE_SECONDS + 2,
+                Observation::DiskRestored {
+                    peer_id,
+                    image_time,
+                },
+            )
+            .start_peers(SAVE_SECONDS + 1000, &[9])
+            .add_slice(
+                SAVE_SECONDS + 1001,
+                9,
+                AddressRange::FULL,
+                ChunkState::Complete,
+            )
+    };
+    assert!(!is_miss_wrong(create_history()));
+    assert!(is_miss_wrong(
+        create_history().start_peers(SAVE_SECONDS + 1500, &[7, 8])
+    ));
+}
+
+#[test]
+fn store_that_missed_only_churn_is_no_evidence() {
+    let history = (create_history().stop_peers(500, &[8])).start_peers(SAVE_SECONDS + 1500, &[8]);
+    assert!(!is_miss_wrong(history));
+}
