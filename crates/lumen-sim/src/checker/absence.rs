@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_completeness::{Miss, Outage};
+use lumen_completeness::{MassLoss, Miss, Outage};
 use lumen_core::{ChunkState, PeerId, RecordId, Timestamp};
 
 use super::CONVERGENCE_DEADLINE;
@@ -120,11 +120,7 @@ impl AbsenceClaim<'_> {
         }
         if !is_partitioned || crate::scenario::are_pending_checks_enabled() {
             facts.has_due_ancestor |= self.has_overdue_holder();
-            facts.mass_loss_age = (facts
-                .mass_loss_age
-                .into_iter()
-                .chain(self.find_mass_stop_age()))
-            .min();
+            facts.mass_losses.extend(self.iter_mass_stops());
             facts.outages.extend(self.list_outages());
         }
         (!facts.is_exempt()).then(|| format!("reachable holders have evidence: {facts:?}"))
@@ -195,26 +191,38 @@ impl AbsenceClaim<'_> {
         })
     }
 
-    /// The time since the reader saw a copy stop with half of the machines, which stay away.
-    fn find_mass_stop_age(&self) -> Option<Duration> {
-        let times = self.iter_copy_departures().map(|(_, time)| time);
-        let time = times
-            .filter(|time| {
-                let before = time.saturating_sub(SIMULTANEITY_MARGIN);
-                let since =
-                    Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), self.interval.end);
-                let count_machines = |has_remained| {
-                    self.timeline.count_machines(|_, peer| {
-                        peer.is_online_throughout(Interval::from_instant(before))
-                            && !self.is_separated_from(peer)
-                            && peer.is_online_during(since) == has_remained
-                    })
-                };
-                (self.reader).is_online_throughout(Interval::new(before, self.interval.end))
-                    && count_machines(false) >= count_machines(true)
-            })
-            .max()?;
-        Some(self.interval.end.saturating_duration_since(time))
+    /// The machines that the reader saw stop together with a copy, and that have not returned.
+    fn iter_mass_stops(&self) -> impl Iterator<Item = MassLoss> {
+        let times = BTreeSet::from_iter(self.iter_copy_departures().map(|(_, time)| time));
+        times.into_iter().filter_map(|time| {
+            let before = time.saturating_sub(SIMULTANEITY_MARGIN);
+            let since = Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), self.interval.end);
+            let count_machines = |has_remained| {
+                self.timeline.count_machines(|_, peer| {
+                    peer.is_online_throughout(Interval::from_instant(before))
+                        && !self.is_separated_from(peer)
+                        && peer.is_online_during(since) == has_remained
+                })
+            };
+            self.get_seen_loss(before, count_machines(false), count_machines(true))
+        })
+    }
+
+    /// The loss at `time` if the reader has been online since. The counts are those of the whole
+    /// network, so only a loss of half is sure to be evident among the reader's neighbors.
+    fn get_seen_loss(
+        &self,
+        time: Timestamp,
+        lost_machine_count: usize,
+        remaining_machine_count: usize,
+    ) -> Option<MassLoss> {
+        let is_seen = lost_machine_count >= remaining_machine_count
+            && (self.reader).is_online_throughout(Interval::new(time, self.interval.end));
+        is_seen.then(|| MassLoss {
+            lost_machine_count,
+            remaining_machine_count,
+            age: self.interval.end.saturating_duration_since(time),
+        })
     }
 
     /// The outages that the reachable holders can know of.
@@ -326,16 +334,22 @@ impl AbsenceClaim<'_> {
         if near_machine_count == 0 {
             // The whole side returned into the partition, and must first search for the others.
             return Miss {
-                mass_loss_age: (duration < RING_MERGE_TIME).then_some(duration),
+                mass_losses: Vec::from_iter((duration < RING_MERGE_TIME).then_some(MassLoss {
+                    lost_machine_count: far_machine_count,
+                    remaining_machine_count: 0,
+                    age: duration,
+                })),
                 ..Miss::default()
             };
         }
-        let is_evident = far_machine_count >= near_machine_count
-            && (self.reader).is_online_throughout(Interval::new(start, self.interval.end));
         Miss {
             has_due_ancestor: start.saturating_duration_since(self.save.time)
                 > CONVERGENCE_DEADLINE,
-            mass_loss_age: is_evident.then_some(duration),
+            mass_losses: Vec::from_iter(self.get_seen_loss(
+                start,
+                far_machine_count,
+                near_machine_count,
+            )),
             ..Miss::default()
         }
     }
