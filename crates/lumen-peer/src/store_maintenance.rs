@@ -26,6 +26,7 @@ pub(crate) async fn run_maintenance_loop(node: Arc<Node>) {
             tracing::warn!(%error, "store maintenance failed");
         }
         is_failing = result.is_err();
+        node.membership.set_full(node.store.is_full());
     }
 }
 

@@ -39,7 +39,7 @@ pub use file_system::{File, FileSystem};
 pub use frame::{ControlEntry, Frame, LogEntry};
 pub use options::StoreOptions;
 pub use os_file_system::OsFileSystem;
-pub use quota::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES};
+pub use quota::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES, get_record_cost};
 pub use recovery::read_stored_records;
 pub use reserve::retry_with_reserve;
 pub use scanner::{LogItem, parse_log_file};

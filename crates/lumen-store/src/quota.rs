@@ -34,7 +34,7 @@ pub(crate) const MAX_RECORD_COST_BYTES: u64 =
     lumen_core::MAX_RECORD_BYTES as u64 + OWN_RECORD_OVERHEAD_BYTES;
 
 /// The part of the quota that appending the record `bytes` takes.
-pub(crate) fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
+pub fn get_record_cost(bytes: &[u8], origin: Origin) -> u64 {
     let escaped_bytes = bytes.len() as u64 + get_max_escape_bytes(bytes);
     match origin {
         Origin::Replica => escaped_bytes + REPLICA_OVERHEAD_BYTES,

@@ -4,20 +4,21 @@ use std::collections::BTreeSet;
 
 use lumen_core::{ChunkState, IdPrefix};
 
-use super::TARGET_MACHINE_COUNT;
+use super::obstacles::Obstacle;
+use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::membership::{Holders, PeerRecord};
 use crate::services::Services;
 
 /// Whether `peer` advertises a state in which it acknowledges the record `id`.
 pub(super) fn can_acknowledge(peer: &PeerRecord, id: &IdPrefix) -> bool {
-    peer.slice.get_state_at(id.address()) >= Some(ChunkState::Partial)
+    !peer.is_full && peer.slice.get_state_at(id.address()) >= Some(ChunkState::Partial)
 }
 
-/// The indices of the `ids` in the slice of `peer`.
+/// The indices of the `ids` that `peer` stores: those in its slice, or none if it is full.
 pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec<usize> {
     let range = peer.slice.range();
     (0..ids.len())
-        .filter(|&index| range.contains(ids[index].address()))
+        .filter(|&index| !peer.is_full && range.contains(ids[index].address()))
         .collect()
 }
 
@@ -29,15 +30,38 @@ pub(super) fn count_holder_machines(
     id: &IdPrefix,
     state: ChunkState,
 ) -> usize {
-    let mut machine_ids = BTreeSet::new();
-    let covering = holders
-        .peers
-        .iter()
-        .filter(|peer| peer.slice.get_state_at(id.address()) >= Some(state));
-    covering
-        .filter(|peer| {
-            peer.machine_id != services.config.machine_id && machine_ids.insert(&peer.machine_id)
-        })
+    let is_holder = |peer: &PeerRecord| peer.slice.get_state_at(id.address()) >= Some(state);
+    count_machines(services, holders, is_holder)
+}
+
+/// Why too few of `holders` can acknowledge `id`; `None` if they can form a quorum.
+pub(super) fn find_obstacle(
+    services: &Services,
+    holders: &Holders,
+    id: &IdPrefix,
+) -> Option<Obstacle> {
+    if count_machines(services, holders, |peer| can_acknowledge(peer, id)) >= QUORUM_MACHINE_COUNT {
+        return None;
+    }
+    let would_acknowledge_with_room = |peer: &PeerRecord| {
+        can_acknowledge(peer, id) || peer.is_full && peer.slice.range().contains(id.address())
+    };
+    Some(
+        match count_machines(services, holders, would_acknowledge_with_room) {
+            QUORUM_MACHINE_COUNT.. => Obstacle::FullHolders,
+            _ => Obstacle::UnavailableHolders,
+        },
+    )
+}
+
+fn count_machines(
+    services: &Services,
+    holders: &Holders,
+    is_counted: impl Fn(&PeerRecord) -> bool,
+) -> usize {
+    let mut machine_ids = BTreeSet::from([&services.config.machine_id]);
+    (holders.peers.iter())
+        .filter(|peer| is_counted(peer) && machine_ids.insert(&peer.machine_id))
         .take(TARGET_MACHINE_COUNT)
         .count()
 }

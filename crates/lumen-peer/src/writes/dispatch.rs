@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use lumen_core::{ChunkState, IdPrefix};
+use lumen_core::IdPrefix;
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Writes;
 use super::attempt::Attempt;
-use super::coverage::{can_acknowledge, count_holder_machines};
+use super::coverage::{can_acknowledge, find_obstacle};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
@@ -51,10 +51,13 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
         let started_at = Instant::now();
         unsaved = group_by_holders(writes, unsaved, freshness)
             .map(async |group| {
+                let holders = group.holders.clone();
                 let unsaved = save_group(writes, group, started_at).await;
-                if let Some(record) = unsaved.first() {
-                    let mut obstacles = writes.obstacles.lock();
-                    obstacles.add_failure(&writes.store, Obstacle::UnavailableHolders, record.id);
+                if let Some(&OutgoingRecord { id, .. }) = unsaved.first() {
+                    let obstacle = (holders
+                        .and_then(|holders| find_obstacle(writes, &holders, &id)))
+                    .unwrap_or(Obstacle::UnavailableHolders);
+                    (writes.obstacles.lock()).add_failure(&writes.store, obstacle, id);
                 }
                 unsaved
             })
@@ -90,13 +93,10 @@ async fn save_group(
     else {
         return group.records;
     };
-    let can_reach_quorum = |id: &IdPrefix| {
-        count_holder_machines(writes, &holders, id, ChunkState::Partial) >= QUORUM_MACHINE_COUNT
-    };
     let ids: Vec<IdPrefix> = records
         .iter()
         .map(|record| record.id)
-        .filter(can_reach_quorum)
+        .filter(|id| find_obstacle(writes, &holders, id).is_none())
         .collect();
     if ids.is_empty() {
         return records;

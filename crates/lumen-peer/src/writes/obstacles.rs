@@ -13,6 +13,8 @@ use super::timing::ATTEMPT_TIMEOUT;
 /// Why the latest try did not save a record.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Obstacle {
+    /// Enough machines hold the address, but too few of them have room.
+    FullHolders,
     /// The look-up failed, or too few holders are online, caught up and responding.
     UnavailableHolders,
 }
@@ -56,6 +58,13 @@ impl Obstacles {
 
 fn describe_obstacle(obstacle: Obstacle) -> Problem {
     match obstacle {
+        Obstacle::FullHolders => Problem::new(
+            "holders_full",
+            format!(
+                "Writes stay pending because fewer than {QUORUM_MACHINE_COUNT} other machines have \
+                room for them. They are saved once members raise `--disk-quota` or more machines join."
+            ),
+        ),
         Obstacle::UnavailableHolders => Problem::new(
             "holders_unavailable",
             format!(

@@ -8,6 +8,7 @@ use futures::channel::mpsc;
 use futures::future::join3;
 use lumen_core::{ChunkState, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
+use lumen_store::{Origin, get_record_cost};
 use tokio::time::{Instant, timeout};
 
 use super::Writes;
@@ -172,27 +173,44 @@ pub(super) async fn run_push_loop(writes: Arc<Writes>) {
 /// Ingests the records in the own slice and returns the indices of those now durable.
 async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usize> {
     let range = writes.slice.get_slice().range();
-    let (indices, covered): (Vec<usize>, Vec<_>) = records
+    let covered =
+        (records.into_iter().enumerate()).filter(|(_, record)| range.contains(record.address()));
+    // An append stores all records or none, so those beyond the room must not fail the others.
+    let (room_bytes, mut required_bytes) = (writes.store.get_room_bytes(), 0);
+    let (fitting, excess): (Vec<_>, Vec<_>) = covered.partition(|(_, record)| {
+        if writes.store.contains_record(&record.id().prefix()) {
+            return true;
+        }
+        required_bytes += get_record_cost(record.bytes(), Origin::Replica);
+        required_bytes <= room_bytes
+    });
+    let mut stored_indices = Vec::new();
+    for part in [fitting, excess]
         .into_iter()
-        .enumerate()
-        .filter(|(_, record)| range.contains(record.address()))
-        .map(|(index, record)| (index, Ok(record)))
-        .unzip();
-    match writes
-        .ingest
-        .admit_records(covered, IngestSource::Push)
-        .await
+        .filter(|part| !part.is_empty())
     {
-        Ok(results) => indices
+        let (indices, records): (Vec<_>, _) = part
             .into_iter()
-            .zip(results)
-            .filter_map(|(index, result)| result.is_ok().then_some(index))
-            .collect(),
-        Err(error) => {
-            tracing::debug!(%error, "pushed records were not stored");
-            Vec::new()
+            .map(|(index, record)| (index, Ok(record)))
+            .unzip();
+        match writes
+            .ingest
+            .admit_records(records, IngestSource::Push)
+            .await
+        {
+            Ok(results) => {
+                let pairs = indices.into_iter().zip(results);
+                stored_indices
+                    .extend(pairs.filter_map(|(index, result)| result.is_ok().then_some(index)));
+            }
+            Err(error) => {
+                tracing::debug!(%error, "pushed records were not stored");
+                writes.membership.set_full(writes.store.is_full());
+            }
         }
     }
+    stored_indices.sort_unstable();
+    stored_indices
 }
 
 /// Reads the slice after the records are durable, so that a withdrawn range is never acknowledged.

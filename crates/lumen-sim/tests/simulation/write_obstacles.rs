@@ -8,7 +8,7 @@ use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
-use crate::writes::assert_writes_stay_pending;
+use crate::writes::{assert_writes_stay_pending, encode_records, write_records};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -140,5 +140,33 @@ fn write_signed_offline_with_a_clock_ahead_is_reported_and_sent_only_when_it_is_
             pending_bytes < idle_bytes + 60_000,
             "{pending_bytes}, {idle_bytes}"
         );
+    });
+}
+
+#[test]
+fn full_holders_get_no_body_and_are_reported_until_others_have_room() {
+    run_simulation(5, async |simulation| {
+        let holders = simulation
+            .add_configured_peers(4, |config| config.store.quota_bytes = 2_000_000)
+            .await;
+        let author = simulation.add_peers(1).await.remove(0);
+        let records = encode_records(&simulation.create_records(60, 60_000));
+        write_records(&author, records).await.unwrap();
+        sleep(MINUTE).await;
+        let pending_bytes = author.peer().get_status().pending_write_count * 60_000;
+        assert!(
+            (1_500_000..2_500_000).contains(&pending_bytes),
+            "{pending_bytes}"
+        );
+        assert_eq!(list_problem_codes(&author), ["holders_full"]);
+        let sent_bytes = measure_sent_bytes(&simulation, 2 * MINUTE).await;
+        assert!(sent_bytes < pending_bytes / 4, "{sent_bytes}");
+
+        for holder in &holders[..3] {
+            holder.shut_down().await;
+            holder.configure(|config| config.store.quota_bytes = 100_000_000);
+            holder.start().await;
+        }
+        wait_until_saved(&simulation, &author, 2 * MINUTE).await;
     });
 }
