@@ -73,10 +73,6 @@ impl Fixture {
             network: None,
             directory,
         };
-        for (index, member) in fixture.returning_peers.iter().enumerate() {
-            let data_directory = &member.process.spec.data_directory;
-            std::fs::rename(data_directory, fixture.get_state_template(index))?;
-        }
         fixture.load_corpus(arguments).await?;
         fixture.bystanders = (population.bystanders.start_members(&fixture.sources)).await?;
         fixture.sources[fixture.offline_index].process.kill();
@@ -116,11 +112,7 @@ impl Fixture {
         if data_directory.exists() {
             std::fs::remove_dir_all(data_directory)?;
         }
-        copy_files(
-            &self.get_state_template(peer_index),
-            data_directory,
-            |name| !is_store_file(name),
-        )?;
+        copy_files(&get_state_template(process), data_directory, |_| true)?;
         copy_files(&self.get_store_template(case), data_directory, |_| {
             case != Case::EmptyDisk
         })
@@ -161,13 +153,7 @@ impl Fixture {
                 .await?;
             sleep(SETTLING_TIME).await;
             let source = &self.sources[TEMPLATE_SOURCE_INDEX].process;
-            source.suspend()?;
-            copy_files(
-                &source.spec.data_directory,
-                &self.get_store_template(case),
-                is_store_file,
-            )?;
-            source.resume()?;
+            copy_running_peer(source, &self.get_store_template(case), is_store_file)?;
         }
         self.load_records(loaded_count..arguments.corpus.record_count)
             .await
@@ -196,13 +182,24 @@ impl Fixture {
         Ok(())
     }
 
-    fn get_state_template(&self, peer_index: usize) -> PathBuf {
-        self.directory.path().join(format!("state-{peer_index}"))
-    }
-
     fn get_store_template(&self, case: Case) -> PathBuf {
         self.directory.path().join(format!("store-{case:?}"))
     }
+}
+
+/// The directory with the state files that a returning peer had when it went offline.
+pub fn get_state_template(peer: &PeerProcess) -> PathBuf {
+    peer.spec.data_directory.with_extension("state")
+}
+
+pub fn copy_running_peer(
+    peer: &PeerProcess,
+    destination: &Path,
+    is_selected: impl Fn(&str) -> bool,
+) -> anyhow::Result<()> {
+    peer.suspend()?;
+    copy_files(&peer.spec.data_directory, destination, is_selected)?;
+    peer.resume()
 }
 
 pub fn is_store_file(name: &str) -> bool {

@@ -4,6 +4,7 @@
 //! stands for one slice of a large network. Bystanders stand for the rest of that network. Their disk
 //! quota is the minimum, so they hold almost nothing, but the public ones can forward.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use clap::ValueEnum;
@@ -14,7 +15,9 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::time::sleep;
 
 use super::Arguments;
-use super::fixture::{SETTLING_TIME, TIMEOUT};
+use super::fixture::{
+    SETTLING_TIME, TIMEOUT, copy_running_peer, get_state_template, is_store_file,
+};
 use crate::network::{Host, HostKind, Network};
 
 pub const MAX_HOST_COUNT: usize = 256;
@@ -51,7 +54,7 @@ enum Role {
 }
 
 impl<'a> Population<'a> {
-    /// Forms a network, kills the returning peers, and replaces four in five of the others. The
+    /// Forms a network, stops the returning peers, and replaces four in five of the others. The
     /// founder stays, as the only remembered peer that is certain to be public: a real peer also
     /// remembers public peers beyond its neighbors.
     pub async fn build(
@@ -75,8 +78,13 @@ impl<'a> Population<'a> {
             .map(Role::Returning);
         let mut returning_peers = builder.start_members(roles).await?;
         wait_for_neighbors(sources.iter().chain(&survivors).chain(&returning_peers)).await?;
-        for member in &mut returning_peers {
-            member.process.kill();
+        // The copy is what SIGKILL leaves. The clean exit keeps the others from suspecting a
+        // partition, which they would have forgotten after a week.
+        for Member { process, .. } in &mut returning_peers {
+            copy_running_peer(process, &get_state_template(process), |name| {
+                !is_store_file(name)
+            })?;
+            process.terminate().await?;
         }
 
         let mut departing = sources.split_off(source_count.div_ceil(SURVIVOR_PERIOD));
@@ -93,10 +101,8 @@ impl<'a> Population<'a> {
             builder.kind_index += 1;
         }
         sources.extend(builder.start_members(vec![Role::Source; new_count]).await?);
-        for members in [&mut departing, &mut survivors] {
-            for members in members.chunks_mut(CONCURRENT_JOIN_COUNT) {
-                try_join_all(members.iter_mut().map(|member| member.process.terminate())).await?;
-            }
+        for member in departing.iter_mut().chain(survivors.iter_mut().rev()) {
+            member.process.terminate().await?;
         }
         wait_for_neighbors(sources.iter()).await?;
         Ok(Self {
@@ -121,7 +127,13 @@ impl Bystanders<'_> {
         wait_for_neighbors(sources.iter().chain(&members)).await?;
         for (role, members) in [("sources", sources), ("bystanders", &members)] {
             let hosts = members.iter().filter_map(|member| member.host.as_ref());
-            eprintln!("{role}: {:?}", Vec::from_iter(hosts.map(|host| host.kind)));
+            let kinds = Vec::from_iter(hosts.map(|host| host.kind));
+            let mut problem_codes = BTreeSet::new();
+            for Member { process, .. } in members {
+                let problems = process.client().get_status().await?.problems;
+                problem_codes.extend(problems.into_iter().map(|problem| problem.code));
+            }
+            eprintln!("{role}: {kinds:?}, with the problems {problem_codes:?}");
         }
         Ok(members)
     }
