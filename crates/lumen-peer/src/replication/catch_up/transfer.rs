@@ -3,8 +3,11 @@
 //! Idle sources take work from a slow or stalled one by preemption: its round is canceled, the
 //! received batches are stored, and the unit is reconciled again in parts. The new rounds start
 //! from the disk, so they fetch only what is still missing.
+//!
+//! Sources behind NAT connect later than public ones. A small difference is fetched before that
+//! matters. Once a difference proves large, the surplus units of the early sources move to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -137,6 +140,7 @@ impl Transfer<'_> {
                 return Ok(());
             }
             if !self.check_throttling() {
+                self.rebalance_units(&sources);
                 self.preempt_units(&sources);
             }
             self.publish_status();
@@ -267,6 +271,56 @@ impl Transfer<'_> {
         backlog > PROGRESS_CHECK_INTERVAL
     }
 
+    /// Cancels every round that a source with a lower load would get if it were assigned now,
+    /// provided that its source has a backlog and that most of the unit remains.
+    fn rebalance_units(&mut self, sources: &[Source]) {
+        if self.count_active_sources() >= SATURATING_SOURCE_COUNT || self.is_preempting() {
+            return;
+        }
+        let mut loads = BTreeMap::from_iter(sources.iter().map(|source| {
+            let load = self.count_rounds(source) + source.penalty as usize;
+            (source.peer.peer_id(), load)
+        }));
+        let mut units =
+            Vec::from_iter((self.running.iter()).map(|unit| (unit, unit.monitor.get_progress())));
+        let backlogged_sources = BTreeSet::from_iter(
+            (units.iter())
+                .filter(|(_, progress)| progress.remaining_count > 0)
+                .map(|(unit, _)| unit.source.peer_id()),
+        );
+        units.retain(|(unit, progress)| {
+            backlogged_sources.contains(&unit.source.peer_id())
+                && progress.records_received <= progress.remaining_count.into()
+        });
+        units.sort_by_key(|(_, progress)| progress.records_received);
+        for (unit, _) in units {
+            let source_id = unit.source.peer_id();
+            let target_id = self
+                .filter_free_sources(sources, unit.range, MAX_ROUNDS_PER_SOURCE)
+                .filter(|source| {
+                    !self.is_slow(source) && clip_unit(unit.range, source) == unit.range
+                })
+                .map(|source| source.peer.peer_id())
+                .min_by_key(|peer_id| loads[peer_id]);
+            if let Some((target_id, &source_load)) = target_id.zip(loads.get(&source_id))
+                && loads[&target_id] + 1 < source_load
+            {
+                tracing::debug!(range = ?unit.range, ?source_id, ?target_id, "moving a work unit");
+                unit.abort_handle.abort();
+                loads.extend([
+                    (source_id, source_load - 1),
+                    (target_id, loads[&target_id] + 1),
+                ]);
+            }
+        }
+    }
+
+    fn is_preempting(&self) -> bool {
+        self.running
+            .iter()
+            .any(|unit| unit.abort_handle.is_aborted())
+    }
+
     /// Cancels the stalled and straggling rounds, and else the slowest one, if idle sources can take over.
     fn preempt_units(&mut self, sources: &[Source]) {
         let round_trip_time =
@@ -327,12 +381,8 @@ impl Transfer<'_> {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
         }
-        let is_preempting = self
-            .running
-            .iter()
-            .any(|unit| unit.abort_handle.is_aborted());
         if let Some((remaining_wait, index, idle_count)) = slowest
-            && !is_preempting
+            && !self.is_preempting()
         {
             let unit = &self.running[index];
             let is_outlier = is_outlier(unit);
