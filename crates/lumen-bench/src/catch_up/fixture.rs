@@ -1,10 +1,9 @@
 //! The loaded sources, and the disk with which a returning peer starts each case.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use lumen::cluster::PeerProcess;
 use lumen_core::RecordId;
 use lumen_store::Origin;
@@ -13,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::corpus::Corpus;
-use super::live_writer::Writer;
-use super::pair::open_store;
+use super::live_writer::{WriteHistory, Writer};
+use super::pair::{load_store, open_store};
 use super::population::{MAX_HOST_COUNT, Member, Population};
 use super::{Arguments, Case};
 use crate::network::Network;
@@ -22,23 +21,20 @@ use crate::network::Network;
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 /// Lets a peer store its contacts and its index snapshot before it is killed.
 pub const SETTLING_TIME: Duration = Duration::from_secs(6);
-const LOAD_BATCH_BYTES: usize = 2 << 20;
-const CONCURRENT_LOAD_BATCHES: usize = 4;
-/// The source whose store files are copied to the returning peer. Source 0 takes the writes.
-const TEMPLATE_SOURCE_INDEX: usize = 1;
 
 pub struct Fixture {
     _live_writes: JoinSet<()>,
     pub sources: Vec<Member>,
     /// One for each kind of host, in the order of the kinds.
     pub returning_peers: Vec<Member>,
-    bystanders: Vec<Member>,
+    _bystanders: Vec<Member>,
     /// The one source that churn currently keeps offline.
     pub offline_index: usize,
     pub writer: Writer,
     pub corpus: Corpus,
-    network: Option<Network>,
-    directory: TempDir,
+    _network: Option<Network>,
+    corpus_directory: PathBuf,
+    _directory: TempDir,
 }
 
 impl Fixture {
@@ -58,23 +54,34 @@ impl Fixture {
             let relay_count = usize::from(arguments.network.relay_count);
             let host_indexes = MAX_HOST_COUNT - relay_count..MAX_HOST_COUNT;
             network.start_relays(host_indexes, &arguments.binary, directory.path())?;
-            // Loading the corpus through home links would take half an hour.
-            network.set_shaping(false);
         }
-        let population = Population::build(arguments, network.as_ref(), directory.path()).await?;
+        let (corpus, corpus_directory) = (
+            Corpus::new(arguments.corpus.clone())?,
+            directory.path().join("corpus"),
+        );
+        let write_history = load_corpus(arguments, &corpus, &corpus_directory)?;
+        let population = Population::build(
+            arguments,
+            network.as_ref(),
+            directory.path(),
+            &corpus_directory,
+        )
+        .await?;
         let mut fixture = Self {
             _live_writes: JoinSet::new(),
-            writer: Writer::new(population.sources[0].process.client().clone()),
+            writer: Writer::new(
+                population.sources[0].process.client().clone(),
+                write_history,
+            ),
             offline_index: population.sources.len() - 1,
             sources: population.sources,
             returning_peers: population.returning_peers,
-            bystanders: Vec::new(),
-            corpus: Corpus::new(arguments.corpus.clone())?,
-            network: None,
-            directory,
+            _bystanders: population.bystanders,
+            corpus,
+            _network: network,
+            corpus_directory,
+            _directory: directory,
         };
-        fixture.load_corpus(arguments).await?;
-        fixture.bystanders = (population.bystanders.start_members(&fixture.sources)).await?;
         fixture.sources[fixture.offline_index].process.kill();
         let online_count = usize::from(arguments.source_count + arguments.bystander_count);
         for source in fixture.iter_online_sources() {
@@ -82,7 +89,6 @@ impl Fixture {
                 .wait_for_status(TIMEOUT, |status| status.neighbor_count < online_count)
                 .await?;
         }
-        fixture.network = network.inspect(|network| network.set_shaping(true));
         if arguments.write_rate > 0.0 {
             fixture._live_writes.spawn(
                 fixture
@@ -113,9 +119,11 @@ impl Fixture {
             std::fs::remove_dir_all(data_directory)?;
         }
         copy_files(&get_state_template(process), data_directory, |_| true)?;
-        copy_files(&self.get_store_template(case), data_directory, |_| {
-            case != Case::EmptyDisk
-        })
+        copy_files(
+            &get_store_template(&self.corpus_directory, case),
+            data_directory,
+            |_| case != Case::EmptyDisk,
+        )
     }
 
     /// Fills the stopped returning peer's store up to the sources' record count with new records,
@@ -141,65 +149,44 @@ impl Fixture {
                 .sum(),
         ))
     }
+}
 
-    /// Saves the corpus, and copies a source's store at the point where each case's peer stopped.
-    async fn load_corpus(&mut self, arguments: &Arguments) -> anyhow::Result<()> {
-        let mut cases = arguments.cases.clone();
-        cases.sort();
-        let mut loaded_count = 0;
-        for case in cases.into_iter().rev() {
-            let record_count = self.corpus.get_first_missing_index(case);
-            self.load_records(std::mem::replace(&mut loaded_count, record_count)..record_count)
-                .await?;
-            sleep(SETTLING_TIME).await;
-            let source = &self.sources[TEMPLATE_SOURCE_INDEX].process;
-            copy_running_peer(source, &self.get_store_template(case), is_store_file)?;
-        }
-        self.load_records(loaded_count..arguments.corpus.record_count)
-            .await
+/// Fills a store with the corpus, and copies it at the point where each case's peer stopped.
+fn load_corpus(
+    arguments: &Arguments,
+    corpus: &Corpus,
+    directory: &Path,
+) -> anyhow::Result<WriteHistory> {
+    let (mut write_history, mut loaded_count) = (WriteHistory::default(), 0);
+    let mut load_records = |end_index| {
+        let indexes = std::mem::replace(&mut loaded_count, end_index)..end_index;
+        load_store(directory, corpus, indexes, |records| {
+            write_history
+                .submitted_ids
+                .extend(records.iter().map(|record| record.id()));
+            write_history.add_saved_records(records);
+        })
+        .map(drop)
+    };
+    for case in BTreeSet::from_iter(&arguments.cases).into_iter().rev() {
+        load_records(corpus.get_first_missing_index(*case))?;
+        copy_files(
+            directory,
+            &get_store_template(directory, *case),
+            is_store_file,
+        )?;
     }
+    load_records(arguments.corpus.record_count)?;
+    Ok(write_history)
+}
 
-    async fn load_records(&self, indexes: Range<u64>) -> anyhow::Result<()> {
-        let batch_size = LOAD_BATCH_BYTES / self.corpus.generate_record(1)?.bytes().len();
-        let end_index = indexes.end;
-        let save_batch = async |first_index: u64| {
-            let records = self
-                .corpus
-                .generate_records(first_index..end_index.min(first_index + batch_size as u64))?;
-            self.writer.save_records(records).await
-        };
-        stream::iter(indexes.step_by(batch_size))
-            .map(save_batch)
-            .buffer_unordered(CONCURRENT_LOAD_BATCHES)
-            .try_collect::<()>()
-            .await?;
-        for source in self.iter_online_sources() {
-            source
-                .wait_for_status(TIMEOUT, |status| status.record_count >= end_index)
-                .await?;
-        }
-        eprintln!("{end_index} records are on every source");
-        Ok(())
-    }
-
-    fn get_store_template(&self, case: Case) -> PathBuf {
-        self.directory.path().join(format!("store-{case:?}"))
-    }
+fn get_store_template(corpus_directory: &Path, case: Case) -> PathBuf {
+    corpus_directory.with_extension(format!("{case:?}"))
 }
 
 /// The directory with the state files that a returning peer had when it went offline.
 pub fn get_state_template(peer: &PeerProcess) -> PathBuf {
     peer.spec.data_directory.with_extension("state")
-}
-
-pub fn copy_running_peer(
-    peer: &PeerProcess,
-    destination: &Path,
-    is_selected: impl Fn(&str) -> bool,
-) -> anyhow::Result<()> {
-    peer.suspend()?;
-    copy_files(&peer.spec.data_directory, destination, is_selected)?;
-    peer.resume()
 }
 
 pub fn is_store_file(name: &str) -> bool {

@@ -32,6 +32,15 @@ pub struct WriteHistory {
     latencies_ms: Vec<f64>,
 }
 
+impl WriteHistory {
+    pub fn add_saved_records(&mut self, records: &[VerifiedRecord]) {
+        for record in records {
+            self.saved_ids.push(record.id());
+            self.saved_bytes += record.bytes().len() as u64;
+        }
+    }
+}
+
 /// Writes through one peer and records its writes.
 #[derive(Clone)]
 pub struct Writer {
@@ -40,14 +49,14 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, write_history: WriteHistory) -> Self {
         Self {
             client,
-            write_history: Arc::default(),
+            write_history: Arc::new(write_history.into()),
         }
     }
 
-    pub async fn save_records(&self, records: Vec<VerifiedRecord>) -> anyhow::Result<()> {
+    async fn save_records(&self, records: Vec<VerifiedRecord>) -> anyhow::Result<()> {
         let ids = records.iter().map(|record| record.id());
         self.write_history.lock().submitted_ids.extend(ids);
         let encoded: Vec<_> = records
@@ -73,10 +82,7 @@ impl Writer {
             bail!("a write was not saved: {result:?}");
         }
         let mut write_history = self.write_history.lock();
-        write_history
-            .saved_ids
-            .extend(records.iter().map(|record| record.id()));
-        write_history.saved_bytes += encoded.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+        write_history.add_saved_records(&records);
         write_history
             .latencies_ms
             .push(started_at.elapsed().as_secs_f64() * 1e3);

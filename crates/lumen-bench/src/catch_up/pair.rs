@@ -67,13 +67,14 @@ async fn run_cases(mut arguments: Arguments) -> anyhow::Result<()> {
     arguments.cases.sort_by_key(|case| std::cmp::Reverse(*case));
     let mut shared_count =
         corpus.get_first_missing_index(*arguments.cases.first().context("no case")?);
-    load_store(&template, &corpus, 0..shared_count)?;
+    load_store(&template, &corpus, 0..shared_count, |_| {})?;
     restore_store(&template, &source_directory)?;
     restore_store(&template, &peer_directory)?;
     let expected_digest = compute_digest(&load_store(
         &source_directory,
         &corpus,
         shared_count..record_count,
+        |_| {},
     )?);
     // The source starts beside the other recorded holder, or it would wait for it.
     tokio::try_join!(source.restart(), peer.restart())?;
@@ -86,7 +87,12 @@ async fn run_cases(mut arguments: Arguments) -> anyhow::Result<()> {
     println!("|{}", "---|".repeat(8));
     for case in arguments.cases {
         let first_missing_index = corpus.get_first_missing_index(case);
-        load_store(&template, &corpus, shared_count..first_missing_index)?;
+        load_store(
+            &template,
+            &corpus,
+            shared_count..first_missing_index,
+            |_| {},
+        )?;
         shared_count = first_missing_index;
         for _ in 0..arguments.run_count {
             restore_store(&template, &peer_directory)?;
@@ -175,10 +181,17 @@ fn generate_batches(
 }
 
 /// Leaves the files of a peer that was killed while idle, with a log tail after the snapshot.
-fn load_store(directory: &Path, corpus: &Corpus, indexes: Range<u64>) -> anyhow::Result<Store> {
+pub(super) fn load_store(
+    directory: &Path,
+    corpus: &Corpus,
+    indexes: Range<u64>,
+    mut visit_batch: impl FnMut(&[VerifiedRecord]),
+) -> anyhow::Result<Store> {
     let store = open_store(directory)?;
     for records in generate_batches(corpus, indexes) {
-        store.append_records(&records?, Origin::Replica)?;
+        let records = records?;
+        store.append_records(&records, Origin::Replica)?;
+        visit_batch(&records);
     }
     // The second call finds the store idle.
     store.run_maintenance()?;

@@ -15,9 +15,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::time::sleep;
 
 use super::Arguments;
-use super::fixture::{
-    SETTLING_TIME, TIMEOUT, copy_running_peer, get_state_template, is_store_file,
-};
+use super::fixture::{SETTLING_TIME, TIMEOUT, copy_files, get_state_template, is_store_file};
 use crate::network::{Host, HostKind, Network};
 
 pub const MAX_HOST_COUNT: usize = 256;
@@ -31,123 +29,113 @@ pub struct Member {
     pub host: Option<Host>,
 }
 
-pub struct Population<'a> {
+pub struct Population {
     /// One more than are online at any time.
     pub sources: Vec<Member>,
     /// Stopped, one for each [`HostKind`], in its order.
     pub returning_peers: Vec<Member>,
-    pub bystanders: Bystanders<'a>,
+    pub bystanders: Vec<Member>,
 }
 
-/// They are stopped while the corpus is loaded, which would fill their disks.
-pub struct Bystanders<'a> {
-    /// The first founded the network, and is the contact in the returning peers' ticket.
-    survivors: Vec<Member>,
-    builder: Builder<'a>,
-}
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Role {
     Source,
     Bystander,
-    Returning(HostKind),
+    Returning,
 }
 
-impl<'a> Population<'a> {
-    /// Forms a network, stops the returning peers, and replaces four in five of the others. The
-    /// founder stays, as the only remembered peer that is certain to be public: a real peer also
-    /// remembers public peers beyond its neighbors.
+impl Population {
+    /// Forms a network, stops the returning peers, replaces four in five of the others, and gives the
+    /// rest new addresses if they are behind NAT. The contact in the ticket is gone. One remembered
+    /// bystander is always public, as a real peer also remembers public peers beyond its neighbors.
+    ///
+    /// Every peer but the bystanders starts with a copy of the store in `corpus_directory`.
     pub async fn build(
-        arguments: &'a Arguments,
-        network: Option<&'a Network>,
+        arguments: &Arguments,
+        network: Option<&Network>,
         directory: &Path,
+        corpus_directory: &Path,
     ) -> anyhow::Result<Self> {
         let source_count = usize::from(arguments.source_count) + 1;
         let bystander_count = usize::from(arguments.bystander_count);
-        let mut builder = Builder::new(arguments, network, directory)?;
-        let mut survivors = builder.start_members([Role::Bystander]).await?;
-        builder.ticket = Some(survivors[0].process.client().create_ticket().await?);
+        let mut builder = Builder::new(arguments, network, directory, corpus_directory)?;
+        let founder = (builder.start_members([(Role::Source, HostKind::Public)])).await?;
+        builder.ticket = Some(founder[0].process.client().create_ticket().await?);
         let mut sources = builder
-            .start_members(vec![Role::Source; source_count])
+            .start_mixed_members(Role::Source, source_count - 1)
             .await?;
-        let roles = vec![Role::Bystander; bystander_count - 1];
-        survivors.extend(builder.start_members(roles).await?);
-        let roles = HostKind::value_variants()
-            .iter()
-            .copied()
-            .map(Role::Returning);
+        sources.extend(founder);
+        let mut bystanders = (builder.start_members([(Role::Bystander, HostKind::Public)])).await?;
+        bystanders.extend(
+            builder
+                .start_mixed_members(Role::Bystander, bystander_count - 1)
+                .await?,
+        );
+        let roles = (HostKind::value_variants().iter()).map(|kind| (Role::Returning, *kind));
         let mut returning_peers = builder.start_members(roles).await?;
-        wait_for_neighbors(sources.iter().chain(&survivors).chain(&returning_peers)).await?;
+        wait_for_neighbors(sources.iter().chain(&bystanders).chain(&returning_peers)).await?;
         // The copy is what SIGKILL leaves. The clean exit keeps the others from suspecting a
         // partition, which they would have forgotten after a week.
-        for Member { process, .. } in &mut returning_peers {
-            copy_running_peer(process, &get_state_template(process), |name| {
+        for member in &mut returning_peers {
+            let process = &member.process;
+            process.suspend()?;
+            let template = get_state_template(process);
+            copy_files(&process.spec.data_directory, &template, |name| {
                 !is_store_file(name)
             })?;
-            process.terminate().await?;
+            process.resume()?;
+            member.remove_peer().await?;
         }
 
-        let mut departing = sources.split_off(source_count.div_ceil(SURVIVOR_PERIOD));
-        departing.extend(survivors.split_off(bystander_count.div_ceil(SURVIVOR_PERIOD)));
-        for source in &mut sources {
-            source.process.terminate().await?;
-            source.restart_at_new_address().await?;
+        builder.ticket = Some(bystanders[0].process.client().create_ticket().await?);
+        for (role, members) in [
+            (Role::Source, &mut sources),
+            (Role::Bystander, &mut bystanders),
+        ] {
+            let mut departing = members.split_off(members.len().div_ceil(SURVIVOR_PERIOD));
+            try_join_all(members.iter_mut().map(Member::change_nat_address)).await?;
+            for departing in departing.chunks_mut(CONCURRENT_JOIN_COUNT) {
+                members.extend(builder.start_mixed_members(role, departing.len()).await?);
+                try_join_all(departing.iter_mut().map(Member::remove_peer)).await?;
+            }
         }
-        // The sources need a public peer while the bystanders are stopped.
-        let new_count = source_count - sources.len();
-        while !(builder.kind_index..builder.kind_index + new_count)
-            .any(|index| HostKind::from_index(index) == HostKind::Public)
-        {
-            builder.kind_index += 1;
-        }
-        sources.extend(builder.start_members(vec![Role::Source; new_count]).await?);
-        for member in departing.iter_mut().chain(survivors.iter_mut().rev()) {
-            member.process.terminate().await?;
-        }
-        wait_for_neighbors(sources.iter()).await?;
+        wait_for_neighbors(sources.iter().chain(&bystanders)).await?;
+        print_members("sources", &sources).await?;
+        print_members("bystanders", &bystanders).await?;
         Ok(Self {
             sources,
             returning_peers,
-            bystanders: Bystanders { survivors, builder },
+            bystanders,
         })
     }
 }
 
-impl Bystanders<'_> {
-    /// Restarts the survivors, and adds new peers in place of the others.
-    pub async fn start_members(mut self, sources: &[Member]) -> anyhow::Result<Vec<Member>> {
-        let mut members = self.survivors;
-        try_join_all(members.iter_mut().map(Member::restart_at_new_address)).await?;
-        let new_count = usize::from(self.builder.arguments.bystander_count) - members.len();
-        members.extend(
-            self.builder
-                .start_members(vec![Role::Bystander; new_count])
-                .await?,
-        );
-        wait_for_neighbors(sources.iter().chain(&members)).await?;
-        for (role, members) in [("sources", sources), ("bystanders", &members)] {
-            let hosts = members.iter().filter_map(|member| member.host.as_ref());
-            let kinds = Vec::from_iter(hosts.map(|host| host.kind));
-            let mut problem_codes = BTreeSet::new();
-            for Member { process, .. } in members {
-                let problems = process.client().get_status().await?.problems;
-                problem_codes.extend(problems.into_iter().map(|problem| problem.code));
-            }
-            eprintln!("{role}: {kinds:?}, with the problems {problem_codes:?}");
+impl Member {
+    async fn change_nat_address(&mut self) -> anyhow::Result<()> {
+        if let Some(host) = (self.host.as_ref()).filter(|host| host.kind != HostKind::Public) {
+            self.process.terminate().await?;
+            host.change_address()?;
+            self.process.restart().await?;
         }
-        Ok(members)
+        self.process.wait_until_complete(TIMEOUT).await.map(drop)
+    }
+
+    async fn remove_peer(&mut self) -> anyhow::Result<()> {
+        self.process.terminate().await?;
+        Ok(std::fs::remove_dir_all(&self.process.spec.data_directory)?)
     }
 }
 
-impl Member {
-    /// Only a host behind NAT gets a new address.
-    async fn restart_at_new_address(&mut self) -> anyhow::Result<()> {
-        self.host
-            .as_ref()
-            .map_or(Ok(()), Host::change_nat_address)?;
-        self.process.restart().await?;
-        self.process.wait_until_complete(TIMEOUT).await.map(drop)
+async fn print_members(title: &str, members: &[Member]) -> anyhow::Result<()> {
+    let hosts = members.iter().filter_map(|member| member.host.as_ref());
+    let kinds = Vec::from_iter(hosts.map(|host| host.kind));
+    let mut problem_codes = BTreeSet::new();
+    for Member { process, .. } in members {
+        let problems = process.client().get_status().await?.problems;
+        problem_codes.extend(problems.into_iter().map(|problem| problem.code));
     }
+    eprintln!("{title}: {kinds:?}, with the problems {problem_codes:?}");
+    Ok(())
 }
 
 /// Waits until each of `members` is complete, has the others as its neighbors, and has stored them.
@@ -167,6 +155,7 @@ struct Builder<'a> {
     arguments: &'a Arguments,
     network: Option<&'a Network>,
     spec: ClusterSpec,
+    corpus_directory: &'a Path,
     ticket: Option<String>,
     next_host_index: usize,
     /// Selects the kind of the next host. The seed varies the kinds of the sources.
@@ -181,6 +170,7 @@ impl<'a> Builder<'a> {
         arguments: &'a Arguments,
         network: Option<&'a Network>,
         directory: &Path,
+        corpus_directory: &'a Path,
     ) -> anyhow::Result<Self> {
         let returning_cores =
             Vec::from_iter(arguments.first_core..arguments.first_core + arguments.core_count);
@@ -195,6 +185,7 @@ impl<'a> Builder<'a> {
                 replication: 2 * online_count + HostKind::value_variants().len() as u8,
                 ..ClusterSpec::new(&arguments.binary, directory)
             },
+            corpus_directory,
             ticket: None,
             next_host_index: 0,
             kind_index: arguments.corpus.seed as usize % 1000,
@@ -203,14 +194,27 @@ impl<'a> Builder<'a> {
         })
     }
 
+    /// Starts `count` peers with the kinds of a home network.
+    async fn start_mixed_members(
+        &mut self,
+        role: Role,
+        count: usize,
+    ) -> anyhow::Result<Vec<Member>> {
+        let kinds = (self.kind_index..self.kind_index + count).map(HostKind::from_index);
+        self.kind_index += count;
+        self.start_members(kinds.map(|kind| (role, kind))).await
+    }
+
     /// Starts a peer for each of `roles`, and waits until each is complete.
     async fn start_members(
         &mut self,
-        roles: impl IntoIterator<Item = Role>,
+        roles: impl IntoIterator<Item = (Role, HostKind)>,
     ) -> anyhow::Result<Vec<Member>> {
         let mut members = Vec::new();
         for roles in Vec::from_iter(roles).chunks(CONCURRENT_JOIN_COUNT) {
-            let hosts = roles.iter().map(|role| self.create_host(*role));
+            let hosts = roles
+                .iter()
+                .map(|(role, kind)| self.create_host(*role, *kind));
             let (specs, hosts): (_, Vec<_>) = hosts.collect::<anyhow::Result<_>>()?;
             for (process, host) in start_peers(specs).await?.into_iter().zip(hosts) {
                 process.wait_until_complete(TIMEOUT).await?;
@@ -220,20 +224,16 @@ impl<'a> Builder<'a> {
         Ok(members)
     }
 
-    fn create_host(&mut self, role: Role) -> anyhow::Result<(PeerSpec, Option<Host>)> {
+    fn create_host(
+        &mut self,
+        role: Role,
+        kind: HostKind,
+    ) -> anyhow::Result<(PeerSpec, Option<Host>)> {
         let index = self.next_host_index;
         self.next_host_index += 1;
-        let (mut kind, mut cores) = (HostKind::Public, &self.other_cores);
-        // The founder is public.
-        if let Role::Returning(returning_kind) = role {
-            (kind, cores) = (returning_kind, &self.returning_cores);
-        } else if index > 0 {
-            kind = HostKind::from_index(self.kind_index);
-            self.kind_index += 1;
-        }
         // Three peers in seven have no offset, so network time stays near the writer's clock.
         let clock_offset_ms = match role {
-            Role::Returning(_) => [240_000, -240_000][index % 2],
+            Role::Returning => [240_000, -240_000][index % 2],
             _ => [0, 0, 0, 240_000, -240_000, 120_000, -120_000][index % 7],
         };
         let disk_quota = match role {
@@ -248,6 +248,13 @@ impl<'a> Builder<'a> {
                 format!("--disk-quota={disk_quota}"),
             ],
             ..self.spec.build_peer_spec(index)
+        };
+        if role != Role::Bystander {
+            copy_files(self.corpus_directory, &spec.data_directory, is_store_file)?;
+        }
+        let cores = match role {
+            Role::Returning => &self.returning_cores,
+            _ => &self.other_cores,
         };
         if !cores.is_empty() {
             let list = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");

@@ -90,7 +90,11 @@ impl<'a> ObservedPeer<'a> {
 
     /// Moves a peer behind NAT to another network. A public peer keeps its address.
     pub fn change_address(&self) -> anyhow::Result<()> {
-        self.host.as_ref().map_or(Ok(()), Host::change_nat_address)
+        (self
+            .host
+            .as_ref()
+            .filter(|host| host.kind != HostKind::Public))
+        .map_or(Ok(()), Host::change_address)
     }
 
     pub fn directory(&self) -> &Path {

@@ -134,14 +134,6 @@ impl Host {
         self.configure_addresses()
     }
 
-    /// Calls [`Host::change_address`] unless the host is public.
-    pub fn change_nat_address(&self) -> anyhow::Result<()> {
-        if self.kind == HostKind::Public {
-            return Ok(());
-        }
-        self.change_address()
-    }
-
     /// Reads or changes the host's link.
     pub fn with_link<T>(&self, access: impl FnOnce(&mut Link) -> T) -> T {
         self.shaper.with_link(self.index, access)

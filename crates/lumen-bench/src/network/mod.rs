@@ -86,11 +86,6 @@ impl Network {
         Host::create(self, index, kind, generation)
     }
 
-    /// While shaping is off, links have no delay and no rate limit. NAT and loss still apply.
-    pub fn set_shaping(&self, is_shaping: bool) {
-        self.shaper.set_shaping(is_shaping);
-    }
-
     /// Starts counting the payload that any host of this machine sends, if the packet is from or to
     /// one of `hosts`. A packet that is forwarded between two of them thus counts for both hops.
     pub fn start_capture(&self, hosts: &[&Host]) {

@@ -125,7 +125,6 @@ struct State {
     /// Keyed by due time and sequence number.
     packets: BTreeMap<(Instant, u64), (Vec<u8>, NextHop)>,
     next_sequence_number: u64,
-    is_shaping: bool,
     /// Each packet from or to one of these addresses counts once in `captured_bytes`.
     captured_addresses: Vec<Ipv4Addr>,
     captured_bytes: u64,
@@ -156,7 +155,6 @@ impl Shaper {
                 hosts: BTreeMap::new(),
                 packets: BTreeMap::new(),
                 next_sequence_number: 0,
-                is_shaping: true,
                 captured_addresses: Vec::new(),
                 captured_bytes: 0,
                 rng: ChaCha8Rng::seed_from_u64(0),
@@ -179,10 +177,6 @@ impl Shaper {
         let mut state = self.state.lock();
         let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
         access(link)
-    }
-
-    pub fn set_shaping(&self, is_shaping: bool) {
-        self.state.lock().is_shaping = is_shaping;
     }
 
     pub fn start_capture(&self, addresses: Vec<Ipv4Addr>) {
@@ -211,8 +205,7 @@ impl Shaper {
             let Some(header) = Header::parse_packet(packet) else {
                 continue;
             };
-            let mut guard = self.state.lock();
-            let state = &mut *guard;
+            let state = &mut *self.state.lock();
             let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
             link.uplink.count_packet(&header);
             if (state.captured_addresses.iter())
@@ -226,9 +219,7 @@ impl Shaper {
             {
                 continue;
             }
-            if !state.is_shaping {
-                self.route_packet(&mut guard, Instant::now(), packet.to_vec(), header);
-            } else if let Some(departure) = link.uplink.enqueue_packet(Instant::now(), length) {
+            if let Some(departure) = link.uplink.enqueue_packet(Instant::now(), length) {
                 let due_at = departure + ONE_WAY_DELAY;
                 self.schedule_packet(state, due_at, packet.to_vec(), NextHop::Downlink(header));
             }
@@ -272,7 +263,11 @@ impl Shaper {
                 (packet, NextHop::Downlink(header)) => {
                     self.route_packet(&mut state, due_at, packet, header);
                 }
-                (packet, NextHop::Device(device)) => write_packet(&mut state, &device, &packet),
+                (packet, NextHop::Device(device)) => {
+                    // The kernel processes the packet within the write.
+                    MutexGuard::unlocked(&mut state, || device.send(&packet))
+                        .expect("the TUN device stays writable");
+                }
             }
         }
     }
@@ -296,14 +291,7 @@ impl Shaper {
         }
     }
 
-    fn enter_downlink(
-        &self,
-        guard: &mut MutexGuard<State>,
-        arrival: Instant,
-        packet: Vec<u8>,
-        header: Header,
-    ) {
-        let state = &mut **guard;
+    fn enter_downlink(&self, state: &mut State, arrival: Instant, packet: Vec<u8>, header: Header) {
         let Some((link, device)) = (self.plan.find_host(header.destination))
             .and_then(|(_, host_index)| state.hosts.get_mut(&host_index))
             .filter(|(link, _)| link.public_address == header.destination)
@@ -315,15 +303,8 @@ impl Shaper {
             return;
         }
         let device = device.clone();
-        if !state.is_shaping {
-            write_packet(guard, &device, &packet);
-        } else if let Some(departure) = link.downlink.enqueue_packet(arrival, packet.len()) {
+        if let Some(departure) = link.downlink.enqueue_packet(arrival, packet.len()) {
             self.schedule_packet(state, departure, packet, NextHop::Device(device));
         }
     }
-}
-
-/// The kernel processes the packet within the write, so the lock is released meanwhile.
-fn write_packet(state: &mut MutexGuard<State>, device: &SyncDevice, packet: &[u8]) {
-    MutexGuard::unlocked(state, || device.send(packet)).expect("the TUN device stays writable");
 }
