@@ -8,7 +8,9 @@ use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::claim::intersect_gaps;
 use crate::quorum::count_machines;
-use crate::{Claim, Gap, Holder, Neighbor, TIME_RESOLUTION, WRITE_QUORUM, intersects_every_quorum};
+use crate::{
+    Claim, Gap, Holder, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM, intersects_every_quorum,
+};
 
 /// A successful round: this store has every record that the remote store had.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +30,20 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
+    /// The reports at `address`, in the order of the peer IDs. That a peer is complete counts only
+    /// while it still is: afterward, it no longer shows that the other holders have left in churn.
+    pub fn list_reports(&self, address: Address, view: &View) -> Vec<(PeerId, &Report)> {
+        let reports =
+            (self.reports.iter()).filter_map(|(peer_id, it)| Some((*peer_id, it.get(address)?)));
+        let is_valid = |(peer_id, report): &(PeerId, &Report)| {
+            !is_current(&report.claim)
+                || view
+                    .find_neighbor(*peer_id)
+                    .is_some_and(|peer| is_complete(peer, address))
+        };
+        reports.filter(is_valid).collect()
+    }
+
     pub fn reset_range(&mut self, range: AddressRange) {
         self.reports
             .values_mut()
@@ -99,7 +115,11 @@ impl<'a> Situation<'a> {
     /// Whether a complete holder is online and none has been reconciled. It continues the lineage of
     /// the stores that returned before it, and one round with it fetches almost everything.
     pub fn needs_transfer(&self) -> bool {
-        !self.iter_claims().any(is_current) && self.neighbors.iter().any(|it| self.is_complete(it))
+        !self.iter_claims().any(is_current)
+            && self
+                .neighbors
+                .iter()
+                .any(|it| is_complete(it, self.address))
     }
 
     /// The address is complete once the rounds intersect every write quorum among its online
@@ -119,7 +139,9 @@ impl<'a> Situation<'a> {
                     .find_report(peer.peer_id)
                     .filter(|it| it.checked_at.is_some());
                 let is_due = check.is_none_or(|check| {
-                    !open_claims.is_empty() && self.is_complete(peer) && !is_current(&check.claim)
+                    !open_claims.is_empty()
+                        && is_complete(peer, self.address)
+                        && !is_current(&check.claim)
                 });
                 peers.push((peer.peer_id, is_due));
                 unreconciled.extend(check.is_none().then_some(peer));
@@ -220,10 +242,10 @@ impl<'a> Situation<'a> {
         let reported = self.find_report(peer_id).map(|report| &report.claim);
         reported.or((peer_id == self.own_id).then_some(self.own_claim))
     }
+}
 
-    fn is_complete(&self, peer: &Neighbor) -> bool {
-        peer.slice.get_state_at(self.address) == Some(ChunkState::Complete)
-    }
+fn is_complete(peer: &Neighbor, address: Address) -> bool {
+    peer.slice.get_state_at(address) == Some(ChunkState::Complete)
 }
 
 fn is_current(claim: &Claim) -> bool {

@@ -37,6 +37,16 @@ pub struct View {
     pub merged_rings: Vec<BTreeSet<PeerId>>,
 }
 
+impl View {
+    /// Requires that `neighbors` is sorted by peer ID.
+    pub(crate) fn find_neighbor(&self, peer_id: PeerId) -> Option<&Neighbor> {
+        let index = self
+            .neighbors
+            .binary_search_by_key(&peer_id, |peer| peer.peer_id);
+        Some(&self.neighbors[index.ok()?])
+    }
+}
+
 impl Default for View {
     fn default() -> Self {
         Self {

@@ -55,9 +55,7 @@ impl Completeness {
                 own_id: self.own_id,
                 own_claim,
                 neighbors: &self.view.neighbors,
-                reports: (self.evidence.reports.iter())
-                    .filter_map(|(peer_id, reports)| Some((*peer_id, reports.get(address)?)))
-                    .collect(),
+                reports: self.evidence.list_reports(address, &self.view),
                 failed_ids: &self.evidence.failed_ids,
                 time: self.time_origin.saturating_add(now),
                 is_loss_accepted,

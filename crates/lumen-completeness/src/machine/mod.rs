@@ -169,7 +169,8 @@ impl Completeness {
         self.actions.pop_first()
     }
 
-    fn apply_view(&mut self, view: View) {
+    fn apply_view(&mut self, mut view: View) {
+        view.neighbors.sort_unstable_by_key(|peer| peer.peer_id);
         let is_new_epoch = view.epoch != self.view.epoch;
         if is_new_epoch {
             self.reset_range(AddressRange::FULL, return_to_syncing);
@@ -182,9 +183,7 @@ impl Completeness {
         if was_disrupted || is_new_epoch || previous_view.merge_count != self.view.merge_count {
             self.disrupted_at = self.statuses.advance_version();
         }
-        // A peer that returns has another store, or another link.
-        let is_online =
-            |peer_id: &PeerId| self.view.neighbors.iter().any(|it| it.peer_id == *peer_id);
+        let is_online = |peer_id: &PeerId| self.view.find_neighbor(*peer_id).is_some();
         self.evidence.failed_ids.retain(is_online);
         if self.evidence.reports.len() > MAX_REPORTING_PEER_COUNT {
             self.evidence

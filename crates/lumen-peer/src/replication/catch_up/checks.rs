@@ -160,7 +160,8 @@ impl Pass<'_> {
         progress_timeout: Duration,
     ) -> Result<bool, StoreError> {
         let (slice, peer_id) = (&self.replication.slice, holder.peer_id());
-        for range in ranges {
+        let initial_version = slice.get_version().sequence_number;
+        for &range in &ranges {
             let (version, monitor) = (slice.get_version(), RoundMonitor::new());
             // A range that was added or reset during the pass also needs the records saved since its start.
             let has_reset = (slice.lock_state().completeness)
@@ -173,14 +174,13 @@ impl Pass<'_> {
                 () = self.wait_for_stall(&holder, &monitor, progress_timeout) => Err(NetError::Timeout.into()),
             };
             match result {
-                Ok(outcome) => self.replication.report_round(
-                    SliceVersion {
+                Ok(outcome) => {
+                    let version = SliceVersion {
                         time: cutoff.time,
                         ..version
-                    },
-                    None,
-                    &outcome,
-                ),
+                    };
+                    self.replication.report_round(version, None, &outcome);
+                }
                 Err(SyncError::Store(error)) => return Err(error),
                 Err(error) => {
                     tracing::debug!(?peer_id, ?range, %error, "a check failed");
@@ -188,6 +188,12 @@ impl Pass<'_> {
                     return Ok(false);
                 }
             }
+        }
+        // Claims that contradict the holder's advertisement do not count, and must not be awaited.
+        let duties = slice.get_duties();
+        let is_checked = |due: &Vec<AddressRange>| subtract_ranges(due.clone(), ranges).is_empty();
+        if duties.checks.get(&peer_id).is_some_and(is_checked) {
+            slice.handle_event(Event::CheckFailed(peer_id, initial_version));
         }
         Ok(true)
     }

@@ -1,0 +1,87 @@
+//! What really happened to a store, kept apart from its claims, for the facts of a `Miss`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_completeness::Outage;
+
+use crate::world::{PeerSet, WAIT_DURATION, World};
+
+/// The last moment at which a store was complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LastCompletion {
+    /// The number of waits before it.
+    pub period: u8,
+    pub time: Duration,
+    pub holders: PeerSet,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ancestry {
+    /// One bit for each period in which the store or an ancestor was complete.
+    pub complete_periods: u16,
+    pub last_completion: Option<LastCompletion>,
+    /// The store or an ancestor became complete in an outage that did not resemble churn.
+    pub has_ignored_outage: bool,
+}
+
+impl World {
+    /// The outages that `reader` and the `reachable` peers can know of.
+    pub fn list_outages(&self, reader: usize, reachable: PeerSet) -> Vec<Outage> {
+        let unknown = Outage {
+            duration: Duration::MAX,
+            last_machine_count: 0,
+            missing_machine_count: 0,
+        };
+        let ancestries = || {
+            reachable
+                .iter()
+                .map(|index| (index, self.peers[index].disk.ancestry))
+        };
+        // Of the stores that were last complete at the same moment, any may be taken for the last.
+        let mut outages: BTreeMap<Duration, Outage> = BTreeMap::new();
+        if ancestries().all(|(_, it)| it.complete_periods == 0)
+            || ancestries().any(|(_, it)| it.has_ignored_outage)
+        {
+            outages.insert(Duration::ZERO, unknown);
+        }
+        for (_, ancestry) in ancestries() {
+            let Some(last) = ancestry.last_completion else {
+                continue;
+            };
+            let is_continued = ancestries().any(|(other_index, other)| {
+                let is_later = other.last_completion.is_some_and(|it| it.time > last.time);
+                other.complete_periods & 1 << last.period != 0
+                    && (is_later || self.peers[other_index].was_complete)
+            });
+            if !is_continued && !outages.get(&last.time).is_some_and(Outage::resembles_churn) {
+                let returned = self.peers[reader].contacted.union(reachable);
+                outages.insert(
+                    last.time,
+                    Outage {
+                        duration: WAIT_DURATION * u32::from(self.period - last.period),
+                        last_machine_count: last.holders.count(),
+                        missing_machine_count: last.holders.subtract(returned).count(),
+                    },
+                );
+            }
+        }
+        outages.into_values().collect()
+    }
+
+    /// Notes that `index` has become complete.
+    pub fn record_completion(&mut self, index: usize) {
+        let reachable = self.get_responsive_peers(index).with(index);
+        let has_ignored_outage = !self
+            .list_outages(index, reachable)
+            .iter()
+            .all(Outage::resembles_churn);
+        let sources = self.peers[index].contacted.iter();
+        let periods = sources.fold(0, |periods, it| {
+            periods | self.peers[it].disk.ancestry.complete_periods
+        });
+        let ancestry = &mut self.peers[index].disk.ancestry;
+        ancestry.complete_periods |= periods | 1 << self.period;
+        ancestry.has_ignored_outage = has_ignored_outage;
+    }
+}

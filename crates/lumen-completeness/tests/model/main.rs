@@ -1,0 +1,107 @@
+//! Checks [`Completeness`](lumen_completeness::Completeness) in every execution of a small network,
+//! for one range and one record.
+//!
+//! `LUMEN_MODEL_BOUNDS=PEERS,RECONFIGURATIONS,FAULTS` replaces the default bounds.
+
+mod ancestry;
+mod rounds;
+mod steps;
+mod world;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
+
+use self::steps::{Budget, Step};
+use self::world::World;
+
+struct Network {
+    peer_count: usize,
+    budget: Budget,
+}
+
+impl Model for Network {
+    type State = World;
+    type Action = Step;
+
+    /// The last 2 peers have yet to join.
+    fn init_states(&self) -> Vec<World> {
+        vec![World::create(
+            self.peer_count,
+            self.peer_count - 2,
+            self.budget,
+        )]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        steps.extend(world.list_steps());
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut world = world.clone();
+        world.apply_step(step);
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("every false not_found is exempt", |_, world: &World| {
+                world.list_misses().iter().all(|miss| miss.is_exempt())
+            }),
+            Property::always("complete has every earlier record", |_, world: &World| {
+                !world.has_false_completion
+            }),
+            Property::always(
+                "absence is proven once all peers are back",
+                |_, world: &World| {
+                    !world.is_healthy()
+                        || world
+                            .iter_online()
+                            .all(|reader| world.proves_absence(reader))
+                },
+            ),
+            Property::sometimes("a miss is exempt", |_, world: &World| {
+                !world.list_misses().is_empty()
+            }),
+            Property::sometimes("a healthy state follows an outage", |_, world: &World| {
+                world.is_healthy() && world.has_closed_gap()
+            }),
+        ]
+    }
+}
+
+#[test]
+fn promises_hold_in_every_execution() {
+    let bounds = std::env::var("LUMEN_MODEL_BOUNDS").unwrap_or_else(|_| "5,2,1 6,3,0".into());
+    for bounds in bounds.split_whitespace() {
+        let numbers = Vec::from_iter(
+            bounds
+                .split(',')
+                .map(|number| number.parse::<u8>().unwrap()),
+        );
+        let [peer_count, reconfiguration_count, fault_count] = numbers[..] else {
+            panic!("LUMEN_MODEL_BOUNDS is {bounds}, but must have 3 numbers");
+        };
+        let network = Network {
+            peer_count: peer_count.into(),
+            budget: Budget {
+                reconfiguration_count,
+                fault_count,
+                wait_count: reconfiguration_count,
+            },
+        };
+        let thread_count = std::thread::available_parallelism().unwrap().get();
+        let checker = (network.checker().threads(thread_count))
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_dfs()
+            .join();
+        println!("bounds {bounds}: {} states", checker.unique_state_count());
+        for property in checker.model().properties() {
+            let steps = checker
+                .discovery(property.name)
+                .map(|path| path.into_actions());
+            if property.expectation == Expectation::Always {
+                assert_eq!(steps, None, "bounds {bounds}: {}", property.name);
+            }
+        }
+        checker.assert_properties();
+    }
+}
