@@ -243,9 +243,6 @@ impl Membership {
         if has_changed {
             state.trim_view();
             state.update_view_clocks();
-            // Outside such a ring, all datagrams may come from peers behind the same firewall.
-            self.network
-                .set_fallback_dials_limited(state.has_write_quorum());
             self.neighborhood
                 .send_replace(Arc::new(state.build_neighborhood()));
         }

@@ -1,7 +1,6 @@
 //! Sends the probes that the scheduler selects, and applies their results.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, PeerId};
@@ -95,22 +94,6 @@ fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentCon
 async fn ping_contact(membership: Arc<Membership>, address: PeerAddress) {
     let network = &membership.network;
     let _ = (network.send_notification(&address, Service::Membership, &Request::Probe)).await;
-    // A silent contact may be behind a firewall that blocks datagrams.
-    tokio::time::sleep(TICK_INTERVAL).await;
-    if network.has_datagram_path(&address)
-        && !network.is_recent_peer(&address.peer_id)
-        && !network.is_saturated()
-        && membership.update_state(|state| state.get_elapsed_seconds() % 200 >= 115)
-        && (network
-            .try_connect(&address, Duration::from_millis(950))
-            .await)
-            .is_ok()
-    {
-        membership.update_state(|state| {
-            state.probes.handle_reply(address.peer_id);
-            state.has_pending_work = true;
-        });
-    }
 }
 
 /// Looks up the own position through `address` alone, and merges the view that this finds.

@@ -19,7 +19,6 @@ use super::routing::{Route, RoutingTable};
 use super::timing::DETECTION_TIME;
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, Uptime, View};
 use super::{Neighborhood, PeerRecord, extent};
-use crate::REQUIRED_MACHINE_COUNT;
 
 /// With two, each member that asks learns of one other than itself.
 const MAX_RINGLESS_MEMBERS: usize = 2;
@@ -322,15 +321,6 @@ impl State {
     /// The own peer and the online members.
     pub fn iter_online(&self) -> impl Iterator<Item = &Member> {
         std::iter::once(&self.own).chain(self.view.iter_online())
-    }
-
-    /// Whether this peer is in a ring that can save writes.
-    pub fn has_write_quorum(&self) -> bool {
-        let mut machines = BTreeSet::new();
-        self.is_discovered
-            && self.iter_online().any(|member| {
-                machines.insert(member.machine) && machines.len() == REQUIRED_MACHINE_COUNT
-            })
     }
 
     /// The alive peers that both this peer and one with `remote_range` must know. Suspected ones are

@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::NetError;
 
-const WIRE_VERSION: u8 = 1;
+const HEADER_VERSION: u8 = 1;
 const PROOF_FLAG: u8 = 0x80;
 const DRAIN_CODE: u8 = 0x7f;
 const PROOF_CONTEXT: &[u8] = b"lumen-network-proof-v1";
@@ -16,9 +16,6 @@ const PROOF_CONTEXT: &[u8] = b"lumen-network-proof-v1";
 /// Evidence that a peer holds the network secret. Comparison takes constant time.
 pub(crate) type Proof = blake3::Hash;
 pub(crate) const PROOF_BYTES: usize = blake3::OUT_LEN;
-
-/// The first half of a [`Proof`], which starts every datagram's payload.
-pub(crate) type ShortProof = [u8; PROOF_BYTES / 2];
 
 /// The secret that admits a peer to a network.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,26 +35,6 @@ impl NetworkSecret {
             &self.0,
             &[PROOF_CONTEXT, &sender_id.0, &receiver_id.0].concat(),
         )
-    }
-
-    pub(crate) fn compute_short_proof(
-        &self,
-        sender_id: &PeerId,
-        receiver_id: &PeerId,
-    ) -> ShortProof {
-        let proof = self.compute_proof(sender_id, receiver_id);
-        std::array::from_fn(|index| proof.as_bytes()[index])
-    }
-
-    pub(crate) fn verify_short_proof(
-        &self,
-        sender_id: &PeerId,
-        receiver_id: &PeerId,
-        proof: ShortProof,
-    ) -> bool {
-        // Integers are compared in constant time.
-        let expected = self.compute_short_proof(sender_id, receiver_id);
-        u128::from_le_bytes(proof) == u128::from_le_bytes(expected)
     }
 }
 
@@ -111,16 +88,16 @@ impl StreamHeader {
             StreamKind::Drain => DRAIN_CODE,
         };
         match &self.proof {
-            Some(proof) => [&[WIRE_VERSION, code | PROOF_FLAG], &proof.as_bytes()[..]].concat(),
-            None => vec![WIRE_VERSION, code],
+            Some(proof) => [&[HEADER_VERSION, code | PROOF_FLAG], &proof.as_bytes()[..]].concat(),
+            None => vec![HEADER_VERSION, code],
         }
     }
 
     pub async fn read_from(reader: &mut (impl AsyncRead + Unpin)) -> Result<Self, NetError> {
         let [version, flagged_code] = read_array(reader).await?;
-        if version != WIRE_VERSION {
+        if version != HEADER_VERSION {
             return Err(NetError::Protocol(format!(
-                "the stream has wire version {version}, but only version {WIRE_VERSION} is supported"
+                "the stream header has version {version}, but only version {HEADER_VERSION} is supported"
             )));
         }
         let kind = match flagged_code & !PROOF_FLAG {

@@ -20,6 +20,7 @@ mod pool;
 mod pooled_connection;
 mod queuing_delay;
 mod rate_limit;
+mod router;
 mod stream;
 mod stream_activity;
 mod ticket;
@@ -34,15 +35,19 @@ pub use fair_quota::{FairQuota, Reservation};
 pub use frame::{FrameReceiver, FrameSender, MAX_FRAME_BYTES};
 pub use header::{NetworkSecret, Service};
 pub use network::{Network, NetworkOptions};
+pub use router::{
+    Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce,
+    NullCipher, Received, RelayUrl, Route, Router, RouterOptions, ShortId, Transmit, WIRE_VERSION,
+};
 pub use stream::{Stream, TrafficMeter};
 pub use ticket::{PeerAddressV1, Ticket, TicketError};
 pub use transport::{
     ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
 };
 
-#[cfg(feature = "iroh")]
-mod iroh_transport;
-#[cfg(feature = "iroh")]
-pub use iroh_transport::{
-    IrohOptions, RelayOptions, RelayServer, bind_iroh_transport, toggle_datagram_port,
+#[cfg(feature = "sockets")]
+mod socket_transport;
+#[cfg(feature = "sockets")]
+pub use socket_transport::{
+    PeerCipher, RelayOptions, RelayServer, SocketOptions, bind_socket_transport,
 };

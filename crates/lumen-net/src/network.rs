@@ -82,16 +82,6 @@ impl Network {
         self.state.open_stream(address, service).await
     }
 
-    /// Connects to `address` unless it is connected. Unlike the dial of a stream, this one ends at
-    /// `timeout`, which bounds the handshake retransmissions to an offline peer.
-    pub async fn try_connect(
-        &self,
-        address: &PeerAddress,
-        timeout: Duration,
-    ) -> Result<(), NetError> {
-        self.state.try_connect(address, timeout).await
-    }
-
     /// One message and its response on a new stream, all within `timeout`.
     pub async fn send_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
@@ -189,12 +179,6 @@ impl Network {
     /// Whether short requests and notifications to `address` need no connection.
     pub fn has_datagram_path(&self, address: &PeerAddress) -> bool {
         self.state.exchanges.has_path(address)
-    }
-
-    /// While `is_limited`, short requests fall back to a dial for only a few silent peers, provided
-    /// that datagrams arrive from others and no port has proved blocked. Initially off.
-    pub fn set_fallback_dials_limited(&self, is_limited: bool) {
-        self.state.exchanges.set_dials_limited(is_limited);
     }
 
     /// Whether `peer_id` is connected or sent a datagram in the last 30 s. A short request to such

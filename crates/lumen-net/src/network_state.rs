@@ -175,21 +175,6 @@ impl NetworkState {
         }
     }
 
-    /// The pool does not list this dial, so its `time_limit` cannot fail another caller.
-    pub async fn try_connect(
-        self: &Arc<Self>,
-        address: &PeerAddress,
-        time_limit: Duration,
-    ) -> Result<(), NetError> {
-        self.pool.lock().check_running()?;
-        if !self.is_connected(&address.peer_id) {
-            let transport = timeout(time_limit, self.transport.connect(address)).await??;
-            let connection = self.add_connection(transport)?;
-            self.pool.lock().prefer_connection(&connection);
-        }
-        Ok(())
-    }
-
     /// Dials until the pool ends the dial. Canceling is safe, because the remote side does not use
     /// a connection before it has received a stream on it.
     async fn dial_peer(self: Arc<Self>, address: PeerAddress, failure: DialFailure) {

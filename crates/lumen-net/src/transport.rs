@@ -1,6 +1,5 @@
-//! The transport interface, implemented over iroh and by the simulator.
+//! The transport interface, implemented on real sockets and by the simulator.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use lumen_core::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{NetError, NetworkSecret, PeerAddress, Reachability};
+use crate::{NetError, NetworkSecret, PeerAddress, Reachability, Route};
 
 /// Transport bytes (UDP payload), handshakes included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +75,7 @@ pub trait Transport: Send + Sync + 'static {
     fn get_traffic(&self) -> Traffic;
     /// Offers relays learned from a ticket or from other peers.
     async fn add_relays(&self, relay_urls: &[String]);
-    /// Renews sockets and relay connections, after a suspend or while no peer is reachable.
+    /// Renews routes and registrations, after a suspend or while no peer is reachable.
     async fn rebind(&self);
     /// While `is_paused`, avoids traffic of its own, such as answering handshakes.
     fn set_paused(&self, _is_paused: bool) {}
@@ -84,37 +83,31 @@ pub trait Transport: Send + Sync + 'static {
     async fn close(&self);
 }
 
-/// A message outside any connection.
+/// A received message outside any connection.
 #[derive(Clone, Debug)]
 pub struct Datagram {
-    /// The authenticated sender, or the only receiver that can decrypt it.
+    /// The authenticated sender, which holds the network secret.
     pub remote_id: PeerId,
-    /// The source or the destination, in the form of [`PeerAddress::socket_addresses`].
-    pub remote_address: SocketAddr,
-    /// At most 1,171 bytes. The first 16 prove the network secret, and are not confidential.
+    /// How it arrived.
+    pub route: Route,
+    /// At most [`MAX_DATAGRAM_BYTES`](crate::MAX_DATAGRAM_BYTES).
     pub payload: Vec<u8>,
+    /// The UDP payload that its delivery has caused on all hops, hole punching included.
+    pub wire_bytes: u64,
 }
 
-impl Datagram {
-    /// The version, sender ID, nonce and authentication tag.
-    const ENCRYPTION_OVERHEAD_BYTES: u64 = 61;
-
-    /// The length of the UDP payload after encryption.
-    pub fn compute_wire_bytes(&self) -> u64 {
-        self.payload.len() as u64 + Self::ENCRYPTION_OVERHEAD_BYTES
-    }
-}
-
-/// Sends encrypted datagrams between authenticated peer IDs, without a handshake. They may be lost,
-/// reordered, duplicated or replayed.
+/// Sends encrypted datagrams between holders of the network secret, without a handshake and without
+/// blocking. They may be lost, reordered, duplicated or replayed.
 #[async_trait]
 pub trait DatagramSocket: Send + Sync + 'static {
     /// A key that no other peer and no other process of this peer knows.
     fn generate_random_key(&self) -> [u8; 32];
-    /// Lets the socket drop a datagram that does not prove `secret` before it derives a key for it.
-    fn set_network_secret(&self, _secret: NetworkSecret) {}
-    /// Sends or drops `datagram`, without blocking.
-    fn send_datagram(&self, datagram: Datagram);
+    /// Admits the holders of `secret`. Until then no peer is.
+    fn set_network_secret(&self, secret: NetworkSecret);
+    /// See [`Router::send_request`](crate::Router::send_request).
+    fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64;
+    /// See [`Router::send_reply`](crate::Router::send_reply).
+    fn send_reply(&self, remote_id: PeerId, route: Route, payload: &[u8]);
     /// Waits for a datagram; `None` after [`Transport::close`].
     async fn receive_datagram(&self) -> Option<Datagram>;
 }

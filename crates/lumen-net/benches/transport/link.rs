@@ -1,6 +1,6 @@
 //! A UDP proxy with rate limits, tail-drop queues, delay and random loss.
 //!
-//! The receiver is on IPv6 and the sources are on IPv4, so iroh finds no path around the proxy.
+//! The receiver is on IPv6 and the sources are on IPv4, so there is no route around the proxy.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;

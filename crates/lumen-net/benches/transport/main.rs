@@ -1,4 +1,4 @@
-//! Benchmarks of the iroh transport and the relay, without the peer above them.
+//! Benchmarks of the transport and the relay, without the peer above them.
 
 mod link;
 mod peer;

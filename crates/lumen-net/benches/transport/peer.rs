@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use lumen_core::SecretKey;
 use lumen_net::{
-    IrohOptions, NetError, Network, NetworkSecret, PeerAddress, Service, Stream,
-    bind_iroh_transport,
+    NetError, Network, NetworkSecret, PeerAddress, Service, SocketOptions, Stream,
+    bind_socket_transport,
 };
 
 #[path = "../../tests/network/executor.rs"]
@@ -18,13 +18,13 @@ pub async fn start_peer(
     ip_address: IpAddr,
     relay_urls: Vec<String>,
 ) -> Result<Arc<Network>, NetError> {
-    let options = IrohOptions {
+    let options = SocketOptions {
         peer_key: SecretKey::from_bytes(rand::random()),
         listen_address: (ip_address, 0).into(),
         relay_urls,
-        download_bytes_per_second: None,
+        limits: Default::default(),
     };
-    let transport = bind_iroh_transport(options).await?;
+    let transport = bind_socket_transport(options).await?;
     let network = Network::start(
         transport,
         Arc::new(executor::TokioExecutor),

@@ -4,12 +4,11 @@
 //! `docs/protocol/transport.md`.
 
 mod packet;
-mod paths;
 mod requester;
 mod responder;
+mod senders;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,27 +18,26 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use self::packet::{Body, Packet, Reply, RequesterClock, Token};
-use self::paths::PathTable;
 pub(crate) use self::requester::Delivery;
 use self::responder::{IncomingExchanges, Origin};
+use self::senders::RecentSenders;
 use crate::network_state::NetworkState;
 use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 
-/// A reply with its source and its UDP payload bytes.
-type ReceivedReply = (SocketAddr, Reply, u64);
+/// A reply with its UDP payload bytes.
+type ReceivedReply = (Reply, u64);
 
 /// The exchanges of one network, in both roles.
 pub(crate) struct Exchanges {
     socket: Arc<dyn DatagramSocket>,
-    secret: NetworkSecret,
     local_id: PeerId,
     clock: RequesterClock,
     token_key: [u8; 32],
     token_count: AtomicU64,
-    paths: Mutex<PathTable>,
+    senders: Mutex<RecentSenders>,
     outgoing: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<ReceivedReply>>>,
     incoming: Mutex<IncomingExchanges>,
 }
@@ -59,39 +57,31 @@ impl Exchanges {
         Self {
             token_key,
             socket,
-            secret,
             local_id,
             clock: RequesterClock::from_reading(origin_ms),
             token_count: AtomicU64::new(0),
-            paths: Mutex::default(),
+            senders: Mutex::default(),
             outgoing: Mutex::default(),
             incoming: Mutex::default(),
         }
     }
 
     pub fn has_path(&self, address: &PeerAddress) -> bool {
-        address.peer_id != self.local_id && self.paths.lock().has_path(address)
-    }
-
-    fn may_have_path(&self, address: &PeerAddress) -> bool {
-        address.peer_id != self.local_id && self.paths.lock().may_have_path(address)
+        address.peer_id != self.local_id
+            && (address.has_route() || self.is_recent_sender(&address.peer_id))
     }
 
     /// Whether a datagram of `peer_id` recently arrived.
     pub fn is_recent_sender(&self, peer_id: &PeerId) -> bool {
-        self.paths.lock().get_source(peer_id).is_some()
-    }
-
-    pub fn set_dials_limited(&self, is_limited: bool) {
-        self.paths.lock().are_dials_limited = is_limited;
+        self.senders.lock().contains(peer_id)
     }
 
     pub fn list_recent_senders(&self) -> Vec<PeerId> {
-        self.paths.lock().iter_senders().collect()
+        self.senders.lock().list_peers()
     }
 
     pub fn expire_entries(&self) {
-        self.paths.lock().expire_paths();
+        self.senders.lock().expire_senders();
         self.incoming.lock().evict_exchanges();
     }
 
@@ -109,25 +99,18 @@ impl Exchanges {
         }
     }
 
-    /// A sender without the network secret gets no reply.
     fn handle_datagram(self: &Arc<Self>, network: &NetworkState, datagram: Datagram) {
-        let (remote_id, source) = (datagram.remote_id, datagram.remote_address);
-        let Ok(packet) = postcard::from_bytes_exact::<Packet>(&datagram.payload) else {
+        let remote_id = datagram.remote_id;
+        let Ok(packet) = postcard::from_bytes::<Packet>(&datagram.payload) else {
             return;
         };
-        if !(self.secret).verify_short_proof(&remote_id, &self.local_id, packet.proof) {
-            return;
-        }
-        let is_reply = matches!(packet.body, Body::Reply(_));
-        self.paths
-            .lock()
-            .record_arrival(remote_id, source, is_reply);
+        self.senders.lock().record_arrival(remote_id);
         let key = ExchangeKey {
             remote_id,
             exchange_id: packet.exchange_id,
         };
         let origin = Origin {
-            source,
+            route: datagram.route,
             clock: RequesterClock::from_reading(packet.clock_ms),
         };
         match packet.body {
@@ -140,8 +123,7 @@ impl Exchanges {
             Body::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
                 if let Some(sender) = self.outgoing.lock().get(&key) {
-                    let byte_count = datagram.compute_wire_bytes();
-                    sender.try_send((source, reply, byte_count)).ok();
+                    sender.try_send((reply, datagram.wire_bytes)).ok();
                 }
             }
         }
@@ -151,7 +133,7 @@ impl Exchanges {
         let time = Duration::from_millis(self.clock.get_time_ms().wrapping_sub(echoed_ms).into());
         if time <= MAX_ROUND_TRIP_TIME
             && self
-                .paths
+                .senders
                 .lock()
                 .record_round_trip(remote_id, time, echoed_ms)
         {
@@ -159,35 +141,18 @@ impl Exchanges {
         }
     }
 
-    /// Returns the UDP payload bytes.
-    fn send_packet(
-        &self,
-        key: ExchangeKey,
-        destination: SocketAddr,
-        clock: RequesterClock,
-        body: Body,
-    ) -> u64 {
-        let packet = Packet {
-            proof: self
-                .secret
-                .compute_short_proof(&self.local_id, &key.remote_id),
-            exchange_id: key.exchange_id,
-            body,
-            clock_ms: clock.get_time_ms(),
-        };
-        let datagram = Datagram {
-            remote_id: key.remote_id,
-            remote_address: destination,
-            payload: postcard::to_vec(&packet).expect("a packet is serializable"),
-        };
-        let byte_count = datagram.compute_wire_bytes();
-        self.socket.send_datagram(datagram);
-        byte_count
-    }
-
     fn generate_token(&self) -> Token {
         let count = self.token_count.fetch_add(1, Ordering::Relaxed);
         let hash = blake3::keyed_hash(&self.token_key, &count.to_le_bytes());
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
+}
+
+fn encode_packet(key: ExchangeKey, clock: RequesterClock, body: Body) -> Vec<u8> {
+    let packet = Packet {
+        exchange_id: key.exchange_id,
+        clock_ms: clock.get_time_ms(),
+        body,
+    };
+    postcard::to_vec(&packet).expect("a packet is serializable")
 }

@@ -4,35 +4,33 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::Service;
-use crate::header::ShortProof;
+use crate::router::AMPLIFICATION_FACTOR;
+use crate::{MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Service};
 
-/// With [`PACKET_OVERHEAD_BYTES`], a fragment fits the minimum MTU of IPv6, 1,280 bytes.
-pub(super) const FRAGMENT_BYTES: usize = 1128;
-/// An upper bound on what encryption and [`Packet`] add to a fragment.
-pub(super) const PACKET_OVERHEAD_BYTES: usize = 104;
+/// Leaves room for the fields of a [`Packet`], and for a few more.
+pub(super) const FRAGMENT_BYTES: usize = MAX_DATAGRAM_BYTES - 29;
+/// What encryption and [`Packet`] add to a fragment: at most in a response, at least in a request.
+const MAX_OVERHEAD_BYTES: usize = 100;
+const MIN_OVERHEAD_BYTES: usize = 92;
 pub(super) const MAX_REQUEST_FRAGMENTS: usize = 8;
 /// Half of QUIC's initial congestion window.
 pub(super) const MAX_RESPONSE_FRAGMENTS: usize = FragmentSet::BITS as usize;
-/// A source address may be forged, so it receives at most this multiple of the bytes that it sent
-/// until it returns a token. QUIC has the same limit.
-pub(super) const AMPLIFICATION_FACTOR: usize = 3;
 
-/// A value that only the receiver of a packet can know.
+/// A random value.
 pub(super) type Token = [u8; 8];
 /// Bit `i` stands for fragment `i`.
 pub(super) type FragmentSet = u32;
 
+/// New fields and variants go at the end, where a receiver skips them.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Packet {
-    pub proof: ShortProof,
     /// Chosen by the requester.
     pub exchange_id: Token,
-    pub body: Body,
     /// The requester's clock. A responder returns that of the packet that it answers plus the time
     /// since its arrival, so that every reply measures a round trip, however late it is.
     #[serde(with = "postcard::fixint::le")]
     pub clock_ms: u32,
+    pub body: Body,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,7 +41,7 @@ pub(super) enum Body {
         expects_response: bool,
         fragment: Fragment,
     },
-    /// Asks for fragments of a response that were withheld or lost.
+    /// Asks for fragments of a response that were lost.
     Resume {
         token: Token,
         missing: FragmentSet,
@@ -53,13 +51,8 @@ pub(super) enum Body {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Reply {
-    /// A part of a length-prefixed frame. Only the first `initial_count` fragments are sent without
-    /// a [`Body::Resume`]. If that is 0, one empty fragment delivers the token.
-    Response {
-        token: Token,
-        initial_count: u8,
-        fragment: Fragment,
-    },
+    /// A part of a length-prefixed frame. `token` tells the responses of repeated executions apart.
+    Response { token: Token, fragment: Fragment },
     /// Answers a retransmitted request whose handler is still running.
     Pending,
     /// The handler ended without a frame, or the responder has no capacity.
@@ -106,9 +99,11 @@ pub(super) fn split_message(message: &Bytes) -> impl Iterator<Item = Fragment> {
     })
 }
 
-/// The UDP payload of all fragments of a message of `message_bytes`.
-pub(super) fn compute_wire_bytes(message_bytes: usize) -> usize {
-    message_bytes + message_bytes.div_ceil(FRAGMENT_BYTES) * PACKET_OVERHEAD_BYTES
+/// The length of a request whose source may receive `response_bytes` before it is validated.
+pub(super) fn compute_padded_length(response_bytes: usize) -> usize {
+    let wire_bytes = response_bytes + response_bytes.div_ceil(FRAGMENT_BYTES) * MAX_OVERHEAD_BYTES;
+    let request_bytes = wire_bytes.div_ceil(AMPLIFICATION_FACTOR);
+    request_bytes.saturating_sub(request_bytes.div_ceil(MAX_PACKET_BYTES) * MIN_OVERHEAD_BYTES)
 }
 
 /// The received fragments of one message.

@@ -1,6 +1,5 @@
-//! The requester's side of an exchange: retransmission, and the fallback to a stream.
+//! The requester's side of an exchange: retransmission, and the choice of a stream.
 
-use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,10 +10,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::packet::{
-    AMPLIFICATION_FACTOR, Body, FRAGMENT_BYTES, FragmentSet, MAX_REQUEST_FRAGMENTS,
-    MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, split_message,
+    Body, FRAGMENT_BYTES, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS, Reassembly, Reply,
+    compute_padded_length, split_message,
 };
-use super::{ExchangeKey, Exchanges, ReceivedReply};
+use super::{ExchangeKey, Exchanges, ReceivedReply, encode_packet};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic};
@@ -23,12 +22,7 @@ const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// A write waits for an fsync, and normally needs only some of its responses.
 const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
 const MAX_BACKOFF_FACTOR: u32 = 8;
-/// A peer that is silent at this retransmission may have a firewall that admits only QUIC.
-const FALLBACK_RETRANSMISSION_COUNT: u32 = 3;
-/// With two round trips, how long a peer that receives no datagrams waits for a connected one.
-const EARLY_FALLBACK_MARGIN: Duration = Duration::from_millis(30);
-const EARLY_FALLBACK_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Beyond this, padding would cost more datagrams than asking for the rest of the response.
+/// Beyond this, padding would cost more datagrams than the validation of the address.
 const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 
 /// How a short request may travel.
@@ -99,17 +93,10 @@ impl<'a> Request<'a> {
     ) -> Option<Self> {
         let mut message = postcard::to_vec(&frame.len()).ok()?;
         let length = message.len() + frame.len();
-        // A request can try a doubtful path, because it falls back to a stream.
-        let uses_datagrams = match expected_response_bytes {
-            Some(_) => network.exchanges.may_have_path(address),
-            None => network.exchanges.has_path(address),
-        };
-        if length > MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES || !uses_datagrams {
+        if length > MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES || !network.exchanges.has_path(address) {
             return None;
         }
-        let padded_length = expected_response_bytes
-            .unwrap_or(0)
-            .div_ceil(AMPLIFICATION_FACTOR);
+        let padded_length = compute_padded_length(expected_response_bytes.unwrap_or(0));
         // An open connection delivers a large response one round trip sooner.
         if padded_length > MAX_PADDED_BYTES && network.is_connected(&address.peer_id) {
             return None;
@@ -139,64 +126,31 @@ impl<'a> Request<'a> {
         let throttle = Throttle::new(&self.network.rate_limits.upload, self.service);
         throttle.charge_bytes(self.message.len()).await;
         self.network.pool.lock().check_running()?;
-        self.send_fragments(false);
+        self.send_fragments(0);
         Ok(())
     }
 
-    fn send_fragments(&self, is_retransmission: bool) {
-        let exchanges = &self.network.exchanges;
-        let destinations =
-            (exchanges.paths.lock()).list_destinations(self.address, is_retransmission);
-        for destination in destinations {
-            for fragment in split_message(&self.message) {
-                let body = Body::Request {
-                    service: self.service,
-                    expects_response: self.expects_response,
-                    fragment,
-                };
-                self.send_packet(destination, body);
-            }
+    fn send_fragments(&self, attempt: u32) {
+        for fragment in split_message(&self.message) {
+            let body = Body::Request {
+                service: self.service,
+                expects_response: self.expects_response,
+                fragment,
+            };
+            self.send_packet(attempt, body);
         }
     }
 
-    fn send_packet(&self, destination: SocketAddr, body: Body) {
+    fn send_packet(&self, attempt: u32, body: Body) {
         let exchanges = &self.network.exchanges;
-        let byte_count = exchanges.send_packet(self.key, destination, exchanges.clock, body);
+        let payload = encode_packet(self.key, exchanges.clock, body);
+        let byte_count = (exchanges.socket).send_request(self.address, attempt, &payload);
         self.delivery
             .update_traffic(|traffic| traffic.bytes_sent += byte_count);
     }
 
-    /// Whether a stream may reach a peer that has not answered. A peer that recently sent a
-    /// datagram is more likely offline, which is not worth a dial.
-    fn should_try_stream(&self) -> bool {
-        let (network, peer_id) = (self.network, &self.key.remote_id);
-        network.is_connected(peer_id)
-            || (!network.exchanges.is_recent_sender(peer_id)
-                && network.exchanges.paths.lock().try_start_dial())
-    }
-
-    /// Returns once the own datagram port is probably blocked: no datagram arrives from any peer,
-    /// although this one is connected or another has answered on a stream.
-    async fn wait_for_blocked_port(&self) {
-        let (paths, started_at) = (&self.network.exchanges.paths, Instant::now());
-        while paths.lock().iter_senders().next().is_none()
-            && started_at.elapsed() < FALLBACK_RETRANSMISSION_COUNT * MIN_RETRANSMISSION_DELAY
-        {
-            let is_late = (self.network.get_round_trip_time(&self.key.remote_id))
-                .is_some_and(|time| started_at.elapsed() >= 2 * time + EARLY_FALLBACK_MARGIN);
-            if is_late || paths.lock().is_blocking_likely() {
-                return;
-            }
-            sleep(EARLY_FALLBACK_POLL_INTERVAL).await;
-        }
-        std::future::pending().await
-    }
-
-    /// Returns the response frame, from datagrams or else from `stream_request`.
-    async fn fetch_response(
-        &self,
-        stream_request: impl Future<Output = Result<Bytes, NetError>>,
-    ) -> Result<Bytes, NetError> {
+    /// Returns the response frame, or `None` if it needs a stream.
+    async fn fetch_response(&self) -> Result<Option<Bytes>, NetError> {
         let (exchanges, peer_id) = (&*self.network.exchanges, self.key.remote_id);
         let mut registration = Registration::new(exchanges, self.key);
         self.send_under_limit().await?;
@@ -205,88 +159,50 @@ impl<'a> Request<'a> {
             _ => MIN_RETRANSMISSION_DELAY,
         };
         let compute_delay = |retransmission_count: u32| {
-            let round_trip_time = exchanges.paths.lock().get_round_trip_time(&peer_id);
+            let round_trip_time = exchanges.senders.lock().get_round_trip_time(&peer_id);
             let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
             backoff.max(2 * round_trip_time) + 2 * self.network.get_queuing_delay()
         };
         let mut timer = pin!(sleep(compute_delay(0)));
         let mut retransmission_count = 0;
-        let mut stream_request = pin!(stream_request);
-        let mut blocked_port = pin!(self.wait_for_blocked_port());
-        let mut has_reply = false;
-        let mut uses_stream = self.delivery.allows_stream()
-            && !exchanges.is_recent_sender(&peer_id)
-            && exchanges.paths.lock().is_blocking_likely();
-        let mut reassembly = Reassembly::default();
-        let mut response_origin = None;
-        let request_fragments = |(source, token), missing| {
-            self.send_packet(source, Body::Resume { token, missing });
-        };
+        let (mut reassembly, mut response_token) = (Reassembly::default(), None);
         loop {
-            let can_start_stream = self.delivery.allows_stream() && !uses_stream;
-            let (source, reply, byte_count) = tokio::select! {
+            let (reply, byte_count) = tokio::select! {
                 biased;
                 reply = registration.replies.recv() => match reply {
                     Some(reply) => reply,
                     None => return self.network.pool.lock().check_running().and(Err(NetError::Paused)),
                 },
-                result = &mut stream_request, if uses_stream => {
-                    if result.is_ok() && !has_reply {
-                        exchanges.paths.lock().mark_blocked(peer_id);
-                    }
-                    return result;
-                }
-                () = &mut blocked_port, if can_start_stream => {
-                    uses_stream = true;
-                    continue;
-                }
                 () = &mut timer => {
-                    match response_origin {
-                        Some(origin) => request_fragments(origin, reassembly.get_missing_set()),
-                        None => self.send_fragments(true),
-                    }
                     retransmission_count += 1;
-                    // A response that stays incomplete may exceed the path's MTU.
-                    uses_stream |= can_start_stream && retransmission_count >= FALLBACK_RETRANSMISSION_COUNT
-                        && self.network.get_queuing_delay().is_zero()
-                        && (response_origin.is_some() || (!has_reply && self.should_try_stream()));
+                    let missing = reassembly.get_missing_set();
+                    match response_token {
+                        Some(token) => self.send_packet(retransmission_count - 1, Body::Resume { token, missing }),
+                        None => self.send_fragments(retransmission_count),
+                    }
                     timer.as_mut().reset(Instant::now() + compute_delay(retransmission_count));
                     continue;
                 }
             };
-            has_reply = true;
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
-            let (token, initial_count, fragment) = match reply {
-                Reply::Response {
-                    token,
-                    initial_count,
-                    fragment,
-                } => (token, initial_count, fragment),
+            let (token, fragment) = match reply {
+                Reply::Response { token, fragment } => (token, fragment),
                 Reply::Pending => continue,
                 Reply::Closed => return Err(NetError::Closed),
-                Reply::StreamRequired => return stream_request.await,
+                Reply::StreamRequired => return Ok(None),
             };
-            let is_first_fragment = response_origin.is_none();
-            // Another token belongs to a repeated execution, whose response may differ.
-            if response_origin.get_or_insert((source, token)).1 != token {
-                continue;
+            if response_token.is_none() {
+                retransmission_count = 0;
+                timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
-            if let Some(message) = reassembly.insert_fragment(fragment, MAX_RESPONSE_FRAGMENTS) {
+            // Another token belongs to a repeated execution, whose response may differ.
+            if *response_token.get_or_insert(token) == token
+                && let Some(message) = reassembly.insert_fragment(fragment, MAX_RESPONSE_FRAGMENTS)
+            {
                 let throttle = Throttle::new(&self.network.rate_limits.download, self.service);
                 throttle.charge_bytes(message.len()).await;
-                return Ok(postcard::from_bytes_exact(&message)?);
-            }
-            let withheld =
-                reassembly.get_missing_set() & FragmentSet::MAX.unbounded_shl(initial_count.into());
-            if is_first_fragment {
-                if withheld != 0 {
-                    request_fragments((source, token), withheld);
-                }
-                retransmission_count = 0;
-                timer
-                    .as_mut()
-                    .reset(Instant::now() + compute_delay(retransmission_count));
+                return Ok(Some(postcard::from_bytes_exact(&message)?));
             }
         }
     }
@@ -302,19 +218,18 @@ impl NetworkState {
         expected_response_bytes: usize,
         delivery: Delivery<'_>,
     ) -> Result<Bytes, NetError> {
-        let stream_request = async {
-            if !delivery.allows_stream() {
-                return Err(NetError::Unreachable("the request needs a stream".into()));
-            }
-            // Most requests never need the large future of a stream, so it is allocated on first use.
-            let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;
-            Box::pin(receiver.receive_frame(MAX_FRAME_BYTES)).await
-        };
         let expected_bytes = Some(expected_response_bytes);
-        match Request::new(self, address, service, frame, expected_bytes, delivery) {
-            Some(request) => request.fetch_response(stream_request).await,
-            None => stream_request.await,
+        if let Some(request) = Request::new(self, address, service, frame, expected_bytes, delivery)
+            && let Some(response) = request.fetch_response().await?
+        {
+            return Ok(response);
         }
+        if !delivery.allows_stream() {
+            return Err(NetError::Unreachable("the request needs a stream".into()));
+        }
+        // Most requests never need the large future of a stream, so it is allocated on first use.
+        let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;
+        Box::pin(receiver.receive_frame(MAX_FRAME_BYTES)).await
     }
 
     /// Sends `frame` once. On a stream, it waits until the handler has ended.

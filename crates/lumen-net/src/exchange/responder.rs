@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Cursor};
-use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -14,13 +13,12 @@ use tokio::io::AsyncWrite;
 use tokio::time::Instant;
 
 use super::packet::{
-    AMPLIFICATION_FACTOR, Body, FRAGMENT_BYTES, Fragment, FragmentSet, MAX_REQUEST_FRAGMENTS,
-    MAX_RESPONSE_FRAGMENTS, Reassembly, Reply, RequesterClock, Token, compute_wire_bytes,
-    split_message,
+    Body, FRAGMENT_BYTES, Fragment, FragmentSet, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS,
+    Reassembly, Reply, RequesterClock, Token, split_message,
 };
-use super::{ExchangeKey, Exchanges};
+use super::{ExchangeKey, Exchanges, encode_packet};
 use crate::network_state::NetworkState;
-use crate::{FrameReceiver, FrameSender, Service, Stream, StreamWriter, TrafficMeter};
+use crate::{FrameReceiver, FrameSender, Route, Service, Stream, StreamWriter, TrafficMeter};
 
 /// How long an exchange is stored, so that a retransmission does not run its handler again.
 const EXCHANGE_LIFETIME: Duration = Duration::from_secs(10);
@@ -37,7 +35,7 @@ const HANDLER_SHARE_DIVISOR: usize = 8;
 /// Where and when a packet that is to be answered came from.
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
-    pub source: SocketAddr,
+    pub route: Route,
     pub clock: RequesterClock,
 }
 
@@ -48,8 +46,10 @@ struct Response {
 }
 
 impl Response {
-    /// The packets with `fragments`, unless the response was already sent too often.
-    fn create_replies(&mut self, fragments: Vec<Fragment>, initial_count: usize) -> Vec<Reply> {
+    /// The packets with the fragments in `set`, unless the response was already sent too often.
+    fn create_replies(&mut self, set: FragmentSet) -> Vec<Reply> {
+        let fragments = split_message(&self.message);
+        let fragments = Vec::from_iter(fragments.filter(|fragment| set >> fragment.index & 1 == 1));
         self.sent_bytes += fragments
             .iter()
             .map(|fragment| fragment.data.len())
@@ -59,55 +59,35 @@ impl Response {
         }
         let create_reply = |fragment| Reply::Response {
             token: self.token,
-            initial_count: initial_count as u8,
             fragment,
         };
         fragments.into_iter().map(create_reply).collect()
     }
 }
 
-enum Phase {
+enum Exchange {
     Receiving(Reassembly),
     /// The request has arrived, and this packet answers a retransmission.
     Replying(Reply),
     Responding(Response),
 }
 
-struct Exchange {
-    /// The only address that is answered. Otherwise the token would not validate it.
-    source: SocketAddr,
-    phase: Phase,
-    /// The bytes that may still be sent without a token.
-    allowance_bytes: usize,
-}
-
 impl Exchange {
     fn get_stored_bytes(&self) -> usize {
-        match &self.phase {
-            Phase::Receiving(_) => MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES,
-            Phase::Replying(_) => 0,
-            Phase::Responding(response) => response.message.len(),
+        match self {
+            Exchange::Receiving(_) => MAX_REQUEST_FRAGMENTS * FRAGMENT_BYTES,
+            Exchange::Replying(_) => 0,
+            Exchange::Responding(response) => response.message.len(),
         }
     }
 
-    /// The packets that answer the request, which use up the allowance.
-    fn take_replies(&mut self) -> Vec<Reply> {
-        let response = match &mut self.phase {
-            Phase::Receiving(_) => return Vec::new(),
-            Phase::Replying(reply) => return vec![reply.clone()],
-            Phase::Responding(response) => response,
-        };
-        let allowance_bytes = std::mem::take(&mut self.allowance_bytes);
-        let mut fragments: Vec<_> = split_message(&response.message).collect();
-        let mut initial_count = fragments.len();
-        if compute_wire_bytes(response.message.len()) > allowance_bytes {
-            initial_count = allowance_bytes / compute_wire_bytes(FRAGMENT_BYTES);
-            fragments.truncate(initial_count.max(1));
-            if initial_count == 0 {
-                fragments[0].data.clear();
-            }
+    /// The packets that answer the request.
+    fn create_replies(&mut self) -> Vec<Reply> {
+        match self {
+            Exchange::Receiving(_) => Vec::new(),
+            Exchange::Replying(reply) => vec![reply.clone()],
+            Exchange::Responding(response) => response.create_replies(FragmentSet::MAX),
         }
-        response.create_replies(fragments, initial_count)
     }
 }
 
@@ -137,16 +117,11 @@ impl IncomingExchanges {
     fn update_exchange<T>(
         &mut self,
         key: ExchangeKey,
-        source: SocketAddr,
         update: impl FnOnce(&mut Exchange) -> T,
     ) -> T {
         self.evict_exchanges();
         let exchange = self.exchanges.entry(key).or_insert_with(|| {
-            let exchange = Exchange {
-                source,
-                phase: Phase::Receiving(Reassembly::default()),
-                allowance_bytes: 0,
-            };
+            let exchange = Exchange::Receiving(Reassembly::default());
             self.arrivals.push_back((Instant::now(), key));
             self.stored_bytes += exchange.get_stored_bytes();
             exchange
@@ -210,9 +185,9 @@ struct ResponseWriter {
 }
 
 impl ResponseWriter {
-    fn finish_exchange(&mut self, phase: Phase) {
+    fn finish_exchange(&mut self, outcome: Exchange) {
         if let Some(origin) = self.origin.take() {
-            (self.permit.exchanges).finish_exchange(self.permit.key, origin, phase);
+            (self.permit.exchanges).finish_exchange(self.permit.key, origin, outcome);
         }
     }
 }
@@ -224,7 +199,7 @@ impl AsyncWrite for ResponseWriter {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         if self.message.len() + bytes.len() > MAX_RESPONSE_FRAGMENTS * FRAGMENT_BYTES {
-            self.finish_exchange(Phase::Replying(Reply::StreamRequired));
+            self.finish_exchange(Exchange::Replying(Reply::StreamRequired));
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         if self.origin.is_some() {
@@ -235,7 +210,7 @@ impl AsyncWrite for ResponseWriter {
                     message: std::mem::take(&mut self.message).into(),
                     sent_bytes: 0,
                 };
-                self.finish_exchange(Phase::Responding(response));
+                self.finish_exchange(Exchange::Responding(response));
             }
         }
         Poll::Ready(Ok(bytes.len()))
@@ -254,7 +229,7 @@ impl StreamWriter for ResponseWriter {}
 
 impl Drop for ResponseWriter {
     fn drop(&mut self) {
-        self.finish_exchange(Phase::Replying(Reply::Closed));
+        self.finish_exchange(Exchange::Replying(Reply::Closed));
     }
 }
 
@@ -276,31 +251,23 @@ impl Exchanges {
         fragment: Fragment,
     ) {
         let mut replies = Vec::new();
-        let message = self
-            .incoming
-            .lock()
-            .update_exchange(key, origin.source, |exchange| {
-                if exchange.source != origin.source {
-                    return None;
+        let message = self.incoming.lock().update_exchange(key, |exchange| {
+            let Exchange::Receiving(reassembly) = exchange else {
+                if expects_response && fragment.index == fragment.count.wrapping_sub(1) {
+                    replies = exchange.create_replies();
                 }
-                exchange.allowance_bytes +=
-                    AMPLIFICATION_FACTOR * compute_wire_bytes(fragment.data.len());
-                let Phase::Receiving(reassembly) = &mut exchange.phase else {
-                    if expects_response && fragment.index == fragment.count.wrapping_sub(1) {
-                        replies = exchange.take_replies();
-                    }
-                    return None;
-                };
-                let mut message = reassembly.insert_fragment(fragment, MAX_REQUEST_FRAGMENTS)?;
-                message.truncate(find_frame_end(&message)?);
-                exchange.phase = Phase::Replying(Reply::Pending);
-                Some(message)
-            });
+                return None;
+            };
+            let mut message = reassembly.insert_fragment(fragment, MAX_REQUEST_FRAGMENTS)?;
+            message.truncate(find_frame_end(&message)?);
+            *exchange = Exchange::Replying(Reply::Pending);
+            Some(message)
+        });
         self.send_replies(key, origin, replies);
         let Some(message) = message else { return };
         let Some(permit) = HandlerPermit::acquire(self, key) else {
             if expects_response {
-                self.finish_exchange(key, origin, Phase::Replying(Reply::Closed));
+                self.finish_exchange(key, origin, Exchange::Replying(Reply::Closed));
             }
             return;
         };
@@ -335,35 +302,26 @@ impl Exchanges {
         missing: FragmentSet,
     ) {
         let replies = match self.incoming.lock().exchanges.get_mut(&key) {
-            Some(Exchange {
-                phase: Phase::Responding(response),
-                source: request_source,
-                ..
-            }) if response.token == token && *request_source == origin.source => {
-                let fragments = split_message(&response.message)
-                    .filter(|fragment| missing >> fragment.index & 1 == 1)
-                    .collect();
-                response.create_replies(fragments, 0)
+            Some(Exchange::Responding(response)) if response.token == token => {
+                response.create_replies(missing)
             }
             _ => vec![Reply::StreamRequired],
         };
         self.send_replies(key, origin, replies);
     }
 
-    fn finish_exchange(&self, key: ExchangeKey, origin: Origin, phase: Phase) {
-        let replies = self
-            .incoming
-            .lock()
-            .update_exchange(key, origin.source, |exchange| {
-                (exchange.source, exchange.phase) = (origin.source, phase);
-                exchange.take_replies()
-            });
+    fn finish_exchange(&self, key: ExchangeKey, origin: Origin, outcome: Exchange) {
+        let replies = self.incoming.lock().update_exchange(key, |exchange| {
+            *exchange = outcome;
+            exchange.create_replies()
+        });
         self.send_replies(key, origin, replies);
     }
 
     fn send_replies(&self, key: ExchangeKey, origin: Origin, replies: Vec<Reply>) {
         for reply in replies {
-            self.send_packet(key, origin.source, origin.clock, Body::Reply(reply));
+            let payload = encode_packet(key, origin.clock, Body::Reply(reply));
+            (self.socket).send_reply(key.remote_id, origin.route, &payload);
         }
     }
 }

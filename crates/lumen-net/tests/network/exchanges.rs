@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lumen_net::{
-    MAX_FRAME_BYTES, NetError, Network, NetworkSecret, PeerAddress, Service, Transport,
+    Link, MAX_FRAME_BYTES, NetError, Network, NetworkSecret, PeerAddress, Service, Transmit,
+    Transport,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,6 +36,22 @@ fn create_bytes(length: usize) -> Vec<u8> {
     (0..251).cycle().take(length).collect()
 }
 
+/// The packets of `network` so far.
+fn list_sent_packets(switch: &Switch, network: &Network) -> Vec<Transmit> {
+    let packets = switch.packets.list_packets().into_iter();
+    let own_packets = packets.filter(|sent| sent.sender_id == get_address(network).peer_id);
+    own_packets.map(|sent| sent.transmit).collect()
+}
+
+/// Starts a peer that has measured its reachability, and so sends no packet of its own for 15 s.
+async fn start_measured_peer(switch: &Arc<Switch>, peer_number: u16) -> Arc<Network> {
+    let (observer, _) = serve_bytes(switch.start_peer(100 + peer_number), Duration::ZERO);
+    let peer = switch.start_peer(peer_number);
+    request_bytes(&peer, &observer, [0; 3]).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    peer
+}
+
 /// `sizes` are those of the request, the expected response and the actual response.
 pub async fn request_bytes(
     client: &Network,
@@ -53,30 +70,31 @@ pub async fn request_bytes(
 async fn cost_depends_on_the_message_sizes() {
     for (sizes, datagram_count, round_trip_count) in [
         ([10, 0, 100], 2, 1),
-        ([10, 3380, 3370], 4, 1),
-        ([10, 6760, 6750], 8, 1),
-        ([9000, 0, 10], 9, 1),
-        ([10, 0, 1000], 4, 2),
-        ([10, 0, 36_000], 35, 2),
+        ([10, 3300, 3290], 4, 1),
+        ([10, 6600, 6590], 8, 1),
+        ([8800, 0, 10], 9, 1),
+        // The validation of the address takes a ping and a pong, and the pong carries a second ping.
+        ([10, 0, 1000], 5, 2),
+        ([10, 0, 35_500], 36, 2),
     ] {
         let switch = Switch::new();
-        let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-        let start = Instant::now();
-        request_bytes(&switch.start_peer(2), &address, sizes)
-            .await
-            .unwrap();
+        let (address, _) = serve_bytes(start_measured_peer(&switch, 1).await, Duration::ZERO);
+        let client = start_measured_peer(&switch, 2).await;
+        let (start, initial_count) = (Instant::now(), switch.packets.list_packets().len());
+        request_bytes(&client, &address, sizes).await.unwrap();
         assert_eq!(start.elapsed(), 2 * LATENCY * round_trip_count, "{sizes:?}");
-        assert_eq!(switch.list_datagrams().len(), datagram_count, "{sizes:?}");
+        sleep(TIMEOUT).await;
+        let packet_count = switch.packets.list_packets().len() - initial_count;
+        assert_eq!(packet_count, datagram_count, "{sizes:?}");
         assert_eq!(switch.count_handshakes(), 0);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_messages_and_relayed_peers_use_a_stream() {
-    for (sizes, relay_count) in [([11_000, 0, 10], 0), ([10, 0, 50_000], 0), ([10, 0, 10], 1)] {
+async fn large_messages_use_a_stream() {
+    for sizes in [[11_000, 0, 10], [10, 0, 50_000]] {
         let switch = Switch::new();
-        let (mut address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-        address.relay_urls.resize(relay_count, "relay".into());
+        let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
         request_bytes(&switch.start_peer(2), &address, sizes)
             .await
             .unwrap();
@@ -87,9 +105,10 @@ async fn large_messages_and_relayed_peers_use_a_stream() {
 #[tokio::test(start_paused = true)]
 async fn handler_runs_once_whichever_datagram_is_lost() {
     for delay in [Duration::ZERO, Duration::from_secs(3)] {
-        for lost_index in 0..20 {
+        for lost_index in 0..30 {
             let switch = Switch::new();
-            switch.drop_datagrams(lost_index..lost_index + 1);
+            (switch.packets)
+                .set_filter(move |index, _| (index != lost_index).then_some(Duration::ZERO));
             let (address, request_count) = serve_bytes(switch.start_peer(1), delay);
             request_bytes(&switch.start_peer(2), &address, [2000, 0, 12_000])
                 .await
@@ -101,46 +120,22 @@ async fn handler_runs_once_whichever_datagram_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn blocked_datagram_port_delays_only_the_first_request() {
-    let switch = Switch::new();
-    switch.drop_datagrams(0..usize::MAX);
-    let [first, second] =
-        [1, 2].map(|number| serve_bytes(switch.start_peer(number), Duration::ZERO).0);
-    let client = switch.start_peer(3);
-    for (address, max_duration) in [
-        (first.clone(), Duration::from_millis(1800)),
-        (first, 2 * LATENCY),
-        (second, 4 * LATENCY),
-    ] {
-        let request = request_bytes(&client, &address, [10, 0, 10]);
-        assert_eq!(timeout(max_duration, request).await, Ok(Ok(())));
-        assert!(!client.has_datagram_path(&address));
-    }
-    let (third, request_count) = serve_bytes(switch.start_peer(4), Duration::ZERO);
-    let message = (0usize, create_bytes(10));
-    client
-        .send_notification(&third, Service::Write, &message)
-        .await
-        .unwrap();
-    assert_eq!(request_count.load(Ordering::Relaxed), 1);
-    switch.drop_datagrams(0..0);
-    let (fourth, _) = serve_bytes(switch.start_peer(5), Duration::ZERO);
-    request_bytes(&client, &fourth, [10, 0, 10]).await.unwrap();
-    assert!(client.has_datagram_path(&third));
-}
-
-#[tokio::test(start_paused = true)]
 async fn notification_takes_one_datagram() {
     let switch = Switch::new();
-    let (address, request_count) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-    let (client, message) = (switch.start_peer(2), (10usize, create_bytes(1100)));
+    let (address, request_count) =
+        serve_bytes(start_measured_peer(&switch, 1).await, Duration::ZERO);
+    let (client, message) = (
+        start_measured_peer(&switch, 2).await,
+        (10usize, create_bytes(1100)),
+    );
+    let initial_count = switch.packets.list_packets().len();
     client
         .send_notification(&address, Service::Write, &message)
         .await
         .unwrap();
     sleep(TIMEOUT).await;
     assert_eq!(request_count.load(Ordering::Relaxed), 1);
-    assert_eq!(switch.list_datagrams().len(), 1);
+    assert_eq!(switch.packets.list_packets().len(), initial_count + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,41 +155,36 @@ async fn wrong_secret_and_paused_network_reach_no_handler() {
             .await
             .is_err()
     );
+    assert!(list_sent_packets(&switch, &server).is_empty());
     server.set_paused(true);
     let client = switch.start_peer(3);
     assert!(request_bytes(&client, &address, [10, 0, 10]).await.is_err());
     let result = request_bytes(&server, &get_address(&client), [10, 0, 10]).await;
     assert_eq!(result, Err(NetError::Paused));
     assert_eq!(request_count.load(Ordering::Relaxed), 0);
-    let datagrams = switch.list_datagrams();
-    assert!(
-        datagrams
-            .iter()
-            .all(|datagram| datagram.remote_id == address.peer_id)
-    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn unvalidated_source_receives_at_most_three_times_its_bytes() {
+    /// Validation needs one ping beyond the limit.
+    const PING_BYTES: u64 = 79;
     let switch = Switch::new();
     let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-    request_bytes(&switch.start_peer(2), &address, [500, 0, 36_000])
+    let client = switch.start_peer(2);
+    request_bytes(&client, &address, [500, 0, 35_000])
         .await
         .unwrap();
-    let mut recorded = switch.list_datagrams();
-    recorded.retain(|datagram| datagram.remote_id == address.peer_id);
+    let recorded = list_sent_packets(&switch, &client);
     // The second replay comes after the responder has evicted the exchange.
     for _ in 0..2 {
-        let other_source = switch.bind_transport(2);
-        for datagram in &recorded {
-            other_source
-                .get_datagram_socket()
-                .send_datagram(datagram.clone());
+        let other_source = switch.bind_transport(3);
+        for transmit in &recorded {
+            other_source.host.send_packet(transmit.clone());
         }
         sleep(TIMEOUT).await;
         let traffic = other_source.get_traffic();
         assert!(
-            traffic.bytes_received <= 3 * traffic.bytes_sent,
+            traffic.bytes_received <= 3 * traffic.bytes_sent + PING_BYTES,
             "{traffic:?}"
         );
     }
@@ -216,14 +206,15 @@ async fn mutated_packets_and_stalled_handlers_do_not_block_other_peers() {
         stalled_streams.extend(timeout(2 * LATENCY, server.accept_stream()).await);
     }
     assert!((64..128).contains(&stalled_streams.len()));
-    let original = &switch.list_datagrams()[0];
-    for index in 0..original.payload.len() {
+    // The test's cipher does not authenticate, so every mutation after the header is processed.
+    let original = list_sent_packets(&switch, &client).remove(0);
+    for index in 0..original.packet.len() {
         for value in 0..=u8::MAX {
-            let mut datagram = original.clone();
-            // The exchange ID follows the 16 bytes of the proof.
-            datagram.payload[16..18].copy_from_slice(&[index as u8, value]);
-            datagram.payload[index] = value;
-            transport.get_datagram_socket().send_datagram(datagram);
+            let mut transmit = original.clone();
+            // The exchange ID follows the 53 bytes of the header and the 3 of the frame.
+            transmit.packet[56..58].copy_from_slice(&[index as u8, value]);
+            transmit.packet[index] = value;
+            transport.host.send_packet(transmit);
         }
     }
     serve_bytes(server, Duration::ZERO);
@@ -234,34 +225,25 @@ async fn mutated_packets_and_stalled_handlers_do_not_block_other_peers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn datagrams_fit_the_minimum_ipv6_mtu() {
-    const IP_UDP_AND_ENCRYPTION_BYTES: usize = 40 + 8 + 61;
-    let switch = Switch::new();
-    let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-    request_bytes(&switch.start_peer(2), &address, [5000, 0, 5000])
-        .await
-        .unwrap();
-    let datagrams = switch.list_datagrams();
-    let lengths = datagrams.iter().map(|datagram| datagram.payload.len());
-    assert_eq!(lengths.max(), Some(1280 - IP_UDP_AND_ENCRYPTION_BYTES));
-}
-
-#[tokio::test(start_paused = true)]
 async fn repeated_packets_do_not_multiply_a_response() {
     for sizes @ [_, _, response_bytes] in [[10, 0, 30_000], [8000, 0, 20_000]] {
         let switch = Switch::new();
         let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
-        let client = switch.start_peer(2);
+        let transport = switch.bind_transport(2);
+        let client = start_network(transport.clone(), Default::default());
         request_bytes(&client, &address, sizes).await.unwrap();
-        let mut recorded = switch.list_datagrams();
-        recorded.retain(|datagram| datagram.remote_id == address.peer_id);
-        for datagram in recorded.iter().cycle().take(400) {
-            (client.transport().get_datagram_socket()).send_datagram(datagram.clone());
+        let mut recorded = list_sent_packets(&switch, &client);
+        // Each ping would get a pong.
+        recorded.retain(|transmit| transmit.packet.len() > 100);
+        for transmit in recorded.iter().cycle().take(400) {
+            transport.host.send_packet(transmit.clone());
         }
         sleep(TIMEOUT).await;
         let traffic = client.transport().get_traffic();
+        // Beyond the limit, a repetition gets a refusal, which is shorter than itself.
+        let max_refusal_bytes = 400 * 90;
         assert!(
-            traffic.bytes_received < 4 * response_bytes as u64,
+            traffic.bytes_received < 7 * response_bytes as u64 / 2 + max_refusal_bytes,
             "{traffic:?}"
         );
     }
@@ -271,14 +253,14 @@ async fn repeated_packets_do_not_multiply_a_response() {
 async fn replayed_replies_neither_answer_a_request_nor_indicate_saturation() {
     for is_restarted in [false, true] {
         let switch = Switch::new();
-        let server = switch.start_peer(1);
+        let transport = switch.bind_transport(1);
+        let server = start_network(transport.clone(), Default::default());
         let (address, _) = serve_bytes(server.clone(), Duration::ZERO);
         let mut client = switch.start_peer(2);
         for _ in 0..20 {
             request_bytes(&client, &address, [10, 0, 10]).await.unwrap();
         }
-        let mut replies = switch.list_datagrams();
-        replies.retain(|datagram| datagram.remote_id != address.peer_id);
+        let replies = list_sent_packets(&switch, &server);
         server.set_paused(true);
         if is_restarted {
             client = switch.start_peer(2);
@@ -286,8 +268,8 @@ async fn replayed_replies_neither_answer_a_request_nor_indicate_saturation() {
         let replay = async {
             for mut reply in replies {
                 sleep(Duration::from_millis(600)).await;
-                reply.remote_address = get_address(&client).socket_addresses[0];
-                (server.transport().get_datagram_socket()).send_datagram(reply);
+                reply.link = Link::Udp(get_address(&client).socket_addresses[0]);
+                transport.host.send_packet(reply);
                 assert!(!client.is_saturated(), "is_restarted = {is_restarted}");
             }
         };
@@ -298,12 +280,11 @@ async fn replayed_replies_neither_answer_a_request_nor_indicate_saturation() {
 
 #[tokio::test(start_paused = true)]
 async fn datagram_request_fails_instead_of_dialing() {
-    for (response_bytes, lost_indices, expected_duration) in [
-        (10_usize, 0..usize::MAX, TIMEOUT),
-        (50_000, 0..0, 2 * LATENCY),
-    ] {
+    for (response_bytes, is_lost, expected_duration) in
+        [(10_usize, true, TIMEOUT), (50_000, false, 2 * LATENCY)]
+    {
         let switch = Switch::new();
-        switch.drop_datagrams(lost_indices);
+        (switch.packets).set_filter(move |_, _| (!is_lost).then_some(Duration::ZERO));
         let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
         let (client, start) = (switch.start_peer(2), Instant::now());
         let request = (response_bytes, create_bytes(10));

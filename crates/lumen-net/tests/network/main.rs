@@ -1,6 +1,6 @@
-//! Tests of the network layer, on an in-memory transport in virtual time and on iroh over loopback.
+//! Tests of the network layer, on an in-memory transport in virtual time and on real sockets over loopback.
 
-#[cfg(feature = "iroh")]
+#[cfg(feature = "sockets")]
 mod address_validation;
 mod authentication;
 mod codecs;
@@ -8,13 +8,15 @@ mod evolution;
 mod exchanges;
 mod executor;
 mod framing;
-#[cfg(feature = "iroh")]
-mod iroh_transport;
 mod memory_transport;
+mod nat;
+mod packet_network;
 mod pool;
-#[cfg(feature = "iroh")]
+#[cfg(feature = "sockets")]
 mod proxy;
 mod rate_limits;
-#[cfg(feature = "iroh")]
+#[cfg(feature = "sockets")]
+mod socket_transport;
+#[cfg(feature = "sockets")]
 mod stalled_link;
 mod support;

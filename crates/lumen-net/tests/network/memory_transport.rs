@@ -1,16 +1,14 @@
 //! An in-memory transport with latency. Closing a connection discards everything in flight.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use lumen_core::PeerId;
 use lumen_net::{
-    ByteStream, Connection, Datagram, DatagramSocket, NetError, Network, PeerAddress, Traffic,
-    Transport,
+    ByteStream, Connection, DatagramSocket, NetError, Network, PeerAddress, Traffic, Transport,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
@@ -18,10 +16,10 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::packet_network::LATENCY;
+use crate::packet_network::{Host, HostOptions, PacketNetwork};
 use crate::support::start_network;
 
-/// The delay of a stream's first byte.
-pub const LATENCY: Duration = Duration::from_millis(40);
 /// Transport bytes exceed payload bytes by one part in this many.
 const OVERHEAD_DIVISOR: u64 = 5;
 const WINDOW_BYTES: usize = 8192;
@@ -52,8 +50,7 @@ impl<T> Queue<T> {
 pub struct Switch {
     transports: Mutex<BTreeMap<SocketAddr, MemoryTransport>>,
     connections: Mutex<Vec<CancellationToken>>,
-    datagrams: Mutex<Vec<Datagram>>,
-    dropped_indexes: Mutex<Range<usize>>,
+    pub packets: Arc<PacketNetwork>,
 }
 
 impl Switch {
@@ -63,32 +60,31 @@ impl Switch {
 
     /// Each call binds a new socket address, also for a `peer_number` that is in use.
     pub fn bind_transport(self: &Arc<Self>, peer_number: u16) -> Arc<MemoryTransport> {
-        let mut transports = self.transports.lock();
+        self.bind_host(peer_number, HostOptions::default())
+    }
+
+    /// Only datagrams pass the host's gateway: connections always succeed.
+    pub fn bind_host(
+        self: &Arc<Self>,
+        peer_number: u16,
+        options: HostOptions,
+    ) -> Arc<MemoryTransport> {
+        let peer_id = PeerId(blake3::hash(&peer_number.to_be_bytes()).into());
         let transport = MemoryTransport {
             switch: self.clone(),
-            peer_id: PeerId(blake3::hash(&peer_number.to_be_bytes()).into()),
-            socket_address: (Ipv4Addr::LOCALHOST, transports.len() as u16 + 1).into(),
+            host: self.packets.add_host(peer_id, options),
             incoming: Queue::new(),
-            datagrams: Queue::new(),
-            traffic: Arc::default(),
             closed: CancellationToken::new(),
         };
-        transports.insert(transport.socket_address, transport.clone());
+        let socket_address = transport.get_local_address().socket_addresses[0];
+        self.transports
+            .lock()
+            .insert(socket_address, transport.clone());
         Arc::new(transport)
     }
 
     pub fn start_peer(self: &Arc<Self>, peer_number: u16) -> Arc<Network> {
         start_network(self.bind_transport(peer_number), Default::default())
-    }
-
-    /// Every datagram sent so far.
-    pub fn list_datagrams(&self) -> Vec<Datagram> {
-        self.datagrams.lock().clone()
-    }
-
-    /// Drops the datagrams at `indexes` of [`Self::list_datagrams`].
-    pub fn drop_datagrams(&self, indexes: Range<usize>) {
-        *self.dropped_indexes.lock() = indexes;
     }
 
     pub fn count_handshakes(&self) -> usize {
@@ -107,55 +103,19 @@ impl Switch {
 #[derive(Clone)]
 pub struct MemoryTransport {
     switch: Arc<Switch>,
-    peer_id: PeerId,
-    socket_address: SocketAddr,
+    pub host: Arc<Host>,
     incoming: Arc<Queue<Arc<dyn Connection>>>,
-    datagrams: Arc<Queue<Datagram>>,
-    traffic: Arc<Mutex<Traffic>>,
     closed: CancellationToken,
-}
-
-#[async_trait]
-impl DatagramSocket for MemoryTransport {
-    fn generate_random_key(&self) -> [u8; 32] {
-        rand::random()
-    }
-
-    fn send_datagram(&self, mut datagram: Datagram) {
-        let mut history = self.switch.datagrams.lock();
-        let is_dropped = self.switch.dropped_indexes.lock().contains(&history.len());
-        history.push(datagram.clone());
-        let remote = self
-            .switch
-            .transports
-            .lock()
-            .get(&datagram.remote_address)
-            .cloned();
-        let Some(remote) = remote.filter(|_| !is_dropped) else {
-            return;
-        };
-        self.traffic.lock().bytes_sent += datagram.payload.len() as u64;
-        remote.traffic.lock().bytes_received += datagram.payload.len() as u64;
-        (datagram.remote_id, datagram.remote_address) = (self.peer_id, self.socket_address);
-        tokio::spawn(async move {
-            sleep(LATENCY).await;
-            remote.datagrams.sender.send(datagram).unwrap();
-        });
-    }
-
-    async fn receive_datagram(&self) -> Option<Datagram> {
-        self.datagrams.receive_item(&self.closed).await
-    }
 }
 
 #[async_trait]
 impl Transport for MemoryTransport {
     fn get_datagram_socket(&self) -> Arc<dyn DatagramSocket> {
-        Arc::new(self.clone())
+        self.host.clone()
     }
 
     fn get_local_address(&self) -> PeerAddress {
-        PeerAddress::new(self.peer_id, vec![self.socket_address])
+        self.host.get_address()
     }
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {
@@ -188,7 +148,7 @@ impl Transport for MemoryTransport {
     }
 
     fn get_traffic(&self) -> Traffic {
-        *self.traffic.lock()
+        *self.host.traffic.lock()
     }
 
     async fn add_relays(&self, _relay_urls: &[String]) {}
@@ -214,7 +174,7 @@ impl MemoryConnection {
         let ((writer, mut input), (mut output, reader)) =
             (duplex(WINDOW_BYTES), duplex(WINDOW_BYTES));
         let [source, destination] =
-            [source_side, 1 - source_side].map(|side| self.transports[side].traffic.clone());
+            [source_side, 1 - source_side].map(|side| self.transports[side].host.traffic.clone());
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(async move {
             sleep(LATENCY).await;
             let mut buffer = vec![0; WINDOW_BYTES];
@@ -233,7 +193,7 @@ impl MemoryConnection {
 #[async_trait]
 impl Connection for MemoryConnection {
     fn remote_id(&self) -> PeerId {
-        self.transports[1 - self.side].peer_id
+        self.transports[1 - self.side].host.peer_id
     }
 
     async fn open_stream(&self) -> Result<ByteStream, NetError> {

@@ -5,23 +5,18 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use lumen_net::{Network, PeerAddress, bind_iroh_transport, toggle_datagram_port};
+use lumen_net::{Network, PeerAddress};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::exchanges::serve_bytes;
-use crate::iroh_transport::create_options;
+use crate::exchanges::{request_bytes, serve_bytes};
+use crate::socket_transport::bind_member;
 use crate::support::start_network;
 
+/// Covers the measurement of reachability that follows the first packet of a process.
+const WARM_UP_PERIOD: Duration = Duration::from_millis(2500);
 /// Packets still count for this long after the response.
 const TRAILING_PERIOD: Duration = Duration::from_millis(500);
-
-/// The port of the server that is reachable through the proxy.
-#[derive(Clone, Copy)]
-pub enum Port {
-    Quic,
-    Datagram,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
@@ -33,29 +28,32 @@ pub enum Sender {
 /// `select_delay` is called for each packet, and returns `None` to drop it. Also returns the UDP
 /// payload bytes that both sides sent.
 pub async fn run_through_proxy<Output>(
-    port: Port,
-    select_delay: impl FnMut(Sender) -> Option<Duration>,
+    mut select_delay: impl FnMut(Sender) -> Option<Duration>,
     request: impl AsyncFnOnce(&Network, &PeerAddress) -> Output,
 ) -> (Output, u64) {
     let start_peer = async |key_byte| {
-        let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        let transport = bind_member(key_byte).await;
         start_network(transport, Default::default())
-    };
-    let select_port = |address| match port {
-        Port::Quic => address,
-        Port::Datagram => toggle_datagram_port(address),
     };
     let (client, server) = (start_peer(1).await, start_peer(2).await);
     let (mut address, _) = serve_bytes(server.clone(), Duration::ZERO);
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-    let server_address = select_port(address.socket_addresses[0]);
-    address.socket_addresses = vec![select_port(socket.local_addr().unwrap())];
+    let server_address = address.socket_addresses[0];
+    address.socket_addresses = vec![socket.local_addr().unwrap()];
+    let (byte_count, is_warm) = (Cell::new(0), Cell::new(false));
+    let select_delay = |sender| match is_warm.get() {
+        true => select_delay(sender),
+        false => Some(Duration::ZERO),
+    };
     let requesting = async {
+        request_bytes(&client, &address, [0; 3]).await.unwrap();
+        sleep(WARM_UP_PERIOD).await;
+        byte_count.set(0);
+        is_warm.set(true);
         let output = request(&client, &address).await;
         sleep(TRAILING_PERIOD).await;
         output
     };
-    let byte_count = Cell::new(0);
     let output = tokio::select! {
         () = forward_packets(&socket, server_address, select_delay, &byte_count) => unreachable!(),
         output = requesting => output,

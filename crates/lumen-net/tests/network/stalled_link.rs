@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use crate::proxy::{Port, Sender, run_through_proxy};
+use crate::proxy::{Sender, run_through_proxy};
 use crate::support::TIMEOUT;
 
 /// The request and the response are larger than those of a round in agreement.
@@ -53,6 +53,7 @@ fn list_stalls(seconds: u64) -> impl Iterator<Item = Stall> {
 
 /// Returns whether the request succeeded.
 async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
+    let initial = client.transport().get_traffic();
     let (response, traffic): (Result<Vec<u8>, _>, _) = client
         .send_datagram_request(
             address,
@@ -63,9 +64,14 @@ async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
         )
         .await;
     let total = client.transport().get_traffic();
-    assert_eq!(traffic.bytes_sent, total.bytes_sent);
+    // The proxy looks like a NAT, so a few pings of a reachability check can fall in the period.
+    let other_bytes = total.bytes_sent - initial.bytes_sent - traffic.bytes_sent;
+    assert!(other_bytes < 500, "other_bytes = {other_bytes}");
     // Duplicate responses can follow the first.
-    assert!((REQUEST.0 as u64..=total.bytes_received).contains(&traffic.bytes_received));
+    assert!(
+        (REQUEST.0 as u64..=total.bytes_received - initial.bytes_received)
+            .contains(&traffic.bytes_received)
+    );
     response.is_ok()
 }
 
@@ -81,7 +87,7 @@ async fn datagram_request_costs_under_8_kilobytes_in_a_stall_of_7_seconds() {
     let stalls = STALL_SECONDS.into_iter().flat_map(list_stalls);
     join_all(stalls.map(async |stall| {
         let (is_answered, byte_count) =
-            run_through_proxy(Port::Datagram, stall.create_link(0), request_in_datagrams).await;
+            run_through_proxy(stall.create_link(0), request_in_datagrams).await;
         println!("in datagrams, {stall:?}: {byte_count} B");
         assert!(
             is_answered && byte_count < 8000,
@@ -94,13 +100,14 @@ async fn datagram_request_costs_under_8_kilobytes_in_a_stall_of_7_seconds() {
 #[tokio::test]
 async fn handshake_and_request_cost_under_6500_bytes_without_retransmissions() {
     // A busy machine can delay packets, so the cheapest of several requests counts.
-    let mut byte_counts = Vec::new();
-    for _ in 0..8 {
+    let byte_counts = join_all((0..8).map(async |index| {
+        sleep(Duration::from_millis(300 * index)).await;
         let link = |_| Some(INTERNET_ONE_WAY_DELAY);
-        let (duration, byte_count) = run_through_proxy(Port::Quic, link, request_on_stream).await;
+        let (duration, byte_count) = run_through_proxy(link, request_on_stream).await;
         assert!(duration.is_some());
-        byte_counts.push(byte_count);
-    }
+        byte_count
+    }))
+    .await;
     assert!(
         byte_counts.iter().any(|count| *count < 6500),
         "{byte_counts:?}"
@@ -117,7 +124,7 @@ async fn measure_handshake_in_a_stall() {
         let cells = join_all((0..4).map(async |first_packet_index| {
             let mut link = stall.create_link(first_packet_index);
             let link = |sender| Some(link(sender)? + INTERNET_ONE_WAY_DELAY);
-            match run_through_proxy(Port::Quic, link, request_on_stream).await {
+            match run_through_proxy(link, request_on_stream).await {
                 (Some(_), byte_count) => format!("{byte_count} B"),
                 (None, byte_count) => format!("{byte_count} B (failed)"),
             }
@@ -135,7 +142,7 @@ async fn measure_handshake_at_15_percent_loss() {
         sleep(Duration::from_millis(30 * seed)).await;
         let mut rng = StdRng::seed_from_u64(seed);
         let link = |_| rng.random_bool(0.85).then_some(INTERNET_ONE_WAY_DELAY);
-        run_through_proxy(Port::Quic, link, request_on_stream).await
+        run_through_proxy(link, request_on_stream).await
     }));
     let (durations, mut byte_counts): (Vec<_>, Vec<_>) = results.await.into_iter().unzip();
     let mut durations = Vec::from_iter(durations.into_iter().flatten());

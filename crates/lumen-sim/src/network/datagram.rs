@@ -1,10 +1,12 @@
 //! Datagrams outside connections. Unlike frames, they are really lost, duplicated and reordered.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use lumen_net::{Datagram, DatagramSocket};
+use lumen_core::PeerId;
+use lumen_net::{Datagram, DatagramSocket, Link, NetworkSecret, PeerAddress, Route};
 use rand::RngExt;
 use tokio::time::Instant;
 
@@ -16,6 +18,8 @@ use crate::executor::RunState;
 
 /// A machine with a longer queuing delay drops datagrams, like a full socket buffer.
 const MAX_DATAGRAM_BACKLOG: Duration = Duration::from_secs(2);
+/// The header, the frame prefix and the authentication tag of a sealed packet.
+const SEALING_OVERHEAD_BYTES: u64 = 74;
 const MAX_RECENT_EXCHANGE_COUNT: usize = 64;
 
 #[async_trait]
@@ -24,54 +28,26 @@ impl DatagramSocket for SimulatedTransport {
         self.0.shard.rng.lock().random()
     }
 
-    fn send_datagram(&self, datagram: Datagram) {
-        let (sender, network, now) = (&self.0, &self.0.network, Instant::now());
-        let wire_bytes = datagram.compute_wire_bytes();
-        let mut departed_at = now;
-        let (source, class) = {
-            let mut state = sender.state.lock();
-            if state.run_state != RunState::Running {
-                return;
-            }
-            state.traffic.bytes_sent += wire_bytes;
-            if let Some(rate) = (network.get_link_profile(sender.machine)).upload_bytes_per_second {
-                departed_at = reserve_capacity(&mut state.upload_free_at, now, wire_bytes, rate);
-            }
-            (state.address, state.classify_datagram(&datagram.payload))
-        };
-        sender.shard.message_counts.lock()[class].datagram_count += 1;
-        let Some(queuing_delay) = sender.enqueue_datagram(now) else {
-            return;
-        };
-        let Some(receiver) = network.find_endpoint(&datagram.remote_address) else {
-            return;
-        };
-        if network.are_datagrams_blocked(sender.machine, receiver.machine) {
-            return;
+    fn set_network_secret(&self, secret: NetworkSecret) {
+        self.0.state.lock().secret = Some(secret);
+    }
+
+    fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64 {
+        let source = self.0.state.lock().sources.get(&address.peer_id).copied();
+        let mut destinations = address.socket_addresses.clone();
+        match source {
+            Some(source) if !destinations.contains(&source) => destinations.push(source),
+            Some(source) if attempt == 0 => destinations = vec![source],
+            _ => {}
         }
-        if let Some(rate) = (network.get_link_profile(receiver.machine)).download_bytes_per_second {
-            let free_at = &mut receiver.state.lock().download_free_at;
-            departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
+        for destination in &destinations {
+            self.send_datagram(address.peer_id, *destination, payload);
         }
-        for delay in sender.draw_copy_delays() {
-            let arrival = departed_at + queuing_delay + sender.get_latency_to(&receiver) + delay;
-            let (sender, receiver, datagram) = (sender.clone(), receiver.clone(), datagram.clone());
-            receiver.shard.clone().schedule_event(arrival, move || {
-                if receiver.peer_id == datagram.remote_id
-                    && receiver.is_listening_at(datagram.remote_address)
-                    && sender
-                        .network
-                        .is_path_open(sender.machine, receiver.machine)
-                {
-                    let datagram = Datagram {
-                        remote_id: sender.peer_id,
-                        remote_address: source,
-                        ..datagram
-                    };
-                    process_arrival(receiver, datagram, wire_bytes);
-                }
-            });
-        }
+        destinations.len() as u64 * (payload.len() as u64 + SEALING_OVERHEAD_BYTES)
+    }
+
+    fn send_reply(&self, remote_id: PeerId, route: Route, payload: &[u8]) {
+        self.send_datagram(remote_id, route.link().remote_address(), payload);
     }
 
     async fn receive_datagram(&self) -> Option<Datagram> {
@@ -81,6 +57,64 @@ impl DatagramSocket for SimulatedTransport {
                 return Some(datagram);
             }
             self.0.datagram_notify.notified().await;
+        }
+    }
+}
+
+impl SimulatedTransport {
+    fn send_datagram(&self, remote_id: PeerId, destination: SocketAddr, payload: &[u8]) {
+        let (sender, network, now) = (&self.0, &self.0.network, Instant::now());
+        let wire_bytes = payload.len() as u64 + SEALING_OVERHEAD_BYTES;
+        let mut departed_at = now;
+        let (source, secret, class) = {
+            let mut state = sender.state.lock();
+            if state.run_state != RunState::Running {
+                return;
+            }
+            state.traffic.bytes_sent += wire_bytes;
+            if let Some(rate) = (network.get_link_profile(sender.machine)).upload_bytes_per_second {
+                departed_at = reserve_capacity(&mut state.upload_free_at, now, wire_bytes, rate);
+            }
+            (
+                state.address,
+                state.secret,
+                state.classify_datagram(payload),
+            )
+        };
+        sender.shard.message_counts.lock()[class].datagram_count += 1;
+        let Some(queuing_delay) = sender.enqueue_datagram(now) else {
+            return;
+        };
+        let Some(receiver) = network.find_endpoint(&destination) else {
+            return;
+        };
+        if network.are_datagrams_blocked(sender.machine, receiver.machine) {
+            departed_at += 2 * sender.get_latency_to(&receiver);
+        }
+        if let Some(rate) = (network.get_link_profile(receiver.machine)).download_bytes_per_second {
+            let free_at = &mut receiver.state.lock().download_free_at;
+            departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
+        }
+        for delay in sender.draw_copy_delays() {
+            let arrival = departed_at + queuing_delay + sender.get_latency_to(&receiver) + delay;
+            let (sender, receiver, payload) = (sender.clone(), receiver.clone(), payload.to_vec());
+            receiver.shard.clone().schedule_event(arrival, move || {
+                if receiver.peer_id == remote_id
+                    && receiver.state.lock().secret == secret
+                    && receiver.is_listening_at(destination)
+                    && sender
+                        .network
+                        .is_path_open(sender.machine, receiver.machine)
+                {
+                    let datagram = Datagram {
+                        remote_id: sender.peer_id,
+                        route: Route::Direct(Link::Udp(source)),
+                        payload,
+                        wire_bytes,
+                    };
+                    process_arrival(receiver, datagram, wire_bytes);
+                }
+            });
         }
     }
 }
@@ -100,6 +134,7 @@ fn deliver_datagram(receiver: &Endpoint, datagram: Datagram, wire_bytes: u64) {
     let mut state = receiver.state.lock();
     state.classify_datagram(&datagram.payload);
     state.traffic.bytes_received += wire_bytes;
+    (state.sources).insert(datagram.remote_id, datagram.route.link().remote_address());
     state.incoming_datagrams.push_back(datagram);
     receiver.datagram_notify.notify_waiters();
 }
@@ -127,8 +162,8 @@ impl Endpoint {
 impl EndpointState {
     /// Returns the traffic class of `payload`. A request names it, and a reply names its request.
     fn classify_datagram(&mut self, payload: &[u8]) -> usize {
-        match payload.get(16..).and_then(<[u8]>::split_first_chunk) {
-            Some((exchange_id, [0, code, ..])) => {
+        match payload.split_first_chunk() {
+            Some((exchange_id, [_, _, _, _, 0, code, ..])) => {
                 let class = usize::from(*code).min(TRANSPORT_CLASS);
                 self.recent_exchanges
                     .truncate(MAX_RECENT_EXCHANGE_COUNT - 1);
@@ -146,7 +181,7 @@ impl EndpointState {
 }
 
 impl SimulatedNetwork {
-    /// Silently drops the datagrams between `machine` and all others. Connections still work.
+    /// Blocks UDP between `machine` and all others, so that each datagram needs a TCP handshake.
     pub fn block_datagrams(&self, machine: MachineIndex) {
         self.write_state().firewalled_machines.insert(machine);
     }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use lumen_core::PeerId;
-use lumen_net::{Connection, Datagram, DatagramSocket, NetError, PeerAddress, Traffic, Transport};
+use lumen_net::{
+    Connection, Datagram, DatagramSocket, NetError, NetworkSecret, PeerAddress, Traffic, Transport,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -48,6 +50,9 @@ pub(super) struct EndpointState {
     pub run_state: RunState,
     pub incoming_links: VecDeque<Arc<Link>>,
     pub incoming_datagrams: VecDeque<Datagram>,
+    pub secret: Option<NetworkSecret>,
+    /// The source of the latest datagram of each peer.
+    pub sources: BTreeMap<PeerId, SocketAddr>,
     /// The IDs and traffic classes of the latest exchanges, newest first.
     pub recent_exchanges: VecDeque<([u8; 8], usize)>,
     pub traffic: Traffic,
@@ -97,6 +102,8 @@ impl Endpoint {
                 run_state: RunState::Running,
                 incoming_links: VecDeque::new(),
                 incoming_datagrams: VecDeque::new(),
+                secret: None,
+                sources: BTreeMap::new(),
                 recent_exchanges: VecDeque::new(),
                 traffic: Traffic::default(),
                 upload_free_at: now,

@@ -32,7 +32,7 @@ use anyhow::Context as _;
 use clap::{Args, Parser, Subcommand};
 use serde::Serialize;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::filter::{Targets, filter_fn};
+use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
@@ -44,8 +44,6 @@ use crate::runtime::{
 const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 /// Further lines are dropped while stderr blocks.
 const MAX_BUFFERED_LOG_LINES: usize = 4096;
-/// Its only error, that a channel is closed, is part of every shutdown.
-const IGNORED_LOG_TARGET: &str = "iroh::socket::transports::relay";
 
 /// A peer-to-peer store for signed field observations.
 #[derive(Parser)]
@@ -249,7 +247,6 @@ fn initialize_logging(is_buffered: bool) -> anyhow::Result<Option<WorkerGuard>> 
         .with_ansi(std::io::stderr().is_terminal());
     tracing_subscriber::registry()
         .with(filter)
-        .with(filter_fn(|event| event.target() != IGNORED_LOG_TARGET))
         .with(output)
         .try_init()?;
     Ok(guard)

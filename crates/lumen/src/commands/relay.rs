@@ -51,7 +51,7 @@ pub(super) async fn run_command(
     let directory = context.get_data_directory()?.join(RELAY_DIRECTORY);
     let describe_failure = || format!("cannot load the relay key in {}", directory.display());
     let files = StateFiles::new(OsFileSystem::open(&directory).with_context(describe_failure)?);
-    let mut relay = RelayServer::start(RelayOptions {
+    let relay = RelayServer::start(RelayOptions {
         seed: load_or_create_seed(&files).with_context(describe_failure)?,
         listen_address: arguments.listen,
         public_address: arguments.public_address,
@@ -60,10 +60,8 @@ pub(super) async fn run_command(
     .await?;
     tracing::info!("the relay is running: pass its URL to `lumen run --relay` on one peer");
     context.print_result(&Output { url: relay.url() }, |output| output.url.into())?;
-    tokio::select! {
-        () = termination => Ok(Outcome::Success),
-        error = relay.wait_for_failure() => Err(error.into()),
-    }
+    termination.await;
+    Ok(Outcome::Success)
 }
 
 fn load_or_create_seed(files: &StateFiles) -> Result<[u8; 32], StoreError> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lumen_core::SecretKey;
-use lumen_net::{IrohOptions, Transport, bind_iroh_transport};
+use lumen_net::{SocketOptions, Transport, bind_socket_transport};
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
@@ -17,11 +17,11 @@ const SAMPLE_COUNT: u8 = 5;
 
 /// Runs a transport on a thread inside `home`, until the process ends.
 async fn start_transport(home: Home, relay_url: &str) -> Result<Arc<dyn Transport>> {
-    let options = IrohOptions {
+    let options = SocketOptions {
         peer_key: SecretKey::from_bytes(rand::random()),
         listen_address: home.spec.listen_address,
         relay_urls: vec![relay_url.into()],
-        download_bytes_per_second: None,
+        limits: Default::default(),
     };
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || -> Result<()> {
@@ -31,7 +31,7 @@ async fn start_transport(home: Home, relay_url: &str) -> Result<Arc<dyn Transpor
             .enable_all()
             .build()?
             .block_on(async {
-                sender.send(bind_iroh_transport(options).await).ok();
+                sender.send(bind_socket_transport(options).await).ok();
                 std::future::pending().await
             })
     });

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use lumen_net::{IrohOptions, bind_iroh_transport};
+use lumen_net::{SocketOptions, bind_socket_transport};
 use lumen_peer::{Environment, Identity, NetworkChoice, Peer};
 use lumen_store::{OsFileSystem, StateFiles, retry_with_reserve};
 pub(super) use options::Arguments;
@@ -87,11 +87,11 @@ pub(super) async fn run_command(
         );
     }
     let bind_address = |listen_address| {
-        bind_iroh_transport(IrohOptions {
+        bind_socket_transport(SocketOptions {
             peer_key: identity.peer_key.clone(),
             listen_address,
             relay_urls: arguments.relay.clone(),
-            download_bytes_per_second: config.limits.download_bytes_per_second,
+            limits: config.limits.clone(),
         })
     };
     let transport = listen_address::bind_transport(arguments.listen, &files, bind_address).await?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use iroh::endpoint::{Connection, SendStream, VarInt, WeakConnectionHandle};
+use noq::{Connection, SendStream, VarInt, WeakConnectionHandle};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::runtime::Handle;
@@ -118,7 +118,7 @@ impl Charge {
         // A connection holds its own lock while it drops a charge.
         drop(usage);
         for connection in handles.iter().filter_map(|handle| handle.upgrade()) {
-            tracing::debug!(remote_id = %connection.remote_id(), "closing a connection: the send buffers are full");
+            tracing::debug!("closing a connection: the send buffers are full");
             connection.close(VarInt::from_u32(0), b"");
         }
     }

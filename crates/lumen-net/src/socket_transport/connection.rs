@@ -1,4 +1,4 @@
-//! [`Connection`] over an iroh connection.
+//! [`Connection`] over QUIC.
 
 use std::io;
 use std::pin::Pin;
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use iroh::endpoint::{ConnectionError, RecvStream, SendStream, VarInt};
 use lumen_core::PeerId;
+use noq::{ConnectionError, PathId, RecvStream, SendStream, VarInt};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 
@@ -18,19 +18,22 @@ use super::receive_window::{WindowBudget, WindowShare};
 use super::send_buffer::{BudgetedWriter, SendAccount, SendBudget};
 use crate::{ByteStream, Connection, NetError, Traffic};
 
-pub(super) struct IrohConnection {
-    quic: iroh::endpoint::Connection,
+pub(super) struct QuicConnection {
+    remote_id: PeerId,
+    quic: noq::Connection,
     window_share: Mutex<WindowShare>,
     send_account: SendAccount,
 }
 
-impl IrohConnection {
+impl QuicConnection {
     pub fn new(
-        quic: iroh::endpoint::Connection,
+        remote_id: PeerId,
+        quic: noq::Connection,
         window_budget: &WindowBudget,
         send_budget: &SendBudget,
     ) -> Arc<Self> {
         Arc::new(Self {
+            remote_id,
             window_share: WindowShare::new(window_budget).into(),
             send_account: SendAccount::new(send_budget, &quic),
             quic,
@@ -68,9 +71,9 @@ impl Drop for StreamReader {
 }
 
 #[async_trait]
-impl Connection for IrohConnection {
+impl Connection for QuicConnection {
     fn remote_id(&self) -> PeerId {
-        PeerId(*self.quic.remote_id().as_bytes())
+        self.remote_id
     }
 
     async fn open_stream(&self) -> Result<ByteStream, NetError> {
@@ -95,9 +98,7 @@ impl Connection for IrohConnection {
     }
 
     fn get_round_trip_time(&self) -> Duration {
-        let paths = self.quic.paths();
-        let path = paths.iter().max_by_key(|path| path.is_selected());
-        path.map_or(INITIAL_ROUND_TRIP_TIME, |path| path.rtt())
+        (self.quic.rtt(PathId::ZERO)).unwrap_or(INITIAL_ROUND_TRIP_TIME)
     }
 
     fn close(&self) {

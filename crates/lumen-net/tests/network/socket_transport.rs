@@ -1,4 +1,4 @@
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lumen_core::SecretKey;
 use lumen_net::{
-    Connection, IrohOptions, MAX_FRAME_BYTES, NetError, Network, PeerAddress, RelayOptions,
-    RelayServer, Service, Transport, bind_iroh_transport, toggle_datagram_port,
+    Connection, MAX_FRAME_BYTES, NetError, Network, PeerAddress, Reachability, RelayOptions,
+    RelayServer, Service, SocketOptions, Transport, bind_socket_transport,
 };
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -15,17 +15,25 @@ use tokio::time::timeout;
 use crate::exchanges::{request_bytes, serve_bytes};
 use crate::support::{SECRET, get_address, request_echo, serve_echo, start_network, wait_until};
 
-pub fn create_options(key_byte: u8) -> IrohOptions {
-    IrohOptions {
+pub fn create_options(key_byte: u8) -> SocketOptions {
+    SocketOptions {
         peer_key: SecretKey::from_bytes([key_byte; 32]),
         listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
         relay_urls: Vec::new(),
-        download_bytes_per_second: None,
+        limits: Default::default(),
     }
 }
 
+pub async fn bind_member(key_byte: u8) -> Arc<dyn Transport> {
+    let transport = bind_socket_transport(create_options(key_byte))
+        .await
+        .unwrap();
+    transport.get_datagram_socket().set_network_secret(SECRET);
+    transport
+}
+
 pub async fn start_peer(key_byte: u8) -> Arc<Network> {
-    let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+    let transport = bind_member(key_byte).await;
     serve_echo(start_network(transport, Default::default()))
 }
 
@@ -61,6 +69,7 @@ fn create_relayed_address(network: &Network, relay_url: &str) -> PeerAddress {
     PeerAddress {
         socket_addresses: Vec::new(),
         relay_urls: vec![relay_url.into()],
+        is_public: false,
         ..get_address(network)
     }
 }
@@ -90,7 +99,7 @@ async fn handshake_and_small_round_cost_under_16_kilobytes() {
 
 #[tokio::test]
 async fn exchange_needs_no_connection() {
-    let transport = bind_iroh_transport(create_options(1)).await.unwrap();
+    let transport = bind_member(1).await;
     let (address, _) = serve_bytes(start_network(transport, Default::default()), Duration::ZERO);
     let client = start_peer(2).await;
     request_bytes(&client, &address, [3000, 0, 30_000])
@@ -105,8 +114,7 @@ async fn exchange_needs_no_connection() {
 async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
     let mut peers = Vec::new();
     for key_byte in 1..=3 {
-        let transport = bind_iroh_transport(create_options(key_byte)).await.unwrap();
-        transport.get_datagram_socket().set_network_secret(SECRET);
+        let transport = bind_member(key_byte).await;
         peers.push((
             transport.get_datagram_socket(),
             transport.get_local_address(),
@@ -117,20 +125,20 @@ async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
         .await
         .unwrap();
     let capture_datagram = async |sender: usize, receiver: usize, payload: &[u8]| {
-        let proof = compute_proof(&peers[sender].1, &peers[receiver].1);
-        peers[sender].0.send_datagram(lumen_net::Datagram {
-            remote_id: peers[receiver].1.peer_id,
-            remote_address: toggle_datagram_port(proxy.local_addr().unwrap()),
-            payload: [&proof[..16], payload].concat(),
-        });
+        let address =
+            PeerAddress::new(peers[receiver].1.peer_id, vec![proxy.local_addr().unwrap()]);
+        peers[sender].0.send_request(&address, 1, payload);
         let mut bytes = Vec::with_capacity(1500);
-        proxy.recv_buf(&mut bytes).await.unwrap();
+        // Skips the pings with which a receiver answers.
+        while proxy.recv_buf(&mut bytes).await.unwrap() < payload.len() {
+            bytes.clear();
+        }
         assert!(!bytes.windows(payload.len()).any(|window| window == payload));
         bytes
     };
-    let original = capture_datagram(0, 1, b"first payload").await;
+    let original = capture_datagram(0, 1, &[1; 120]).await;
     for (receiver, (socket, address, _)) in peers.iter().enumerate() {
-        let destination = toggle_datagram_port(address.socket_addresses[0]);
+        let destination = address.socket_addresses[0];
         for index in 0..original.len() {
             let mut bytes = original.clone();
             bytes[index] ^= u8::from(receiver == 1);
@@ -138,11 +146,11 @@ async fn altered_reflected_and_misdirected_datagrams_are_dropped() {
             proxy.send_to(&bytes[..index], destination).await.unwrap();
         }
         let sender = (receiver + 1) % peers.len();
-        let valid = capture_datagram(sender, receiver, b"second payload").await;
+        let valid = capture_datagram(sender, receiver, &[2; 120]).await;
         proxy.send_to(&valid, destination).await.unwrap();
         let datagram = socket.receive_datagram().await.unwrap();
         assert_eq!(datagram.remote_id, peers[sender].1.peer_id);
-        assert_eq!(&datagram.payload[16..], b"second payload");
+        assert_eq!(datagram.payload, [2; 120]);
     }
 }
 
@@ -203,7 +211,7 @@ async fn translate_packets(inner_socket: &tokio::net::UdpSocket, server_address:
 }
 
 #[tokio::test]
-async fn direct_stream_survives_more_address_changes_than_it_has_paths() {
+async fn direct_stream_survives_address_changes() {
     let (client, server) = (start_peer(1).await, start_peer(2).await);
     let socket = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
         .await
@@ -245,15 +253,15 @@ async fn direct_stream_survives_more_address_changes_than_it_has_paths() {
 async fn bind_waits_for_a_port_that_is_being_released() {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let listen_address: SocketAddr = socket.local_addr().unwrap();
-    let options = IrohOptions {
+    let options = SocketOptions {
         listen_address,
         ..create_options(1)
     };
-    let error = bind_iroh_transport(options.clone()).await.err().unwrap();
+    let error = bind_socket_transport(options.clone()).await.err().unwrap();
     assert!(error.to_string().contains("in use"), "{error}");
 
     let (transport, ()) =
-        tokio::join!(biased; bind_iroh_transport(options), async { drop(socket) });
+        tokio::join!(biased; bind_socket_transport(options), async { drop(socket) });
     assert_eq!(
         transport.unwrap().get_local_address().socket_addresses,
         [listen_address]
@@ -275,27 +283,12 @@ async fn paused_peer_refuses_handshakes_until_resumed() {
     wait_until(async || client.get_connected_peers().is_empty()).await;
 }
 
-async fn lose_home_relay(server: &Network) {
-    let relay = start_relay(1).await;
-    server
-        .transport()
-        .add_relays(&[replace_key_character(relay.url(), 10)])
-        .await;
-    wait_until(async || !get_address(server).relay_urls.is_empty()).await;
-    drop(relay);
-}
-
-async fn replace_endpoint(server: &Network) {
-    server.transport().rebind().await;
-    // Only a new endpoint forgets its home relay.
-    wait_until(async || get_address(server).relay_urls.is_empty()).await;
-}
-
-/// Starts a dial to the key of `address` at a silent socket. Returns its first packet and that socket.
+/// Starts a dial to the key of `address` at a silent socket. Returns its ping, its first QUIC
+/// packet and that socket.
 pub async fn capture_abandoned_dial(
     client: &dyn Transport,
     address: &PeerAddress,
-) -> (Vec<u8>, tokio::net::UdpSocket) {
+) -> ([Vec<u8>; 2], tokio::net::UdpSocket) {
     let socket = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))
         .await
         .unwrap();
@@ -303,60 +296,86 @@ pub async fn capture_abandoned_dial(
         socket_addresses: vec![socket.local_addr().unwrap()],
         ..address.clone()
     };
-    let mut packet = Vec::with_capacity(1500);
+    let mut packets = [(); 2].map(|()| Vec::with_capacity(1500));
+    let receiving = async {
+        for packet in &mut packets {
+            socket.recv_buf(packet).await.unwrap();
+        }
+    };
     tokio::select! {
         result = client.connect(&address) => panic!("the dial ended: {:?}", result.err()),
-        result = socket.recv_buf(&mut packet) => result.unwrap(),
+        () = receiving => {}
     };
-    (packet, socket)
+    (packets, socket)
 }
 
 #[tokio::test]
-async fn rebind_of_an_isolated_peer_keeps_its_port_and_counters() {
+async fn rebind_keeps_the_port_the_counters_and_open_streams() {
     let (client, server) = (start_peer(1).await, start_peer(2).await);
     let address = get_address(&server);
-    request_echo(&client, &address).await.unwrap();
-    client.disconnect_peer(&address.peer_id);
-    wait_until(async || server.get_connected_peers().is_empty()).await;
-    lose_home_relay(&server).await;
+    let mut stream = client.open_stream(&address, Service::Sync).await.unwrap();
     let bytes_sent = server.transport().get_traffic().bytes_sent;
+    let _dial =
+        capture_abandoned_dial(&**server.transport(), &get_address(&*start_peer(3).await)).await;
 
-    replace_endpoint(&server).await;
+    tokio::join!(client.transport().rebind(), server.transport().rebind());
     assert!(bytes_sent > 0 && server.transport().get_traffic().bytes_sent >= bytes_sent);
-    request_echo(&client, &address).await.unwrap();
-}
-
-/// An isolated peer usually has unanswered dials, which make its endpoint slow to close.
-#[tokio::test]
-async fn rebind_during_an_unanswered_dial_reopens_the_port() {
-    let (client, server) = (start_peer(1).await, start_peer(2).await);
-    let address = get_address(&server);
-    lose_home_relay(&server).await;
-    let _dial = capture_abandoned_dial(&**server.transport(), &get_address(&client)).await;
-
-    replace_endpoint(&server).await;
-    request_echo(&client, &address).await.unwrap();
+    stream.sender.send_message(&1).await.unwrap();
+    assert_eq!(stream.receiver.receive_message(1).await, Ok(1));
+    request_echo(&*start_peer(4).await, &address).await.unwrap();
 }
 
 #[tokio::test]
-async fn peer_moves_to_another_relay_when_its_home_relay_stops() {
-    let mut relays = vec![start_relay(1).await, start_relay(2).await];
-    let urls: Vec<String> = relays.iter().map(|relay| relay.url().into()).collect();
-    let server = start_peer(1).await;
-    server.transport().add_relays(&urls).await;
-    for key_byte in [2, 3] {
-        let find_home = || {
-            relays
-                .iter()
-                .position(|relay| get_address(&server).relay_urls == [relay.url()])
+async fn wildcard_address_serves_both_ip_versions_on_one_port() {
+    let options = SocketOptions {
+        listen_address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+        ..create_options(1)
+    };
+    let transport = bind_socket_transport(options).await.unwrap();
+    let server = serve_echo(start_network(transport, Default::default()));
+    let port = get_address(&server).socket_addresses[0].port();
+    let ips = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+    for (key_byte, ip) in (2..).zip(ips) {
+        let options = SocketOptions {
+            listen_address: SocketAddr::new(ip, 0),
+            ..create_options(key_byte)
         };
-        wait_until(async || find_home().is_some()).await;
-        let home = relays.remove(find_home().unwrap());
-        let client = start_peer(key_byte).await;
-        request_echo(&client, &create_relayed_address(&server, home.url()))
-            .await
-            .unwrap();
+        let Ok(transport) = bind_socket_transport(options).await else {
+            assert!(ip.is_ipv6(), "only IPv6 may be unavailable");
+            continue;
+        };
+        let client = start_network(transport, Default::default());
+        let address = PeerAddress::new(get_address(&server).peer_id, vec![(ip, port).into()]);
+        request_echo(&client, &address).await.unwrap();
+        wait_until(async || client.transport().get_reachability() == Reachability::Public).await;
     }
+}
+
+#[tokio::test]
+async fn dial_fails_if_another_key_answers() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let address = PeerAddress {
+        peer_id: create_options(3).peer_key.peer_id(),
+        ..get_address(&server)
+    };
+    let dial = timeout(Duration::from_secs(1), client.transport().connect(&address));
+    assert!(!matches!(dial.await, Ok(Ok(_))));
+    assert_eq!(server.transport().get_traffic().bytes_sent, 0);
+}
+
+/// The URL is the one that release 0.1.0 prints for this seed.
+#[tokio::test]
+async fn relay_keeps_its_url_of_version_1() {
+    let options = RelayOptions {
+        seed: [1; 32],
+        listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+        public_address: Some("Relay.example.org:443".into()),
+        peer_bytes_per_second: None,
+    };
+    assert_eq!(
+        RelayServer::start(options).await.unwrap().url(),
+        "https://relay.example.org/#1ka0mjc4kvnqls757q0sb8qtc4ba0bgh1e94fablonj6mqjcpvi3g"
+    );
 }
 
 fn replace_key_character(url: &str, offset_from_end: usize) -> String {
@@ -370,7 +389,10 @@ fn replace_key_character(url: &str, offset_from_end: usize) -> String {
 async fn relay_is_unusable_with_a_wrong_token_or_pin() {
     let relay = start_relay(1).await;
     let server = start_peer(1).await;
-    server.transport().add_relays(&[relay.url().into()]).await;
+    // The host name is resolved.
+    let url = relay.url().replace("127.0.0.1", "localhost");
+    server.transport().add_relays(&[url]).await;
+    wait_until(async || server.transport().get_reachability() == Reachability::Public).await;
     let request_through = async |key_byte, url: &str| {
         request_echo(
             &*start_peer(key_byte).await,
@@ -396,11 +418,11 @@ async fn configured_relay_url_without_a_key_is_refused() {
         "https://127.0.0.1:1/",
         "https://127.0.0.1:1/#1abc",
     ] {
-        let options = IrohOptions {
+        let options = SocketOptions {
             relay_urls: vec![url.into()],
             ..create_options(1)
         };
-        let error = bind_iroh_transport(options).await.err().unwrap();
+        let error = bind_socket_transport(options).await.err().unwrap();
         assert!(error.to_string().contains("lumen relay"), "{error}");
     }
 }
@@ -417,12 +439,12 @@ async fn fill_window(writer: &mut (impl AsyncWrite + Unpin)) -> usize {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn connections_share_a_bound_on_unread_bytes() {
     const CLIENT_COUNT: u8 = 100;
-    let transport = bind_iroh_transport(create_options(0)).await.unwrap();
+    let transport = bind_member(0).await;
     let server = start_network(transport, Default::default());
     let address = get_address(&server);
     let (mut clients, mut writers, mut unread_streams) = (Vec::new(), Vec::new(), Vec::new());
     for key_byte in 1..=CLIENT_COUNT {
-        let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        let client = bind_member(key_byte).await;
         let connection = client.connect(&address).await.unwrap();
         let header = [
             &[1, 0x81],
@@ -469,7 +491,7 @@ async fn fill_send_buffer(connection: &dyn Connection, write_bytes: usize) -> us
 async fn accept_stalled_connection(server: &dyn Transport, key_byte: u8) -> Arc<dyn Connection> {
     let (address, runtime) = (server.get_local_address(), create_peer_runtime());
     runtime.spawn(async move {
-        let client = bind_iroh_transport(create_options(key_byte)).await.unwrap();
+        let client = bind_member(key_byte).await;
         let connection = client.connect(&address).await.unwrap();
         connection.expand_receive_window();
         let (mut writer, _reader) = connection.open_stream().await.unwrap();
@@ -486,8 +508,8 @@ async fn accept_stalled_connection(server: &dyn Transport, key_byte: u8) -> Arc<
 async fn stalled_receivers_share_a_bound_on_unacknowledged_bytes() {
     // QUIC copies short writes, and keeps a reference to long ones.
     for write_bytes in [1400, 1 << 16] {
-        let server = bind_iroh_transport(create_options(0)).await.unwrap();
-        let client = bind_iroh_transport(create_options(1)).await.unwrap();
+        let server = bind_member(0).await;
+        let client = bind_member(1).await;
         let download = client.connect(&server.get_local_address()).await.unwrap();
         download.expand_receive_window();
         let upload = server.accept().await.unwrap();
@@ -529,19 +551,19 @@ async fn acknowledged_bytes_do_not_count_toward_the_bound() {
 }
 
 #[tokio::test]
-async fn peer_whose_datagram_port_is_taken_sends_and_serves_requests() {
+async fn peer_whose_tcp_port_is_taken_sends_and_serves_requests() {
     let (_socket, transport) = loop {
-        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let options = IrohOptions {
-            listen_address: toggle_datagram_port(socket.local_addr().unwrap()),
+        let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let options = SocketOptions {
+            listen_address: socket.local_addr().unwrap(),
             ..create_options(1)
         };
-        match bind_iroh_transport(options).await {
+        match bind_socket_transport(options).await {
             Err(error) if error.to_string().contains("in use") => {}
             result => break (socket, result.unwrap()),
         }
     };
-    let other_transport = bind_iroh_transport(create_options(2)).await.unwrap();
+    let other_transport = bind_member(2).await;
     let peers =
         [other_transport, transport].map(|transport| start_network(transport, Default::default()));
     for (client, server) in [(0, 1), (1, 0)] {

@@ -1,0 +1,208 @@
+//! The service of a public peer or a relay: it admits clients and forwards packets, within limits.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::introducers::KEEP_ALIVE_INTERVAL;
+use super::packet::{Packet, ShortId, Token, are_tokens_equal, compute_token, encode_forwarded};
+use super::table::Table;
+use super::{Link, Route, Router, Transmit};
+use crate::{NetworkOptions, NetworkSecret};
+
+const CLIENT_TIMEOUT: Duration = KEEP_ALIVE_INTERVAL.saturating_mul(3);
+/// Further clients are asked to move. With one public peer in five, the average is 8.
+const PREFERRED_MAX_CLIENTS: usize = 16;
+const MAX_CLIENTS: usize = 512;
+/// Under a forwarding limit, one client is admitted for each of these.
+const CLIENT_BYTES_PER_SECOND: u64 = 200;
+/// Unused allowance accumulates for this long.
+const BURST_SECONDS: f64 = 0.25;
+/// Holds a whole request and its response.
+const MIN_BURST_BYTES: f64 = 16_384.0;
+
+/// Limits on forwarded bytes. `None` is unlimited.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ForwardingLimits {
+    /// The limit for all senders together.
+    pub total_bytes_per_second: Option<u64>,
+    /// The limit for each sender.
+    pub peer_bytes_per_second: Option<u64>,
+}
+
+impl From<&NetworkOptions> for ForwardingLimits {
+    /// A quarter of the lower limit, which is the share that no service is guaranteed.
+    fn from(options: &NetworkOptions) -> Self {
+        let limits = [
+            options.upload_bytes_per_second,
+            options.download_bytes_per_second,
+        ];
+        Self {
+            total_bytes_per_second: limits.into_iter().flatten().min().map(|rate| rate / 4),
+            peer_bytes_per_second: None,
+        }
+    }
+}
+
+/// A token bucket, stored as the bytes that are not yet repaid.
+#[derive(Clone, Copy)]
+struct Debt {
+    byte_count: f64,
+    updated_at: Instant,
+}
+
+impl Debt {
+    fn new(now: Instant) -> Self {
+        Self {
+            byte_count: 0.0,
+            updated_at: now,
+        }
+    }
+
+    /// QUIC packets may use only half of the burst, so that they do not displace exchanges.
+    fn try_add_packet(
+        &mut self,
+        now: Instant,
+        rate: u64,
+        byte_count: usize,
+        is_quic: bool,
+    ) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.byte_count = (self.byte_count - elapsed.as_secs_f64() * rate as f64).max(0.0);
+        let burst_bytes = (BURST_SECONDS * rate as f64).max(MIN_BURST_BYTES);
+        let is_admitted = self.byte_count < burst_bytes / if is_quic { 2.0 } else { 1.0 };
+        if is_admitted {
+            self.byte_count += byte_count as f64;
+        }
+        is_admitted
+    }
+}
+
+struct Client {
+    registered_at: Instant,
+    is_surplus: bool,
+}
+
+pub(super) struct Forwarder {
+    limits: ForwardingLimits,
+    total_debt: Debt,
+    peer_debts: Table<PeerId, Debt>,
+    clients: BTreeMap<PeerId, Client>,
+}
+
+impl Forwarder {
+    pub fn new(now: Instant, limits: ForwardingLimits) -> Self {
+        Self {
+            limits,
+            total_debt: Debt::new(now),
+            peer_debts: Table::new(),
+            clients: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether the client is surplus, or `None` if it is refused.
+    fn register_client(&mut self, now: Instant, peer_id: PeerId) -> Option<bool> {
+        (self.clients)
+            .retain(|id, client| *id != peer_id && now - client.registered_at < CLIENT_TIMEOUT);
+        let affordable_count = (self.limits.total_bytes_per_second)
+            .map_or(usize::MAX, |rate| (rate / CLIENT_BYTES_PER_SECOND) as usize);
+        if self.clients.len() >= MAX_CLIENTS.min(affordable_count) {
+            return None;
+        }
+        let regular = self.clients.values().filter(|client| !client.is_surplus);
+        let is_surplus = regular.count() >= PREFERRED_MAX_CLIENTS.min(affordable_count / 8);
+        let client = Client {
+            registered_at: now,
+            is_surplus,
+        };
+        self.clients.insert(peer_id, client);
+        Some(is_surplus)
+    }
+
+    fn try_charge(&mut self, now: Instant, sender_id: PeerId, bytes: usize, is_quic: bool) -> bool {
+        let is_within_peer_limit = self.limits.peer_bytes_per_second.is_none_or(|rate| {
+            let debt = (self.peer_debts).get_or_insert(now, sender_id, || Debt::new(now));
+            debt.try_add_packet(now, rate, bytes, is_quic)
+        });
+        is_within_peer_limit
+            && (self.limits.total_bytes_per_second)
+                .is_none_or(|rate| self.total_debt.try_add_packet(now, rate, bytes, is_quic))
+    }
+}
+
+pub(super) fn compute_forward_proof(
+    secret: &NetworkSecret,
+    [sender_id, forwarder_id]: [PeerId; 2],
+    target: ShortId,
+    inner: &[u8],
+) -> Token {
+    let purpose = b"lumen-forward-proof-v1";
+    compute_token(
+        &secret.0,
+        &[purpose, &sender_id.0, &forwarder_id.0, &target.0, inner],
+    )
+}
+
+impl Router {
+    /// Returns whether this introducer is crowded, or `None` if it refuses. A relay always counts
+    /// as crowded, so that its load does not grow with a network that has public peers.
+    pub(super) fn register_client(&mut self, now: Instant, peer_id: PeerId) -> Option<bool> {
+        match self.measurement.is_public {
+            _ if self.is_relay => Some(true),
+            Some(false) => None,
+            _ => self.forwarder.register_client(now, peer_id),
+        }
+    }
+
+    /// Passes `inner` on, only between two holders of the secret and never with more bytes than
+    /// arrived. `None` if the packet does not prove the secret.
+    pub(super) fn forward_packet(
+        &mut self,
+        now: Instant,
+        (link, byte_count): (Link, usize),
+        (target, proof): (ShortId, Token),
+        inner: &[u8],
+    ) -> Option<()> {
+        let (sender_id, is_quic) = match Packet::decode(inner)? {
+            Packet::Sealed { header, .. } => (header.sender_id, false),
+            Packet::Quic => (self.links.get_peer_id(link)?, true),
+            _ => return None,
+        };
+        let peer_ids = [sender_id, self.local_id];
+        let expected = compute_forward_proof(&self.secret?, peer_ids, target, inner);
+        are_tokens_equal(proof, expected).then_some(())?;
+        self.record_link_arrival(now, link, sender_id, byte_count);
+        self.record_arrival(now, sender_id, Route::Direct(link));
+        if is_quic {
+            self.challenge_link(now, link);
+        }
+        let packet = encode_forwarded(sender_id.into(), inner);
+        if let Some(Route::Direct(link)) = self.get_route(now, target)
+            && self
+                .forwarder
+                .try_charge(now, sender_id, packet.len(), is_quic)
+        {
+            self.send_to_source(now, Transmit { link, packet });
+        }
+        Some(())
+    }
+
+    /// Pings a public peer for a client. Packets to it wait until it has answered.
+    pub(super) fn handle_introduction(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        address: SocketAddr,
+    ) {
+        let link = Link::Udp(address);
+        let is_unused = (self.links.get_peer_id(link)).is_none_or(|other_id| other_id == peer_id);
+        if is_unused && !self.is_relay && self.get_route(now, peer_id).is_none() {
+            self.links.insert_link(now, link, peer_id, 0);
+            self.record_arrival(now, peer_id, Route::Direct(link));
+            self.challenge_link(now, link);
+        }
+    }
+}

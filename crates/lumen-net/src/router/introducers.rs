@@ -1,0 +1,302 @@
+//! The introducers of a peer that is not public: their selection, keep-alives and replacement.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::links::is_local_address;
+use super::packet::Frame;
+use super::routes::Backoff;
+use super::{Link, RESPONSE_TIMEOUT, Route, Router, Trust};
+use crate::{Introducer, PeerAddress};
+
+/// Keeps the NAT mapping open, and bounds the time until a dead introducer is noticed.
+pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// An introducer that is silent for this long is replaced, and a candidate is given up.
+const FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A failed introducer without a replacement stays advertised for this long.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CANDIDATES: usize = 64;
+/// While introducers are missing, this many candidates are tried per [`RESPONSE_TIMEOUT`].
+const TRIAL_BATCH_SIZE: usize = 4;
+const CANDIDATE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+struct Candidate {
+    introducer: Introducer,
+    backoff: Backoff,
+}
+
+/// An introducer, or a candidate that is being tried.
+struct Registration {
+    introducer: Introducer,
+    is_accepted: bool,
+    is_crowded: bool,
+    sent_at: Instant,
+    unanswered_since: Option<Instant>,
+    /// The retransmissions since `unanswered_since`.
+    backoff: Backoff,
+}
+
+impl Registration {
+    fn is_silent_for(&self, now: Instant, duration: Duration) -> bool {
+        (self.unanswered_since).is_some_and(|time| now - time >= duration)
+    }
+
+    fn is_working(&self, now: Instant) -> bool {
+        self.is_accepted && !self.is_silent_for(now, FAILURE_TIMEOUT)
+    }
+
+    fn get_next_send_time(&self) -> Instant {
+        let keep_alive_at = self.sent_at + KEEP_ALIVE_INTERVAL;
+        (self.backoff.next_attempt_at).map_or(keep_alive_at, |time| time.min(keep_alive_at))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Introducers {
+    /// Newest first.
+    candidates: VecDeque<Candidate>,
+    /// Oldest first.
+    registrations: Vec<Registration>,
+    working_count: usize,
+    next_trial_at: Option<Instant>,
+    pub next_maintenance_at: Option<Instant>,
+}
+
+impl Introducers {
+    pub fn schedule_maintenance(&mut self, time: Instant) {
+        self.next_maintenance_at = Some(self.next_maintenance_at.map_or(time, |own| own.min(time)));
+    }
+
+    pub fn insert_candidate(&mut self, now: Instant, introducer: Introducer) {
+        if (self.candidates.iter()).any(|candidate| candidate.introducer == introducer) {
+            return;
+        }
+        self.remove_candidate(introducer.peer_id);
+        if self.candidates.len() >= MAX_CANDIDATES {
+            let candidates = self.candidates.iter().enumerate();
+            let worst = candidates.max_by_key(|(_, candidate)| candidate.backoff.attempt_count);
+            self.candidates.remove(worst.map_or(0, |(index, _)| index));
+        }
+        self.candidates.push_front(Candidate {
+            introducer,
+            backoff: Backoff::default(),
+        });
+        if self.working_count < PeerAddress::MAX_INTRODUCERS {
+            self.schedule_maintenance(now);
+        }
+    }
+
+    pub fn remove_candidate(&mut self, peer_id: PeerId) {
+        (self.candidates).retain(|candidate| candidate.introducer.peer_id != peer_id);
+    }
+
+    pub fn handle_acceptance(&mut self, now: Instant, peer_id: PeerId, is_crowded: bool) {
+        let mut registrations = self.registrations.iter_mut();
+        let Some(registration) = registrations.find(|entry| entry.introducer.peer_id == peer_id)
+        else {
+            return;
+        };
+        (registration.is_accepted, registration.is_crowded) = (true, is_crowded);
+        (registration.unanswered_since, registration.backoff) = Default::default();
+        let accepted =
+            (self.registrations.iter().enumerate()).filter(|(_, entry)| entry.is_accepted);
+        if accepted.clone().count() > PeerAddress::MAX_INTRODUCERS
+            && let Some((index, _)) =
+                accepted.max_by_key(|(_, entry)| (!entry.is_working(now), entry.is_crowded))
+        {
+            self.registrations.remove(index);
+        }
+        self.schedule_maintenance(now);
+    }
+}
+
+impl Router {
+    /// Considers the public peers and the introducers in `addresses`, the best first.
+    pub fn offer_introducers(&mut self, now: Instant, addresses: &[PeerAddress]) {
+        for address in addresses.iter().take(MAX_CANDIDATES).rev() {
+            let public_peer = (address.socket_addresses.first())
+                .filter(|_| address.is_public)
+                .map(|socket_address| Introducer {
+                    peer_id: address.peer_id,
+                    socket_address: *socket_address,
+                });
+            let introducers = address.introducers.iter().copied();
+            for introducer in introducers
+                .take(PeerAddress::MAX_INTRODUCERS)
+                .chain(public_peer)
+            {
+                if introducer.peer_id != self.local_id {
+                    self.introducers.insert_candidate(now, introducer);
+                }
+            }
+        }
+    }
+
+    pub(super) fn list_introducers(&self) -> Vec<Introducer> {
+        let accepted = (self.introducers.registrations.iter()).filter(|entry| entry.is_accepted);
+        accepted.map(|entry| entry.introducer).collect()
+    }
+
+    /// Sends the keep-alives early. Their answers reveal a change of the own address.
+    pub(super) fn verify_introducers(&mut self, now: Instant) {
+        for index in 0..self.introducers.registrations.len() {
+            let registration = &self.introducers.registrations[index];
+            if registration.unanswered_since.is_none()
+                && now - registration.sent_at >= FAILURE_TIMEOUT
+            {
+                self.send_registration(now, index);
+                self.introducers
+                    .schedule_maintenance(now + RESPONSE_TIMEOUT);
+            }
+        }
+    }
+
+    /// Registers again and retries every candidate, whose failure may have been the own network's.
+    pub(super) fn restart_registrations(&mut self, now: Instant) {
+        for index in 0..self.introducers.registrations.len() {
+            self.introducers.registrations[index].backoff = Backoff::default();
+            self.send_registration(now, index);
+        }
+        self.retry_candidates(now);
+    }
+
+    fn retry_candidates(&mut self, now: Instant) {
+        for candidate in &mut self.introducers.candidates {
+            candidate.backoff = Backoff::default();
+        }
+        self.introducers.next_trial_at = None;
+        self.introducers.schedule_maintenance(now);
+        self.relays.restart_queries(now);
+    }
+
+    fn send_registration(&mut self, now: Instant, index: usize) {
+        let registration = &mut self.introducers.registrations[index];
+        registration.sent_at = now;
+        registration.unanswered_since.get_or_insert(now);
+        registration.backoff.next_attempt_at = None;
+        registration
+            .backoff
+            .try_start_attempt(now, RESPONSE_TIMEOUT);
+        let Introducer {
+            peer_id,
+            socket_address,
+        } = registration.introducer;
+        let link = self.links.select_link(socket_address);
+        let route = Route::Direct(link);
+        let frames = [self.create_ping(now, peer_id, route), Frame::Register];
+        self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
+        if !link.is_udp() {
+            self.send_direct_ping(now, peer_id, Link::Udp(socket_address));
+        }
+    }
+
+    pub(super) fn maintain_introducers(&mut self, now: Instant) {
+        if self.is_public() {
+            self.introducers.registrations.clear();
+            self.introducers.working_count = 0;
+        } else {
+            self.introducers
+                .registrations
+                .retain(|entry| match entry.is_accepted {
+                    true => !entry.is_silent_for(now, REMOVAL_TIMEOUT),
+                    false => !entry.is_silent_for(now, FAILURE_TIMEOUT),
+                });
+            self.count_working_introducers(now);
+            for index in 0..self.introducers.registrations.len() {
+                if now >= self.introducers.registrations[index].get_next_send_time() {
+                    self.send_registration(now, index);
+                }
+            }
+            self.start_trials(now);
+        }
+        let introducers = &self.introducers;
+        let registration_times = introducers.registrations.iter().flat_map(|entry| {
+            let failure_at = entry.unanswered_since.map(|time| time + FAILURE_TIMEOUT);
+            [Some(entry.get_next_send_time()), failure_at]
+        });
+        let needs_trials =
+            !self.is_public() && introducers.working_count < PeerAddress::MAX_INTRODUCERS;
+        let trial_times = (introducers.candidates.iter())
+            .map(|candidate| candidate.backoff.next_attempt_at)
+            .chain([introducers.next_trial_at])
+            .filter(|_| needs_trials);
+        let times = registration_times.chain(trial_times).flatten();
+        self.introducers.next_maintenance_at = times.filter(|time| *time > now).min();
+    }
+
+    fn count_working_introducers(&mut self, now: Instant) {
+        let working = (self.introducers.registrations.iter()).filter(|entry| entry.is_working(now));
+        let count = working.count();
+        if count < std::mem::replace(&mut self.introducers.working_count, count) {
+            self.retry_candidates(now);
+        }
+        let mut accepted =
+            (self.introducers.registrations.iter()).filter(|entry| entry.is_accepted);
+        if accepted.clone().count() > 0
+            && accepted.all(|entry| entry.is_silent_for(now, RESPONSE_TIMEOUT))
+        {
+            self.links.suspect_udp();
+        }
+    }
+
+    /// Tries random candidates while an introducer is missing, or one while an introducer is crowded.
+    fn start_trials(&mut self, now: Instant) {
+        let introducers = &self.introducers;
+        let is_crowded = (introducers.registrations.iter()).any(|entry| entry.is_crowded);
+        let has_pending_trial = (introducers.registrations.iter()).any(|entry| !entry.is_accepted);
+        let (trial_count, interval) = match PeerAddress::MAX_INTRODUCERS - introducers.working_count
+        {
+            _ if introducers.next_trial_at.is_some_and(|time| now < time) => return,
+            0 => (usize::from(is_crowded), KEEP_ALIVE_INTERVAL),
+            _ if has_pending_trial => (TRIAL_BATCH_SIZE, RESPONSE_TIMEOUT / 2),
+            missing_count => (missing_count, RESPONSE_TIMEOUT / 2),
+        };
+        for _ in 0..trial_count {
+            let Some(introducer) = self.select_candidate(now) else {
+                return;
+            };
+            self.introducers.next_trial_at = Some(now + interval);
+            self.introducers.registrations.push(Registration {
+                introducer,
+                is_accepted: false,
+                is_crowded: false,
+                sent_at: now,
+                unanswered_since: None,
+                backoff: Backoff::default(),
+            });
+            self.send_registration(now, self.introducers.registrations.len() - 1);
+        }
+    }
+
+    /// A random one of the usable candidates that were tried least often.
+    fn select_candidate(&mut self, now: Instant) -> Option<Introducer> {
+        let random = usize::from(self.generate_random::<1>()[0]);
+        let own_address = self.measurement.get_observed_address();
+        let introducers = &mut self.introducers;
+        let mut usable = Vec::from_iter(introducers.candidates.iter_mut().filter(|candidate| {
+            let Introducer {
+                peer_id,
+                socket_address: address,
+            } = candidate.introducer;
+            // Every peer that could reach the own address must be able to reach the introducer.
+            let is_in_scope = own_address.is_none_or(|own| {
+                (is_local_address(own) || !is_local_address(address))
+                    && (own.is_ipv6() || address.is_ipv4())
+            });
+            is_in_scope
+                && self.measurement.has_family(address)
+                && candidate.backoff.is_due(now)
+                && !(introducers.registrations.iter())
+                    .any(|entry| entry.introducer.peer_id == peer_id)
+        }));
+        let attempt_counts = usable.iter().map(|entry| entry.backoff.attempt_count);
+        let min_attempt_count = attempt_counts.min()?;
+        usable.retain(|candidate| candidate.backoff.attempt_count == min_attempt_count);
+        let candidate = usable.swap_remove(random % usable.len());
+        (candidate.backoff).try_start_attempt(now, CANDIDATE_RETRY_INTERVAL);
+        Some(candidate.introducer)
+    }
+}

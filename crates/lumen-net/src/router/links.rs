@@ -1,0 +1,332 @@
+//! Links, the single hops of routes: the validation of source addresses, and the fallback to TCP.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::packet::{Frame, Token, are_tokens_equal, compute_token};
+use super::table::Table;
+use super::{RESPONSE_TIMEOUT, Route, Router, Transmit};
+
+/// A source address may be forged, so it receives at most this multiple of the bytes that it sent,
+/// plus one ping, until it answers a ping. QUIC has the same limit.
+pub(crate) const AMPLIFICATION_FACTOR: usize = 3;
+/// A token is valid in its period and the next.
+const TOKEN_PERIOD_SECONDS: u64 = 10;
+/// The bound on each queue of postponed packets.
+const MAX_POSTPONED_PACKETS: usize = 2048;
+/// How long a packet waits for the validation of its link.
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long without an incoming datagram, UDP may be blocked.
+const UDP_SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// While UDP may be blocked, a packet is repeated over TCP after this long without any datagram.
+const TCP_FALLBACK_DELAY: Duration = Duration::from_millis(150);
+
+/// One hop to or from a remote socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+pub enum Link {
+    /// The endpoint's UDP socket.
+    Udp(SocketAddr),
+    /// A UDP socket with another port, which only sends.
+    SecondaryUdp(SocketAddr),
+    /// A TCP connection that is dialed on demand.
+    TcpOutgoing(SocketAddr),
+    /// An accepted TCP connection. Packets are dropped once it is closed.
+    TcpIncoming(SocketAddr),
+}
+
+impl Link {
+    /// The address of the remote socket.
+    pub fn remote_address(self) -> SocketAddr {
+        match self {
+            Self::Udp(address)
+            | Self::SecondaryUdp(address)
+            | Self::TcpOutgoing(address)
+            | Self::TcpIncoming(address) => address,
+        }
+    }
+
+    pub(super) fn is_udp(self) -> bool {
+        matches!(self, Self::Udp(_))
+    }
+}
+
+/// Whether `address` is meaningful only within one machine or site.
+pub(super) fn is_local_address(address: SocketAddr) -> bool {
+    match address.ip() {
+        IpAddr::V4(ip) => ip.is_loopback() || ip.is_private() || ip.is_link_local(),
+        IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local(),
+    }
+}
+
+struct LinkState {
+    /// The sender of the latest authenticated packet.
+    peer_id: PeerId,
+    is_validated: bool,
+    /// The bytes that may be sent before validation.
+    allowance_bytes: i64,
+    next_challenge_at: Instant,
+}
+
+/// What is known about UDP to local addresses, or to all others.
+#[derive(Clone, Copy, Default)]
+struct UdpState {
+    received_at: Option<Instant>,
+    /// A packet was repeated over TCP, and no datagram has arrived since.
+    is_suspected: bool,
+    /// In addition, a packet has arrived over TCP.
+    is_blocked: bool,
+}
+
+pub(super) struct Links {
+    states: Table<Link, LinkState>,
+    /// Packets beyond the allowance of their link, oldest first.
+    unvalidated_packets: VecDeque<(Instant, Transmit)>,
+    /// Packets to repeat over TCP, oldest first.
+    fallback_packets: VecDeque<(Instant, Transmit)>,
+    /// Indexed by [`is_local_address`].
+    udp_states: [UdpState; 2],
+}
+
+fn postpone_packet(queue: &mut VecDeque<(Instant, Transmit)>, time: Instant, transmit: Transmit) {
+    if queue.len() >= MAX_POSTPONED_PACKETS {
+        queue.pop_front();
+    }
+    queue.push_back((time, transmit));
+}
+
+impl Links {
+    pub fn new() -> Self {
+        Self {
+            states: Table::new(),
+            unvalidated_packets: VecDeque::new(),
+            fallback_packets: VecDeque::new(),
+            udp_states: Default::default(),
+        }
+    }
+
+    pub fn get_peer_id(&self, link: Link) -> Option<PeerId> {
+        Some(self.states.get(&link)?.peer_id)
+    }
+
+    pub fn is_validated(&self, link: Link) -> bool {
+        (self.states.get(&link)).is_some_and(|state| state.is_validated)
+    }
+
+    /// The validated links, the most recently active first.
+    pub fn iter_validated(&self) -> impl Iterator<Item = (Link, PeerId)> {
+        (self.states.iter())
+            .filter(|(_, state)| state.is_validated)
+            .map(|(link, state)| (*link, state.peer_id))
+    }
+
+    pub fn insert_link(&mut self, now: Instant, link: Link, peer_id: PeerId, byte_count: usize) {
+        let create_state = || LinkState {
+            peer_id,
+            is_validated: !link.is_udp(),
+            allowance_bytes: 0,
+            next_challenge_at: now,
+        };
+        let state = self.states.get_or_insert(now, link, create_state);
+        if state.peer_id != peer_id {
+            *state = create_state();
+        }
+        state.allowance_bytes += (AMPLIFICATION_FACTOR * byte_count) as i64;
+    }
+
+    pub fn remove_link(&mut self, link: Link) -> Option<PeerId> {
+        Some(self.states.remove(&link)?.peer_id)
+    }
+
+    /// Records that `link` delivered a packet of a peer or a relay.
+    pub fn record_activity(&mut self, now: Instant, link: Link) {
+        let state = self.get_udp_state(link.remote_address());
+        match link {
+            Link::Udp(_) => {
+                *state = UdpState {
+                    received_at: Some(now),
+                    ..UdpState::default()
+                }
+            }
+            Link::TcpOutgoing(_) => state.is_blocked |= state.is_suspected,
+            _ => {}
+        }
+    }
+
+    fn get_udp_state(&mut self, address: SocketAddr) -> &mut UdpState {
+        &mut self.udp_states[usize::from(is_local_address(address))]
+    }
+
+    /// Repeats packets over TCP until the next datagram arrives.
+    pub fn suspect_udp(&mut self) {
+        for state in &mut self.udp_states {
+            state.received_at = None;
+        }
+    }
+
+    pub fn is_udp_blocked(&self) -> bool {
+        let [global, local] = self.udp_states;
+        global.is_blocked || (local.is_blocked && global.received_at.is_none())
+    }
+
+    /// The link on which to contact a public peer or a relay.
+    pub fn select_link(&self, address: SocketAddr) -> Link {
+        match self.udp_states[usize::from(is_local_address(address))].is_blocked {
+            true => Link::TcpOutgoing(address),
+            false => Link::Udp(address),
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        Some(self.fallback_packets.front()?.0 + TCP_FALLBACK_DELAY)
+    }
+}
+
+impl Router {
+    /// Sends to an address that a peer advertises or that a ticket or an option names.
+    pub(super) fn send_to_advertised(&mut self, now: Instant, transmit: Transmit) {
+        if let Link::Udp(address) = transmit.link
+            && (self.links.get_udp_state(address).received_at)
+                .is_none_or(|time| now - time >= UDP_SILENCE_TIMEOUT)
+        {
+            let copy = Transmit {
+                link: Link::TcpOutgoing(address),
+                packet: transmit.packet.clone(),
+            };
+            postpone_packet(&mut self.links.fallback_packets, now, copy);
+        }
+        self.queue_transmit(transmit);
+    }
+
+    pub(super) fn send_fallback_packets(&mut self, now: Instant) {
+        while let Some((sent_at, transmit)) = (self.links.fallback_packets)
+            .pop_front_if(|(sent_at, _)| now >= *sent_at + TCP_FALLBACK_DELAY)
+        {
+            let state = self.links.get_udp_state(transmit.link.remote_address());
+            if state.received_at.is_none_or(|time| time < sent_at) {
+                state.is_suspected = true;
+                self.queue_transmit(transmit);
+            }
+        }
+    }
+
+    /// Sends to the source of an earlier packet. Beyond its allowance, `transmit` waits until the
+    /// link is validated.
+    pub(super) fn send_to_source(&mut self, now: Instant, transmit: Transmit) {
+        let (link, byte_count) = (transmit.link, transmit.packet.len() as i64);
+        let Some(state) = self.links.states.get_mut(&link) else {
+            return;
+        };
+        if state.is_validated || byte_count <= state.allowance_bytes {
+            state.allowance_bytes -= byte_count;
+            return self.queue_transmit(transmit);
+        }
+        let queue = &mut self.links.unvalidated_packets;
+        while (queue.pop_front_if(|(time, _)| now - *time >= VALIDATION_TIMEOUT)).is_some() {}
+        postpone_packet(queue, now, transmit);
+        self.challenge_link(now, link);
+    }
+
+    /// Whether `link` needs a ping for its validation now. If so, the caller sends one.
+    pub(super) fn start_challenge(&mut self, now: Instant, link: Link) -> bool {
+        self.links.states.get_mut(&link).is_some_and(|state| {
+            let is_due =
+                !state.is_validated && state.allowance_bytes >= 0 && now >= state.next_challenge_at;
+            if is_due {
+                state.next_challenge_at = now + RESPONSE_TIMEOUT / 2;
+            }
+            is_due
+        })
+    }
+
+    pub(super) fn challenge_link(&mut self, now: Instant, link: Link) {
+        if self.start_challenge(now, link)
+            && let Some(peer_id) = self.links.get_peer_id(link)
+            && let Some(byte_count) = self.send_direct_ping(now, peer_id, link)
+            && let Some(state) = self.links.states.get_mut(&link)
+        {
+            state.allowance_bytes -= byte_count as i64;
+        }
+    }
+
+    /// Sends a ping without a limit and without the fallback to TCP. Returns its length.
+    pub(super) fn send_direct_ping(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        link: Link,
+    ) -> Option<usize> {
+        let ping = self.create_ping(now, peer_id, Route::Direct(link));
+        let packet = self.seal_frames(peer_id, ping.encode())?;
+        let byte_count = packet.len();
+        self.queue_transmit(Transmit { link, packet });
+        Some(byte_count)
+    }
+
+    fn compute_ping_token(&self, period: u64, peer_id: PeerId, route: Route) -> Token {
+        // A ping may be repeated over TCP, so only the address of the link counts.
+        let is_direct = matches!(route, Route::Direct(_));
+        let subject = (period, peer_id, is_direct, route.link().remote_address());
+        let subject = postcard::to_vec(&subject).expect("the subject is serializable");
+        compute_token(&self.token_key, &[&subject])
+    }
+
+    fn get_token_period(&self, now: Instant) -> u64 {
+        (now - self.started_at).as_secs() / TOKEN_PERIOD_SECONDS + 1
+    }
+
+    pub(super) fn create_token(&self, now: Instant, peer_id: PeerId, route: Route) -> Token {
+        self.compute_ping_token(self.get_token_period(now), peer_id, route)
+    }
+
+    pub(super) fn is_recent_token(
+        &self,
+        now: Instant,
+        peer_id: PeerId,
+        route: Route,
+        token: Token,
+    ) -> bool {
+        let period = self.get_token_period(now);
+        let mut expected = [period, period - 1].into_iter();
+        expected
+            .any(|period| are_tokens_equal(token, self.compute_ping_token(period, peer_id, route)))
+    }
+
+    pub(super) fn create_ping(
+        &self,
+        now: Instant,
+        peer_id: PeerId,
+        route: Route,
+    ) -> Frame<'static> {
+        let token = self.create_token(now, peer_id, route);
+        Frame::Ping { token }
+    }
+
+    /// Whether `token` is from a recent ping on `link`. If so, the link is validated.
+    pub(super) fn validate_link(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        link: Link,
+        token: Token,
+    ) -> bool {
+        let is_valid = self.is_recent_token(now, peer_id, Route::Direct(link), token);
+        if is_valid
+            && let Some(state) = self.links.states.get_mut(&link)
+            && !std::mem::replace(&mut state.is_validated, true)
+        {
+            for (time, transmit) in std::mem::take(&mut self.links.unvalidated_packets) {
+                match transmit.link == link {
+                    _ if now - time >= VALIDATION_TIMEOUT => {}
+                    true => self.queue_transmit(transmit),
+                    false => self.links.unvalidated_packets.push_back((time, transmit)),
+                }
+            }
+        }
+        is_valid
+    }
+}

@@ -1,0 +1,272 @@
+//! The wire format of packets, as specified in `docs/protocol/transport.md`.
+
+use std::net::SocketAddr;
+
+use lumen_core::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::NetworkSecret;
+
+/// The first byte of a sealed packet. It changes only if releases cannot run side by side.
+pub const WIRE_VERSION: u8 = 5;
+/// Fits the minimum MTU of IPv6, 1,280 bytes.
+pub const MAX_PACKET_BYTES: usize = 1232;
+/// The longest payload of a [`Datagram`](crate::Datagram), on any route.
+pub const MAX_DATAGRAM_BYTES: usize = MAX_FRAMES_BYTES - DATAGRAM_FRAME_OVERHEAD_BYTES;
+
+const MAX_VERSION: u8 = 0x1f;
+const FORWARD_KIND: u8 = 0x20;
+const FORWARDED_KIND: u8 = 0x21;
+const RELAY_QUERY_KIND: u8 = 0x22;
+const RELAY_IDENTITY_KIND: u8 = 0x23;
+/// Set in the first byte of every QUIC packet.
+const QUIC_FIXED_BIT: u8 = 0x40;
+
+const AEAD_TAG_BYTES: usize = 16;
+pub(super) const HEADER_BYTES: usize =
+    1 + size_of::<PeerId>() + size_of::<Nonce>() + size_of::<Token>();
+pub(super) const FORWARD_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>() + size_of::<Token>();
+pub(super) const FORWARDED_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>();
+pub(super) const MAX_FRAMES_BYTES: usize =
+    MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - HEADER_BYTES - AEAD_TAG_BYTES;
+const DATAGRAM_FRAME_OVERHEAD_BYTES: usize = 5;
+
+/// The random nonce of a sealed packet.
+pub type Nonce = [u8; 12];
+/// A truncated keyed hash, or a random value.
+pub(super) type Token = [u8; 8];
+
+/// The part of a peer ID that forwarded packets carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShortId(pub [u8; 8]);
+
+impl From<PeerId> for ShortId {
+    fn from(peer_id: PeerId) -> Self {
+        Self(peer_id.0.as_chunks().0[1])
+    }
+}
+
+/// Authenticated encryption between two peer keys, with a tag of 16 bytes.
+pub trait Cipher: Send {
+    /// Encrypts `bytes` for `remote_id` and appends the tag. `None` if that is no valid public key.
+    fn seal(&mut self, context: &CipherContext, bytes: &mut Vec<u8>) -> Option<()>;
+    /// Reverses [`Self::seal`]. `None` if the tag is wrong.
+    fn open(&mut self, context: &CipherContext, bytes: &mut Vec<u8>) -> Option<()>;
+}
+
+/// The inputs of a [`Cipher`] besides its own key and the message.
+pub struct CipherContext<'a> {
+    /// The other side.
+    pub remote_id: PeerId,
+    /// Part of the key.
+    pub secret: NetworkSecret,
+    /// Unique for the key.
+    pub nonce: Nonce,
+    /// The associated data.
+    pub header: &'a [u8],
+}
+
+/// A [`Cipher`] for simulations, with the right sizes and no protection.
+pub struct NullCipher;
+
+impl Cipher for NullCipher {
+    fn seal(&mut self, _: &CipherContext, bytes: &mut Vec<u8>) -> Option<()> {
+        bytes.extend([0; AEAD_TAG_BYTES]);
+        Some(())
+    }
+
+    fn open(&mut self, _: &CipherContext, bytes: &mut Vec<u8>) -> Option<()> {
+        bytes.truncate(bytes.len().checked_sub(AEAD_TAG_BYTES)?);
+        Some(())
+    }
+}
+
+/// Hashes `parts`, of which only the last may vary in length. The first names the purpose.
+pub(super) fn compute_token(key: &[u8; 32], parts: &[&[u8]]) -> Token {
+    let mut hasher = blake3::Hasher::new_keyed(key);
+    for part in parts {
+        hasher.update(part);
+    }
+    hasher.finalize().as_bytes().as_chunks().0[0]
+}
+
+/// Integers are compared in constant time.
+pub(super) fn are_tokens_equal(first: Token, second: Token) -> bool {
+    u64::from_le_bytes(first) == u64::from_le_bytes(second)
+}
+
+/// The start of a sealed packet, which is the same in every wire version.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub version: u8,
+    pub sender_id: PeerId,
+    pub nonce: Nonce,
+    /// Proves the network secret, so that other hosts cause no key derivation.
+    pub proof: Token,
+}
+
+impl Header {
+    pub fn compute_proof(&self, secret: &NetworkSecret, receiver_id: PeerId) -> Token {
+        let (version, sender) = (&[self.version], &self.sender_id.0);
+        let purpose = b"lumen-packet-proof-v1";
+        compute_token(
+            &secret.0,
+            &[purpose, version, sender, &receiver_id.0, &self.nonce],
+        )
+    }
+}
+
+pub(super) enum Packet<'a> {
+    Quic,
+    Sealed {
+        header: Header,
+        ciphertext: &'a [u8],
+    },
+    /// Asks the receiver to pass `inner` on.
+    Forward {
+        target: ShortId,
+        proof: Token,
+        inner: &'a [u8],
+    },
+    Forwarded {
+        sender: ShortId,
+        inner: &'a [u8],
+    },
+    /// Asks a relay for its peer ID. It is as long as the answer.
+    RelayQuery {
+        proof: [u8; 32],
+    },
+    RelayIdentity {
+        peer_id: PeerId,
+    },
+}
+
+impl<'a> Packet<'a> {
+    /// `None` for a truncated packet or an unknown kind.
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (&kind, body) = bytes.split_first()?;
+        Some(match kind {
+            _ if kind & QUIC_FIXED_BIT != 0 => Self::Quic,
+            ..=MAX_VERSION => {
+                let (header, ciphertext) = postcard::take_from_bytes(bytes).ok()?;
+                Self::Sealed { header, ciphertext }
+            }
+            FORWARD_KIND => {
+                let ((target, proof), inner) = postcard::take_from_bytes(body).ok()?;
+                Self::Forward {
+                    target,
+                    proof,
+                    inner,
+                }
+            }
+            FORWARDED_KIND => {
+                let (sender, inner) = postcard::take_from_bytes(body).ok()?;
+                Self::Forwarded { sender, inner }
+            }
+            RELAY_QUERY_KIND => Self::RelayQuery {
+                proof: *body.first_chunk()?,
+            },
+            RELAY_IDENTITY_KIND => Self::RelayIdentity {
+                peer_id: PeerId(*body.first_chunk()?),
+            },
+            _ => return None,
+        })
+    }
+}
+
+pub(super) fn encode_forward(target: ShortId, proof: Token, inner: &[u8]) -> Vec<u8> {
+    [&[FORWARD_KIND][..], &target.0, &proof, inner].concat()
+}
+
+pub(super) fn encode_forwarded(sender: ShortId, inner: &[u8]) -> Vec<u8> {
+    [&[FORWARDED_KIND][..], &sender.0, inner].concat()
+}
+
+pub(super) fn encode_relay_query(proof: [u8; 32]) -> Vec<u8> {
+    [&[RELAY_QUERY_KIND][..], &proof].concat()
+}
+
+pub(super) fn encode_relay_identity(peer_id: PeerId) -> Vec<u8> {
+    [&[RELAY_IDENTITY_KIND][..], &peer_id.0].concat()
+}
+
+/// The content of a sealed packet. New variants and fields go at the end.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame<'a> {
+    Datagram(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    Ping {
+        token: Token,
+    },
+    Pong {
+        token: Token,
+        /// The source of the ping, if that came directly over UDP.
+        observed_address: Option<SocketAddr>,
+    },
+    /// Asks for a ping to each of the sender's addresses.
+    Punch {
+        socket_addresses: Vec<SocketAddr>,
+    },
+    /// Asks the receiver to be the sender's introducer.
+    Register,
+    /// Accepts a [`Self::Register`]. It counts only beside a valid [`Self::Pong`].
+    Registered {
+        /// The client should move to another introducer if it finds one.
+        is_crowded: bool,
+    },
+    /// Asks for a [`Self::DialBack`] to the source of this packet.
+    RequestDialBack {
+        token: Token,
+    },
+    /// Passes a [`Self::RequestDialBack`] to a third peer.
+    DelegateDialBack {
+        token: Token,
+        peer_id: PeerId,
+        socket_address: SocketAddr,
+    },
+    /// Arrives from a port that the receiver has never contacted.
+    DialBack {
+        token: Token,
+        socket_address: SocketAddr,
+    },
+    /// Asks a forwarder to contact a public peer that the sender cannot reach over TCP.
+    Introduce {
+        peer_id: PeerId,
+        socket_address: SocketAddr,
+    },
+}
+
+fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl Frame<'_> {
+    /// The frame with its length prefix.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_vec(self).expect("a frame is serializable");
+        let prefix = postcard::to_vec(&body.len()).expect("a length is serializable");
+        [prefix, body].concat()
+    }
+}
+
+/// Skips frames of unknown kinds, and fields after the known ones.
+pub(super) fn decode_frames(mut bytes: &[u8]) -> Vec<Frame<'_>> {
+    let mut frames = Vec::new();
+    while let Ok((body, rest)) = postcard::take_from_bytes::<&[u8]>(bytes) {
+        frames.extend(postcard::from_bytes::<Frame>(body));
+        bytes = rest;
+    }
+    frames
+}
+
+#[test]
+fn unknown_frames_and_trailing_fields_are_skipped() {
+    let mut extended_ping = Frame::Ping { token: [7; 8] }.encode();
+    extended_ping[0] += 2;
+    extended_ping.extend([1, 2]);
+    let unknown_frame = vec![3, 100, 1, 2];
+    let bytes = [unknown_frame, extended_ping, Frame::Register.encode()].concat();
+    assert!(matches!(
+        decode_frames(&bytes)[..],
+        [Frame::Ping { token: [7, ..] }, Frame::Register]
+    ));
+}

@@ -1,0 +1,279 @@
+//! The measurement of the own public address, and of whether it receives unsolicited datagrams.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::links::is_local_address;
+use super::packet::{Frame, Token, are_tokens_equal};
+use super::{Link, RESPONSE_TIMEOUT, Route, Router, Transmit, Trust};
+
+/// The bound on the own addresses that are advertised.
+const MAX_OWN_ADDRESSES: usize = 4;
+/// After this long without a report of the own address, the sender of the next packet is asked.
+const OBSERVATION_INTERVAL: Duration = Duration::from_secs(15);
+const MAX_OBSERVERS: usize = 4;
+/// A check fails once this many of its requests were received and caused no dial-back. A public
+/// peer needs twice as many.
+const FAILED_REQUEST_COUNT: u32 = 3;
+const MAX_REQUEST_COUNT: u32 = 12;
+/// The interval of checks doubles from this value, and is the maximum for a public peer.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// A dial-back is delegated to one of this many most recently active peers.
+const MAX_DELEGATES: usize = 8;
+
+#[derive(Default)]
+struct Check {
+    token: Token,
+    request_count: u32,
+    /// How many requests the observers have confirmed with a pong.
+    confirmed_count: u32,
+    /// The observer of the latest request, until it confirms.
+    pending_observer: Option<SocketAddr>,
+}
+
+#[derive(Default)]
+pub(super) struct Measurement {
+    pub local_addresses: Vec<SocketAddr>,
+    /// The own address as other peers see it, in the widest scope.
+    observed_address: Option<SocketAddr>,
+    /// Whether `observed_address` is from the current network.
+    is_current: bool,
+    /// The latest observer in the scope of `observed_address`, and its report.
+    latest_report: Option<(SocketAddr, SocketAddr)>,
+    /// The latest such observers, newest first.
+    observers: VecDeque<(PeerId, SocketAddr)>,
+    next_observation_at: Option<Instant>,
+    /// The result of the latest check.
+    pub is_public: Option<bool>,
+    check: Check,
+    check_interval: Duration,
+    pub next_request_at: Option<Instant>,
+}
+
+impl Measurement {
+    pub fn get_observed_address(&self) -> Option<SocketAddr> {
+        self.observed_address
+    }
+
+    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+        let others = (self.local_addresses.iter().copied())
+            .filter(|address| Some(*address) != self.observed_address);
+        let addresses = self.observed_address.into_iter().chain(others);
+        addresses.take(MAX_OWN_ADDRESSES).collect()
+    }
+
+    /// Whether this endpoint has an address of the IP version of `address`.
+    pub fn has_family(&self, address: SocketAddr) -> bool {
+        address.ip().is_loopback()
+            || (self.local_addresses.iter()).any(|local| local.is_ipv4() == address.is_ipv4())
+    }
+
+    /// Whether the peer is known or likely to need introducers.
+    pub fn is_behind_nat(&self) -> bool {
+        match self.is_public {
+            Some(is_public) => !is_public,
+            None => (self.observed_address).is_some_and(|address| self.is_translated(address)),
+        }
+    }
+
+    fn is_translated(&self, address: SocketAddr) -> bool {
+        !self.local_addresses.contains(&address)
+    }
+
+    /// An address of a greater scope is of use to more peers.
+    fn get_scope(&self, address: SocketAddr) -> impl Ord + use<> {
+        (
+            !address.ip().is_loopback(),
+            self.is_translated(address) || !is_local_address(address),
+            address.is_ipv4(),
+        )
+    }
+
+    pub fn handle_network_change(&mut self) {
+        (self.is_current, self.next_observation_at) = (false, None);
+        self.observers.clear();
+    }
+
+    /// Whether `observer`'s `report` replaces the observed address. A symmetric NAT shows each
+    /// observer another port, so in the same scope a change needs a second report.
+    fn is_new_address(&self, observer: SocketAddr, report: SocketAddr) -> bool {
+        let (Some(current), Some((latest_observer, latest)), true) =
+            (self.observed_address, self.latest_report, self.is_current)
+        else {
+            return true;
+        };
+        let is_confirmed = match latest_observer == observer {
+            true => latest != report && latest.ip() == current.ip(),
+            false => {
+                latest == report || (latest.ip() == report.ip() && report.ip() != current.ip())
+            }
+        };
+        self.get_scope(report) > self.get_scope(current) || (report != current && is_confirmed)
+    }
+
+    fn finish_check(&mut self, now: Instant) {
+        self.check_interval = match self.is_public {
+            Some(true) => MAX_CHECK_INTERVAL,
+            _ => (2 * self.check_interval).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL),
+        };
+        self.next_request_at = Some(now + self.check_interval);
+        // The token stays valid for a late dial-back.
+        self.check = Check {
+            token: self.check.token,
+            ..Check::default()
+        };
+    }
+
+    pub fn handle_dial_back(&mut self, now: Instant, token: Token, socket_address: SocketAddr) {
+        if are_tokens_equal(token, self.check.token)
+            && Some(socket_address) == self.observed_address
+        {
+            self.is_public = Some(true);
+            self.finish_check(now);
+        }
+    }
+}
+
+impl Router {
+    /// Whether the sender of a packet from `source` should be pinged for a report.
+    pub(super) fn start_observation(&mut self, now: Instant, source: SocketAddr) -> bool {
+        let measurement = &mut self.measurement;
+        let is_wider = !is_local_address(source)
+            && measurement.observed_address.is_some_and(is_local_address)
+            && measurement.is_public == Some(true);
+        let lead_time = match is_wider {
+            true => OBSERVATION_INTERVAL - RESPONSE_TIMEOUT,
+            false => Duration::ZERO,
+        };
+        let is_due = (measurement.next_observation_at).is_none_or(|time| now + lead_time >= time);
+        if is_due {
+            measurement.next_observation_at = Some(now + lead_time + RESPONSE_TIMEOUT);
+        }
+        is_due && !self.is_relay
+    }
+
+    /// Records that `peer_id` at `observer` has received a ping from `report`.
+    pub(super) fn handle_observation(
+        &mut self,
+        now: Instant,
+        (peer_id, observer): (PeerId, SocketAddr),
+        report: SocketAddr,
+    ) {
+        let measurement = &mut self.measurement;
+        measurement.next_observation_at = Some(now + OBSERVATION_INTERVAL);
+        if self.is_relay
+            || (measurement
+                .observed_address
+                .filter(|_| measurement.is_current))
+            .is_some_and(|current| measurement.get_scope(report) < measurement.get_scope(current))
+        {
+            return;
+        }
+        let is_new = measurement.is_new_address(observer, report);
+        if is_new {
+            (measurement.observed_address, measurement.is_current) = (Some(report), true);
+            (measurement.check, measurement.check_interval) = Default::default();
+            measurement.observers.clear();
+        } else if measurement.observed_address.map(|current| current.ip()) != Some(report.ip()) {
+            measurement.next_observation_at = Some(now + RESPONSE_TIMEOUT);
+        }
+        measurement.latest_report = Some((observer, report));
+        measurement.observers.retain(|(id, _)| *id != peer_id);
+        measurement.observers.push_front((peer_id, observer));
+        measurement.observers.truncate(MAX_OBSERVERS);
+        let check = &mut measurement.check;
+        let confirmed_observer = check.pending_observer.take_if(|other| *other == observer);
+        check.confirmed_count += u32::from(confirmed_observer.is_some());
+        if is_new {
+            self.continue_check(now);
+        }
+    }
+
+    /// Sends the next request for a dial-back, or ends the check.
+    pub(super) fn continue_check(&mut self, now: Instant) {
+        if self.measurement.check.request_count == 0 {
+            self.measurement.check.token = self.generate_random();
+        }
+        let measurement = &mut self.measurement;
+        let required_count = FAILED_REQUEST_COUNT << u32::from(measurement.is_public == Some(true));
+        let check = &mut measurement.check;
+        if check.confirmed_count >= required_count {
+            measurement.is_public = Some(false);
+            measurement.finish_check(now);
+            return self.introducers.schedule_maintenance(now);
+        }
+        if check.request_count >= MAX_REQUEST_COUNT || measurement.observers.is_empty() {
+            return measurement.finish_check(now);
+        }
+        let index = check.request_count as usize % measurement.observers.len();
+        let (peer_id, observer) = measurement.observers[index];
+        (check.request_count, check.pending_observer) = (check.request_count + 1, Some(observer));
+        measurement.next_request_at = Some(now + RESPONSE_TIMEOUT);
+        let (route, token) = (Route::Direct(Link::Udp(observer)), check.token);
+        let ping = self.create_ping(now, peer_id, route);
+        let frames = [ping, Frame::RequestDialBack { token }];
+        self.send_frames(now, peer_id, route, Trust::Source, &frames);
+    }
+
+    /// Prefers a third machine for the dial-back, because some NATs admit every port of an address
+    /// that was contacted.
+    pub(super) fn handle_dial_back_request(
+        &mut self,
+        now: Instant,
+        (peer_id, socket_address): (PeerId, SocketAddr),
+        token: Token,
+    ) {
+        let is_delegate = |(link, delegate_id): &(Link, PeerId)| {
+            let address = link.remote_address();
+            link.is_udp()
+                && address.ip() != socket_address.ip()
+                && address.is_ipv4() == socket_address.is_ipv4()
+                && is_local_address(address) == is_local_address(socket_address)
+                && !address.ip().is_loopback()
+                && *delegate_id != peer_id
+                && self.get_route(now, *delegate_id) == Some(Route::Direct(*link))
+                && self.relays.get_secret(*delegate_id).is_none()
+        };
+        let delegates = self.links.iter_validated().filter(is_delegate);
+        let delegates = Vec::from_iter(delegates.take(MAX_DELEGATES));
+        // A relay's clients do not share its secret with each other.
+        if delegates.is_empty() || self.is_relay {
+            return self.send_dial_back(peer_id, socket_address, token);
+        }
+        let index = usize::from(self.generate_random::<1>()[0]) % delegates.len();
+        let (link, delegate_id) = delegates[index];
+        let frame = Frame::DelegateDialBack {
+            token,
+            peer_id,
+            socket_address,
+        };
+        self.send_frames(
+            now,
+            delegate_id,
+            Route::Direct(link),
+            Trust::Source,
+            &[frame],
+        );
+    }
+
+    pub(super) fn send_dial_back(
+        &mut self,
+        peer_id: PeerId,
+        socket_address: SocketAddr,
+        token: Token,
+    ) {
+        let frame = Frame::DialBack {
+            token,
+            socket_address,
+        };
+        if let Some(packet) = self.seal_frames(peer_id, frame.encode()) {
+            let link = Link::SecondaryUdp(socket_address);
+            self.queue_transmit(Transmit { link, packet });
+        }
+    }
+}

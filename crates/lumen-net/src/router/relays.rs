@@ -1,0 +1,212 @@
+//! The known relays. A relay is an introducer outside the network, which its URL identifies.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::packet::{encode_relay_identity, encode_relay_query};
+use super::routes::{Backoff, MAX_SOCKET_ADDRESSES};
+use super::{Link, RelayUrl, Router, Transmit};
+use crate::{Introducer, NetworkSecret, PeerAddress};
+
+/// The bound on the relays that were learned from tickets and other peers.
+const MAX_LEARNED_RELAYS: usize = 16;
+const MAX_RELAYS_PER_ADDRESS: usize = 4;
+const QUERY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Relay {
+    url: RelayUrl,
+    secret: NetworkSecret,
+    is_configured: bool,
+    /// Where the latest query went.
+    socket_addresses: Vec<SocketAddr>,
+    /// The relay's key, and where it answers.
+    introducer: Option<Introducer>,
+    /// `None` once the relay has answered.
+    query_backoff: Option<Backoff>,
+}
+
+#[derive(Default)]
+pub(super) struct Relays {
+    /// Oldest first.
+    relays: Vec<Relay>,
+    host_lookups: VecDeque<String>,
+}
+
+fn compute_query_proof(secret: &NetworkSecret) -> blake3::Hash {
+    blake3::keyed_hash(&secret.0, b"lumen-relay-query-v1")
+}
+
+fn create_query_backoff(now: Instant) -> Option<Backoff> {
+    Some(Backoff {
+        attempt_count: 0,
+        next_attempt_at: Some(now),
+    })
+}
+
+impl Relays {
+    /// Returns the index of the relay.
+    fn insert_relay(&mut self, now: Instant, url: RelayUrl, is_configured: bool) -> usize {
+        if let Some(index) = self.relays.iter().position(|relay| relay.url == url) {
+            return index;
+        }
+        let learned = (self.relays.iter().enumerate()).filter(|(_, relay)| !relay.is_configured);
+        if learned.clone().count() >= MAX_LEARNED_RELAYS
+            && let Some((index, _)) = learned.min_by_key(|(_, relay)| relay.query_backoff.is_none())
+        {
+            self.relays.remove(index);
+        }
+        self.relays.push(Relay {
+            secret: url.derive_secret(),
+            url,
+            is_configured,
+            socket_addresses: Vec::new(),
+            introducer: None,
+            query_backoff: create_query_backoff(now),
+        });
+        self.relays.len() - 1
+    }
+
+    /// Prefers a URL with which the relay has answered, because another may have a wrong token.
+    fn find_relay(&self, peer_id: PeerId) -> Option<&Relay> {
+        let has_id = |relay: &&Relay| relay.introducer.is_some_and(|own| own.peer_id == peer_id);
+        (self.relays.iter().filter(has_id)).min_by_key(|relay| relay.query_backoff.is_some())
+    }
+
+    /// `None` unless `peer_id` is a relay.
+    pub fn get_secret(&self, peer_id: PeerId) -> Option<NetworkSecret> {
+        Some(self.find_relay(peer_id)?.secret)
+    }
+
+    pub fn find_introducers(&self, relay_urls: &[String]) -> Vec<Introducer> {
+        let find_introducer = |text: &String| {
+            let url: RelayUrl = text.parse().ok()?;
+            self.relays
+                .iter()
+                .find(|relay| relay.url == url)?
+                .introducer
+        };
+        let relay_urls = relay_urls.iter().take(MAX_RELAYS_PER_ADDRESS);
+        relay_urls.filter_map(find_introducer).collect()
+    }
+
+    /// The URLs of the relays among `introducers`, then of the configured ones.
+    pub fn list_advertised_urls(&self, introducers: &[Introducer]) -> Vec<String> {
+        let used =
+            (introducers.iter()).filter_map(|introducer| self.find_relay(introducer.peer_id));
+        let mut urls = Vec::new();
+        for relay in used.chain(self.relays.iter().filter(|relay| relay.is_configured)) {
+            let url = relay.url.to_string();
+            if !urls.contains(&url) {
+                urls.push(url);
+            }
+        }
+        urls
+    }
+
+    /// Looks up and queries every relay again, because it may have moved or returned.
+    pub fn restart_queries(&mut self, now: Instant) {
+        for relay in &mut self.relays {
+            relay.query_backoff = create_query_backoff(now);
+        }
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        let backoffs = self.relays.iter().filter_map(|relay| relay.query_backoff);
+        backoffs.filter_map(|backoff| backoff.next_attempt_at).min()
+    }
+}
+
+impl Router {
+    /// Adds a relay. A configured one is advertised, so that other peers learn it, and never evicted.
+    pub fn add_relay(&mut self, now: Instant, url: RelayUrl, is_configured: bool) {
+        self.relays.insert_relay(now, url, is_configured);
+    }
+
+    pub(super) fn learn_relays(&mut self, now: Instant, address: &PeerAddress) {
+        let texts = address.relay_urls.iter().take(MAX_RELAYS_PER_ADDRESS);
+        for url in texts.filter_map(|text| text.parse().ok()) {
+            let index = self.relays.insert_relay(now, url, false);
+            let relay = &mut self.relays.relays[index];
+            let mut introducers = address.introducers.iter().copied();
+            relay.introducer = (relay.introducer)
+                .or_else(|| introducers.find(|introducer| relay.url.is_pinned(introducer.peer_id)));
+        }
+    }
+
+    /// The next `HOST:PORT` to resolve for [`Self::handle_host_lookup`].
+    pub fn poll_host_lookup(&mut self) -> Option<String> {
+        self.relays.host_lookups.pop_front()
+    }
+
+    /// Queries the relays at `authority`, which has resolved to `socket_addresses`.
+    pub fn handle_host_lookup(&mut self, now: Instant, authority: &str, addresses: &[SocketAddr]) {
+        for index in 0..self.relays.relays.len() {
+            let relay = &mut self.relays.relays[index];
+            if relay.url.authority() != authority {
+                continue;
+            }
+            relay.socket_addresses = addresses
+                .iter()
+                .copied()
+                .take(MAX_SOCKET_ADDRESSES)
+                .collect();
+            let packet = encode_relay_query(compute_query_proof(&relay.secret).into());
+            for address in relay.socket_addresses.clone() {
+                let (link, packet) = (self.links.select_link(address), packet.clone());
+                self.send_to_advertised(now, Transmit { link, packet });
+            }
+        }
+    }
+
+    pub(super) fn query_relays(&mut self, now: Instant) {
+        for index in 0..self.relays.relays.len() {
+            let relay = &mut self.relays.relays[index];
+            if (relay.query_backoff.as_mut())
+                .is_some_and(|backoff| backoff.try_start_attempt(now, QUERY_RETRY_INTERVAL))
+            {
+                let authority = relay.url.authority().to_owned();
+                match authority.parse() {
+                    Ok(address) => self.handle_host_lookup(now, &authority, &[address]),
+                    Err(_) if self.relays.host_lookups.contains(&authority) => {}
+                    Err(_) => self.relays.host_lookups.push_back(authority),
+                }
+            }
+        }
+    }
+
+    pub(super) fn answer_relay_query(&mut self, link: Link, proof: [u8; 32]) -> Option<()> {
+        (self.is_relay && compute_query_proof(&self.secret?) == proof).then(|| {
+            let packet = encode_relay_identity(self.local_id);
+            self.queue_transmit(Transmit { link, packet });
+        })
+    }
+
+    pub(super) fn handle_relay_identity(
+        &mut self,
+        now: Instant,
+        link: Link,
+        peer_id: PeerId,
+    ) -> Option<()> {
+        let socket_address = link.remote_address();
+        let relay = self.relays.relays.iter_mut().find(|relay| {
+            relay.socket_addresses.contains(&socket_address) && relay.url.is_pinned(peer_id)
+        })?;
+        // More peers have IPv4, so its answer replaces that of IPv6.
+        relay
+            .socket_addresses
+            .retain(|other| socket_address.is_ipv6() && other.is_ipv4());
+        let introducer = Introducer {
+            peer_id,
+            socket_address,
+        };
+        (relay.introducer, relay.query_backoff) = (Some(introducer), None);
+        self.links.record_activity(now, link);
+        self.introducers.remove_candidate(peer_id);
+        self.introducers.insert_candidate(now, introducer);
+        Some(())
+    }
+}

@@ -1,0 +1,360 @@
+//! Runs a [`Router`] on real sockets and timers.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use lumen_core::{PeerId, SecretKey};
+use parking_lot::{Mutex, RwLock};
+use tokio::net::{TcpListener, lookup_host};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::cipher::PeerCipher;
+use super::tcp::{TcpLinks, bind_listener};
+use super::udp::UdpPort;
+use crate::{
+    Datagram, ForwardingLimits, Link, PeerAddress, Received, Router, RouterOptions, Traffic,
+    Transmit,
+};
+
+/// A killed process holds its port until the kernel has released its memory.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
+const BIND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// The most that the kernel coalesces.
+const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
+/// Full queues drop packets, like a socket buffer.
+const DATAGRAM_QUEUE_LENGTH: usize = 4096;
+const QUIC_QUEUE_LENGTH: usize = 1024;
+const INTERFACE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Leaves half of the usual limit on file descriptors to the store and the API.
+const MAX_PEER_TCP_LINKS: usize = 384;
+const MAX_RELAY_TCP_LINKS: usize = 16_384;
+
+/// Consecutive QUIC packets of one peer. All but the last have `stride` bytes.
+pub(super) struct QuicSegments {
+    pub sender_id: PeerId,
+    pub bytes: Vec<u8>,
+    pub stride: usize,
+}
+
+pub(super) struct Sockets {
+    udp: UdpPort,
+    /// An error if another program has the TCP port.
+    pub listener: io::Result<TcpListener>,
+}
+
+impl Sockets {
+    pub fn get_port(&self) -> u16 {
+        self.udp.bound_address.port()
+    }
+
+    /// Binds a UDP and a TCP port with the same number. Port 0 picks one that is free for both.
+    pub async fn bind(address: SocketAddr) -> io::Result<Self> {
+        let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+        loop {
+            let result = UdpPort::bind(address).map(|udp| Self {
+                listener: bind_listener(udp.bound_address),
+                udp,
+            });
+            let error = match &result {
+                Ok(sockets) => sockets.listener.as_ref().err(),
+                Err(error) => Some(error),
+            };
+            if error.is_none_or(|error| error.kind() != io::ErrorKind::AddrInUse)
+                || Instant::now() >= deadline
+            {
+                return result;
+            }
+            drop(result);
+            sleep(BIND_RETRY_INTERVAL).await;
+        }
+    }
+}
+
+/// What a driver delivers to the layers above.
+pub(super) struct Receivers {
+    pub datagrams: mpsc::Receiver<Datagram>,
+    pub quic_segments: mpsc::Receiver<QuicSegments>,
+}
+
+struct State {
+    router: Router,
+    /// When the timer task wakes.
+    timer_deadline: Instant,
+}
+
+pub(super) struct Driver {
+    state: Mutex<State>,
+    timer_change: Notify,
+    /// `None` after [`Self::close`].
+    udp: RwLock<Option<Arc<UdpPort>>>,
+    pub bound_address: SocketAddr,
+    pub tcp_links: Mutex<TcpLinks>,
+    pub local_address: watch::Sender<PeerAddress>,
+    datagram_sender: mpsc::Sender<Datagram>,
+    quic_sender: mpsc::Sender<QuicSegments>,
+    bytes_sent: AtomicU64,
+    bytes_received: AtomicU64,
+    is_paused: AtomicBool,
+    /// Every task holds a receiver.
+    is_closed: watch::Sender<bool>,
+    runtime: Handle,
+}
+
+impl Driver {
+    /// Starts tasks on the current tokio runtime, which run until [`Self::stop_tasks`].
+    pub fn start(
+        sockets: Sockets,
+        peer_key: &SecretKey,
+        forwarding_limits: ForwardingLimits,
+        is_relay: bool,
+    ) -> (Arc<Self>, Receivers) {
+        let udp = Arc::new(sockets.udp);
+        let options = RouterOptions {
+            peer_id: peer_key.peer_id(),
+            cipher: Box::new(PeerCipher::new(peer_key)),
+            seed: rand::random(),
+            local_addresses: udp.list_local_addresses(),
+            forwarding_limits,
+            is_relay,
+        };
+        let router = Router::new(Instant::now(), options);
+        let (datagram_sender, datagrams) = mpsc::channel(DATAGRAM_QUEUE_LENGTH);
+        let (quic_sender, quic_segments) = mpsc::channel(QUIC_QUEUE_LENGTH);
+        let driver = Arc::new(Self {
+            local_address: watch::Sender::new(router.get_local_address()),
+            state: Mutex::new(State {
+                router,
+                timer_deadline: Instant::now(),
+            }),
+            timer_change: Notify::new(),
+            udp: RwLock::new(Some(udp.clone())),
+            bound_address: udp.bound_address,
+            tcp_links: Mutex::default(),
+            datagram_sender,
+            quic_sender,
+            bytes_sent: AtomicU64::new(0),
+            bytes_received: AtomicU64::new(0),
+            is_paused: AtomicBool::new(false),
+            is_closed: watch::Sender::new(false),
+            runtime: Handle::current(),
+        });
+        driver.spawn_task(driver.clone().receive_datagrams(udp));
+        driver.spawn_task(driver.clone().run_timers());
+        if let Ok(listener) = sockets.listener {
+            let max_count = if is_relay {
+                MAX_RELAY_TCP_LINKS
+            } else {
+                MAX_PEER_TCP_LINKS
+            };
+            driver.spawn_task(driver.clone().accept_links(listener, max_count));
+        }
+        let receivers = Receivers {
+            datagrams,
+            quic_segments,
+        };
+        (driver, receivers)
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let mut is_closed = self.is_closed.subscribe();
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = is_closed.wait_for(|is_closed| *is_closed) => {}
+                () = task => {}
+            }
+        });
+    }
+
+    pub async fn wait_until_stopped(&self) {
+        (self
+            .is_closed
+            .subscribe()
+            .wait_for(|is_closed| *is_closed)
+            .await)
+            .ok();
+    }
+
+    pub fn stop_tasks(&self) {
+        self.udp.write().take();
+        self.is_closed.send_replace(true);
+    }
+
+    /// Releases the ports.
+    pub async fn close(&self) {
+        self.stop_tasks();
+        self.is_closed.closed().await;
+    }
+
+    pub fn get_udp_port(&self) -> Option<Arc<UdpPort>> {
+        self.udp.read().clone()
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        Traffic {
+            bytes_sent: self.bytes_sent.load(Ordering::Relaxed),
+            bytes_received: self.bytes_received.load(Ordering::Relaxed),
+        }
+    }
+
+    pub fn count_sent_bytes(&self, byte_count: usize) {
+        (self.bytes_sent).fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused.load(Ordering::Relaxed)
+    }
+
+    /// A paused driver runs no timers, and neither answers nor forwards packets.
+    pub fn set_paused(self: &Arc<Self>, is_paused: bool) {
+        if self.is_paused.swap(is_paused, Ordering::Relaxed) && !is_paused {
+            self.handle_network_change();
+        }
+    }
+
+    pub fn handle_network_change(self: &Arc<Self>) {
+        let closed_links = self.tcp_links.lock().close_all();
+        self.update_local_addresses();
+        self.with_router(|router, now| {
+            (closed_links.into_iter()).for_each(|link| router.handle_link_closed(link));
+            router.handle_network_change(now);
+        });
+        self.timer_change.notify_one();
+    }
+
+    fn update_local_addresses(self: &Arc<Self>) {
+        if let Some(udp) = self.get_udp_port() {
+            let addresses = udp.list_local_addresses();
+            self.with_router(|router, now| router.set_local_addresses(now, addresses));
+        }
+    }
+
+    /// Calls the router, and performs the work that this causes.
+    pub fn with_router<T>(self: &Arc<Self>, call: impl FnOnce(&mut Router, Instant) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = call(&mut state.router, Instant::now());
+        while let Some(authority) = state.router.poll_host_lookup() {
+            self.spawn_task(self.clone().look_up_host(authority));
+        }
+        if (state.router.poll_timeout()).is_some_and(|time| time < state.timer_deadline) {
+            state.timer_deadline = Instant::now();
+            self.timer_change.notify_one();
+        }
+        let transmits = Vec::from_iter(std::iter::from_fn(|| state.router.poll_transmit()));
+        drop(state);
+        for transmit in transmits {
+            self.send_transmit(transmit);
+        }
+        result
+    }
+
+    pub fn publish_address(&self, router: &Router) {
+        let address = router.get_local_address();
+        (self.local_address).send_if_modified(|current| {
+            *current != address && {
+                *current = address;
+                true
+            }
+        });
+    }
+
+    fn send_transmit(self: &Arc<Self>, Transmit { link, packet }: Transmit) {
+        let Some(udp) = self.get_udp_port() else {
+            return;
+        };
+        let result = match link {
+            Link::Udp(address) => udp.send_segments(address, &packet, None),
+            Link::SecondaryUdp(address) => udp.send_from_new_port(address, &packet),
+            Link::TcpOutgoing(_) | Link::TcpIncoming(_) => return self.send_over_tcp(link, packet),
+        };
+        if result.is_ok() {
+            self.count_sent_bytes(packet.len());
+        }
+    }
+
+    async fn look_up_host(self: Arc<Self>, authority: String) {
+        if let Ok(addresses) = lookup_host(&authority).await {
+            let addresses = Vec::from_iter(addresses);
+            self.with_router(|router, now| router.handle_host_lookup(now, &authority, &addresses));
+        }
+    }
+
+    async fn run_timers(self: Arc<Self>) {
+        let mut next_poll_at = Instant::now() + INTERFACE_POLL_INTERVAL;
+        loop {
+            if Instant::now() >= next_poll_at {
+                next_poll_at = Instant::now() + INTERFACE_POLL_INTERVAL;
+                if !self.is_paused() {
+                    self.update_local_addresses();
+                }
+            }
+            let mut deadline = next_poll_at;
+            if !self.is_paused() {
+                self.with_router(|router, now| {
+                    router.handle_timeout(now);
+                    self.publish_address(router);
+                });
+                let mut state = self.state.lock();
+                deadline = deadline.min(state.router.poll_timeout().unwrap_or(deadline));
+                state.timer_deadline = deadline;
+            }
+            tokio::select! {
+                () = sleep_until(deadline) => {}
+                () = self.timer_change.notified() => {}
+            }
+        }
+    }
+
+    async fn receive_datagrams(self: Arc<Self>, udp: Arc<UdpPort>) {
+        let mut buffer = vec![0; RECEIVE_BUFFER_BYTES];
+        loop {
+            let (source, length, stride) = udp.receive_segments(&mut buffer).await;
+            self.handle_packets(Link::Udp(source), &buffer[..length], stride);
+        }
+    }
+
+    /// Handles packets of `stride` bytes each. Returns whether the router accepted one.
+    pub fn handle_packets(self: &Arc<Self>, link: Link, bytes: &[u8], stride: usize) -> bool {
+        (self.bytes_received).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let (mut is_accepted, mut batch) = (false, None::<QuicSegments>);
+        let deliver_batch =
+            |batch: Option<_>| batch.map(|batch| self.quic_sender.try_send(batch).ok());
+        self.with_router(|router, now| {
+            for packet in bytes.chunks(stride) {
+                let received = router.handle_packet(now, link, packet);
+                is_accepted |= received.is_some();
+                match (received, &mut batch) {
+                    (Some(Received::Quic { sender_id, packet }), Some(batch))
+                        if batch.sender_id == sender_id
+                            && batch.bytes.len().is_multiple_of(batch.stride)
+                            && packet.len() <= batch.stride =>
+                    {
+                        batch.bytes.extend_from_slice(packet);
+                    }
+                    (Some(Received::Quic { sender_id, packet }), _) => {
+                        let mut segments = QuicSegments {
+                            sender_id,
+                            bytes: Vec::with_capacity(bytes.len()),
+                            stride: packet.len(),
+                        };
+                        segments.bytes.extend_from_slice(packet);
+                        deliver_batch(batch.replace(segments));
+                    }
+                    (Some(Received::Datagram(datagram)), _) => {
+                        self.datagram_sender.try_send(datagram).ok();
+                    }
+                    (Some(Received::Control), _) => self.publish_address(router),
+                    (None, _) => {}
+                }
+            }
+            while self.is_paused() && router.poll_transmit().is_some() {}
+        });
+        deliver_batch(batch);
+        is_accepted
+    }
+}

@@ -1,0 +1,169 @@
+//! The UDP socket, for IPv4 and IPv6.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZero;
+
+use lru::LruCache;
+use noq::udp::{RecvMeta, Transmit, UdpSocketState};
+use parking_lot::Mutex;
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+
+/// The operating system may grant less.
+const BUFFER_BYTES: usize = 4 << 20;
+const MAX_REMEMBERED_REMOTES: NonZero<usize> = NonZero::new(4096).unwrap();
+
+/// Creates a socket. Either wildcard address stands for both IP versions, where the machine has them.
+pub(super) fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let (socket, ip) = match address.ip() {
+        ip if !ip.is_unspecified() => {
+            let socket = Socket::new(Domain::for_address(address), socket_type, None)?;
+            (socket, ip)
+        }
+        _ => match Socket::new(Domain::IPV6, socket_type, None) {
+            Ok(socket) if socket.set_only_v6(false).is_ok() => {
+                (socket, Ipv6Addr::UNSPECIFIED.into())
+            }
+            _ => {
+                let socket = Socket::new(Domain::IPV4, socket_type, None)?;
+                (socket, Ipv4Addr::UNSPECIFIED.into())
+            }
+        },
+    };
+    // The closed connections of a previous process must not keep the port.
+    socket.set_reuse_address(cfg!(unix) && socket_type == Type::STREAM)?;
+    socket.set_nonblocking(true)?;
+    let mut address = address;
+    address.set_ip(ip);
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+/// Removes the IPv6 form that a dual-stack socket gives to an IPv4 address.
+pub(super) fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+pub(super) struct UdpPort {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    pub bound_address: SocketAddr,
+    /// The own IP address that each remote socket has contacted. On a machine with several, an
+    /// answer from another one would not pass the remote NAT.
+    contacted_ips: Mutex<LruCache<SocketAddr, IpAddr>>,
+}
+
+impl UdpPort {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = bind_socket(address, Type::DGRAM)?;
+        socket.set_recv_buffer_size(BUFFER_BYTES).ok();
+        socket.set_send_buffer_size(BUFFER_BYTES).ok();
+        let state = UdpSocketState::new((&socket).into())?;
+        let socket = UdpSocket::from_std(socket.into())?;
+        Ok(Self {
+            bound_address: socket.local_addr()?,
+            socket,
+            state,
+            contacted_ips: Mutex::new(LruCache::sparse(MAX_REMEMBERED_REMOTES)),
+        })
+    }
+
+    /// The addresses at which the socket receives: IPv4 first, and loopback only if there is no other.
+    pub fn list_local_addresses(&self) -> Vec<SocketAddr> {
+        if !self.bound_address.ip().is_unspecified() {
+            return vec![self.bound_address];
+        }
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+        let mut ips = Vec::from_iter(
+            interfaces
+                .filter(|interface| !interface.is_loopback() && !interface.is_link_local())
+                .map(|interface| interface.ip())
+                .filter(|ip| ip.is_ipv4() || self.bound_address.is_ipv6()),
+        );
+        // On a machine with many virtual interfaces, truncation must not drop a public address.
+        ips.sort_by_key(|ip| match ip {
+            IpAddr::V4(ip) => (ip.is_private(), false),
+            IpAddr::V6(ip) => (ip.is_unique_local(), true),
+        });
+        if !ips.iter().any(IpAddr::is_ipv4) {
+            ips.push(Ipv4Addr::LOCALHOST.into());
+        }
+        let port = self.bound_address.port();
+        ips.into_iter().map(|ip| (ip, port).into()).collect()
+    }
+
+    pub fn get_max_segment_count(&self) -> NonZero<usize> {
+        self.state.max_gso_segments()
+    }
+
+    fn convert_destination(&self, mut destination: SocketAddr) -> SocketAddr {
+        if let (IpAddr::V4(ip), true) = (destination.ip(), self.bound_address.is_ipv6()) {
+            destination.set_ip(ip.to_ipv6_mapped().into());
+        }
+        destination
+    }
+
+    /// Sends `contents` as datagrams of `segment_size`, or else as one.
+    pub fn send_segments(
+        &self,
+        destination: SocketAddr,
+        contents: &[u8],
+        segment_size: Option<usize>,
+    ) -> io::Result<()> {
+        let transmit = Transmit {
+            destination: self.convert_destination(destination),
+            ecn: None,
+            contents,
+            segment_size,
+            src_ip: self.contacted_ips.lock().get(&destination).copied(),
+        };
+        let result = self.state.try_send((&self.socket).into(), &transmit);
+        match &result {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                // Clears the readiness, so that `wait_until_writable` waits.
+                let send = || self.state.try_send((&self.socket).into(), &transmit);
+                return self.socket.try_io(Interest::WRITABLE, send);
+            }
+            // The machine may have lost that address.
+            Err(_) => drop(self.contacted_ips.lock().pop(&destination)),
+            Ok(()) => {}
+        }
+        result
+    }
+
+    pub async fn wait_until_writable(&self) {
+        self.socket.writable().await.ok();
+    }
+
+    /// Sends one datagram from a new port.
+    pub fn send_from_new_port(&self, destination: SocketAddr, packet: &[u8]) -> io::Result<()> {
+        let socket = bind_socket((self.bound_address.ip(), 0).into(), Type::DGRAM)?;
+        let destination = self.convert_destination(destination);
+        socket.send_to(packet, &destination.into()).map(drop)
+    }
+
+    /// Waits for datagrams of one source. Returns that source, their total length and their stride.
+    pub async fn receive_segments(&self, buffer: &mut [u8]) -> (SocketAddr, usize, usize) {
+        let mut metadata = [RecvMeta::default()];
+        loop {
+            let receive = || {
+                let buffers = &mut [IoSliceMut::new(buffer)];
+                (self.state).recv((&self.socket).into(), buffers, &mut metadata)
+            };
+            // An error reports the failure of an earlier datagram, not of the socket.
+            if let Ok(1) = self.socket.async_io(Interest::READABLE, receive).await {
+                let [metadata] = metadata;
+                let source = canonicalize_address(metadata.addr);
+                if let (Some(ip), true) =
+                    (metadata.dst_ip, self.bound_address.ip().is_unspecified())
+                {
+                    self.contacted_ips.lock().put(source, ip);
+                }
+                return (source, metadata.len, metadata.stride.max(1));
+            }
+        }
+    }
+}
