@@ -2,13 +2,15 @@
 
 use std::path::PathBuf;
 
-use super::format::{create_progress_bar, format_fields};
+use super::format::{create_progress_bar, escape_control_characters, format_fields};
 use super::{Context, Outcome};
-use crate::import::{ImportFormat, ImportOptions, ImportResult, run_import};
+use crate::import::{FileSummary, ImportFormat, ImportOptions, ImportResult, run_import};
+
+const MAX_PREVIEW_LINE_LENGTH: usize = 100;
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
-    /// CSV, TSV, a Darwin Core Archive, JSON Lines or exported records; `-` is stdin
+    /// CSV, TSV, XLSX, JSON, JSON Lines, a Darwin Core Archive or exported records, also in gzip or ZIP; `-` is stdin
     file: PathBuf,
     #[command(flatten)]
     options: ImportOptions,
@@ -44,19 +46,14 @@ fn format_result(
         report,
     }: &ImportResult,
 ) -> String {
-    let mut lines = Vec::new();
-    if let Some(line_number) = summary.header_line.filter(|&line_number| line_number > 1) {
-        lines.push(format!(
-            "The header is line {line_number}; the lines above it are ignored."
-        ));
-    }
-    if let Some(row) = summary.first_rows.first().filter(|_| *dry_run) {
-        let fields = summary
-            .columns
+    let mut lines = Vec::from_iter(
+        summary
+            .notes
             .iter()
-            .map(String::as_str)
-            .zip(row.iter().cloned());
-        lines.push(format!("First row:\n{}\n", format_fields(fields)));
+            .map(|note| escape_control_characters(note)),
+    );
+    if *dry_run {
+        lines.extend((0..summary.first_rows.len()).map(|index| format_row(summary, index)));
     }
     let row_count = summary.row_count;
     lines.push(match (summary.format, report) {
@@ -69,4 +66,37 @@ fn format_result(
         lines.push("Dry run: nothing was published.".into());
     }
     lines.join("\n")
+}
+
+/// Shows the first row with all its columns, and the others with their values on one line.
+fn format_row(summary: &FileSummary, index: usize) -> String {
+    let timestamp = summary.first_row_timestamps[index]
+        .as_deref()
+        .unwrap_or("at publication");
+    let heading = format!(
+        "{}, timestamp {timestamp}:",
+        summary.first_row_locations[index]
+    );
+    let cells = summary
+        .columns
+        .iter()
+        .map(String::as_str)
+        .zip(summary.first_rows[index].iter().cloned());
+    let cells = cells.filter(|(_, text)| !text.is_empty());
+    if index == 0 {
+        return format!(
+            "\nThe first new row is {}\n{}\n",
+            escape_control_characters(&heading),
+            format_fields(cells)
+        );
+    }
+    let values = Vec::from_iter(cells.map(|(_, text)| text)).join(" | ");
+    let ellipsis = if values.chars().count() > MAX_PREVIEW_LINE_LENGTH {
+        "..."
+    } else {
+        ""
+    };
+    escape_control_characters(&format!(
+        "{heading} {values:.MAX_PREVIEW_LINE_LENGTH$}{ellipsis}"
+    ))
 }

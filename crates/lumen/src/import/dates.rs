@@ -1,143 +1,134 @@
-//! Parses the timestamp column. The whole column has one order of day and month.
+//! Parses the usual spellings of a date with an optional time and zone.
 
-use anyhow::{Context, anyhow, bail};
+use jiff::civil::{Date, DateTime};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::TimeZone;
-use lumen_core::Timestamp;
 
-use super::{DateOrder, ImportOptions};
+use super::DateOrder;
 
 /// Date formats apply to the parts from [`split_date`], joined by spaces.
 const YEAR_FIRST_FORMATS: [&str; 3] = ["%Y %m %d", "%Y %b %d", "%Y %B %d"];
 const MONTH_NAME_FORMATS: [&str; 4] = ["%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y"];
 const TIME_FORMATS: [&str; 4] = ["%H:%M:%S%.f", "%H:%M", "%I:%M:%S %p", "%I:%M %p"];
 const OFFSET_FORMATS: [&str; 3] = ["%:z", "%z", "%:::z"];
+const WEEKDAYS: [&str; 7] = [
+    "monday",
+    "tuesday",
+    "wednesday",
+    "thursday",
+    "friday",
+    "saturday",
+    "sunday",
+];
 
-/// The timestamps of a column under one date order.
-struct Interpretation {
-    order: DateOrder,
-    timestamps: Vec<Timestamp>,
-}
-
-pub(super) struct TimestampColumn {
-    time_zone: TimeZone,
-    /// The orders under which every cell so far is a date.
-    interpretations: Vec<Interpretation>,
-    /// The first cell whose value depends on the order.
-    ambiguous_cell: Option<String>,
-}
-
-impl TimestampColumn {
-    pub fn new(options: &ImportOptions) -> anyhow::Result<Self> {
-        let orders = [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter();
-        let orders =
-            orders.filter(|&order| options.date_order.is_none_or(|chosen| chosen == order));
-        Ok(Self {
-            time_zone: options
-                .time_zone
-                .as_deref()
-                .map_or(Ok(TimeZone::UTC), TimeZone::get)
-                .context("invalid --time-zone")?,
-            interpretations: orders
-                .map(|order| Interpretation {
-                    order,
-                    timestamps: Vec::new(),
-                })
-                .collect(),
-            ambiguous_cell: None,
-        })
-    }
-
-    pub fn add_cell(&mut self, line_number: u64, name: &str, text: &str) -> anyhow::Result<()> {
-        let parse_cell = |order| parse_timestamp(text.trim(), order, &self.time_zone);
-        let values = [DateOrder::DayFirst, DateOrder::MonthFirst].map(parse_cell);
-        let get_value = |interpretation: &Interpretation| values[interpretation.order as usize];
-        if !self
-            .interpretations
-            .iter()
-            .any(|interpretation| get_value(interpretation).is_some())
-        {
-            let cause = match values {
-                [None, None] if text.trim().parse::<f64>().is_ok() => {
-                    "is a number. Format the column as dates, as in 2024-01-31"
-                }
-                [None, None] => {
-                    "is not a date with a four-digit year, as in 2024-01-31 or 2024-01-31T06:30:00Z"
-                }
-                _ => "has another order of day and month than the earlier rows or --date-order",
-            };
-            return Err(anyhow!("column {name:?}: {text:?} {cause}"));
-        }
-        self.interpretations
-            .retain(|interpretation| get_value(interpretation).is_some());
-        for interpretation in &mut self.interpretations {
-            let value = get_value(interpretation);
-            interpretation
-                .timestamps
-                .extend(value.map(|time| Timestamp(time.as_microsecond())));
-        }
-        if values[0] != values[1] {
-            self.ambiguous_cell
-                .get_or_insert_with(|| format!("line {line_number}: column {name:?}: {text:?}"));
-        }
-        Ok(())
-    }
-
-    /// Returns one timestamp for each added cell.
-    pub fn into_timestamps(mut self) -> anyhow::Result<Vec<Timestamp>> {
-        if let Some(cell) = self
-            .ambiguous_cell
-            .filter(|_| self.interpretations.len() > 1)
-        {
-            bail!("{cell} is ambiguous. Pass --date-order day-first or --date-order month-first");
-        }
-        Ok(self.interpretations.swap_remove(0).timestamps)
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateError<'a> {
+    Malformed,
+    /// The date and time are valid, but this text after them names no single zone.
+    UnknownZone(&'a str),
 }
 
 /// A year, a month, a day or an ISO 8601 interval stands for its start.
-pub(super) fn parse_timestamp(
-    text: &str,
+pub fn parse_timestamp<'a>(
+    text: &'a str,
     order: DateOrder,
     default_zone: &TimeZone,
-) -> Option<jiff::Timestamp> {
+) -> Result<jiff::Timestamp, DateError<'a>> {
+    let (time, zone_text) = parse_local_time(text, order).ok_or(DateError::Malformed)?;
+    apply_zone(time, zone_text, default_zone).ok_or(
+        match zone_text.starts_with(char::is_alphabetic) {
+            true => DateError::UnknownZone(zone_text),
+            false => DateError::Malformed,
+        },
+    )
+}
+
+/// Also returns the text after the time.
+fn parse_local_time(text: &str, order: DateOrder) -> Option<(DateTime, &str)> {
+    let is_digit = |character: char| character.is_ascii_digit();
     let is_interval = |(start, end): &(&str, &str)| {
-        start.contains('-') || start.len() == 4 && end.len() == 4 && !end.contains('/')
+        start.contains('-') && end.starts_with(is_digit)
+            || start.len() == 4 && end.len() == 4 && !end.contains('/')
     };
     let text = text
         .split_once('/')
         .filter(is_interval)
         .map_or(text, |(start, _)| start);
-    let (date_text, time_text) = match text.find(':') {
-        Some(colon) => text.split_at(
-            text[..colon]
-                .trim_end_matches(|character: char| character.is_ascii_digit())
-                .len(),
-        ),
-        None => (text, "0:00"),
+    let Some(colon) = text.find(':') else {
+        return Some((parse_date(text, order)?.into(), ""));
     };
+    let (date_text, remainder) = text.split_at(text[..colon].trim_end_matches(is_digit).len());
     let date = parse_date(date_text.strip_suffix('T').unwrap_or(date_text), order)?;
-    let (time_text, zone_text) = time_text.split_at(
-        time_text
-            .find(['+', '-', 'Z', 'z', 'U', 'G'])
-            .unwrap_or(time_text.len()),
-    );
-    let time = parse_any_format(&TIME_FORMATS, time_text.trim())?
-        .to_time()
-        .ok()?;
-    let zone = match zone_text {
-        "" => default_zone.clone(),
-        "Z" | "z" | "UTC" | "GMT" => TimeZone::UTC,
-        offset => TimeZone::fixed(parse_any_format(&OFFSET_FORMATS, offset)?.offset()?),
-    };
-    zone.to_timestamp(date.to_datetime(time)).ok()
+    let mut zone_text = remainder
+        .trim_start_matches(|character| is_digit(character) || ":.,".contains(character))
+        .trim_start();
+    if let Some((word, suffix)) = zone_text.split_at_checked(2)
+        && ["am", "pm"]
+            .iter()
+            .any(|meridiem| word.eq_ignore_ascii_case(meridiem))
+        && !suffix.starts_with(char::is_alphabetic)
+    {
+        zone_text = suffix.trim_start();
+    }
+    let time_text = remainder[..remainder.len() - zone_text.len()].trim();
+    let time = parse_any_format(&TIME_FORMATS, time_text)?.to_time().ok()?;
+    Some((date.to_datetime(time), zone_text))
 }
 
-fn parse_date(text: &str, order: DateOrder) -> Option<jiff::civil::Date> {
+/// An abbreviation such as `CST` has several meanings, so it counts only if `default_zone` uses it.
+fn apply_zone(time: DateTime, text: &str, default_zone: &TimeZone) -> Option<jiff::Timestamp> {
+    // An offset decides, whichever name follows it.
+    let word = text.split([' ', '[', '(']).next()?;
+    let offset_text = word.trim_start_matches("UTC").trim_start_matches("GMT");
+    let zone = match offset_text {
+        _ if text.is_empty() => return default_zone.to_timestamp(time).ok(),
+        "" if text == word => TimeZone::UTC,
+        "" if !word.is_empty() => {
+            return apply_zone(time, text[word.len()..].trim_start(), default_zone);
+        }
+        "Z" | "z" => TimeZone::UTC,
+        _ if offset_text.starts_with(['+', '-']) => {
+            let (sign, digits) = offset_text.split_at(1);
+            let padding = if digits.split(':').next()?.len() == 1 {
+                "0"
+            } else {
+                ""
+            };
+            TimeZone::fixed(
+                parse_any_format(&OFFSET_FORMATS, &format!("{sign}{padding}{digits}"))?.offset()?,
+            )
+        }
+        _ if text.contains('/') => TimeZone::get(text.trim_matches(['[', ']'])).ok()?,
+        _ => {
+            let candidates = default_zone.to_ambiguous_timestamp(time);
+            return [candidates.earlier().ok()?, candidates.later().ok()?]
+                .into_iter()
+                .find(|&timestamp| default_zone.to_offset_info(timestamp).abbreviation() == text);
+        }
+    };
+    zone.to_timestamp(time).ok()
+}
+
+fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
     let mut parts = split_date(text);
     let is_year = |part: &str| part.len() == 4 && part.bytes().all(|byte| byte.is_ascii_digit());
+    let is_weekday = |part: &str| {
+        let starts_name = |name: &&str| {
+            name.get(..part.len())
+                .is_some_and(|prefix| prefix.eq_ignore_ascii_case(part))
+        };
+        part.len() >= 3 && WEEKDAYS.iter().any(starts_name)
+    };
+    if parts.len() == 4 && is_weekday(parts[0]) {
+        parts.remove(0);
+    }
     let formats: &[&str] = match parts[..] {
-        [compact] if compact.len() == 8 => &["%Y%m%d"],
+        // No month is 18, 19 or 20, so these digits are a century.
+        [compact] if compact.len() == 8 => match (compact.get(4..6)?, order) {
+            ("18" | "19" | "20", DateOrder::DayFirst) => &["%d%m%Y"],
+            ("18" | "19" | "20", DateOrder::MonthFirst) => &["%m%d%Y"],
+            _ => &["%Y%m%d"],
+        },
         // One dot makes a decimal number, such as a spreadsheet's serial date.
         [_, _] if text.contains(['.', ',']) => return None,
         [year, ..] if is_year(year) && parts.len() <= 3 && text.starts_with(year) => {
@@ -145,7 +136,13 @@ fn parse_date(text: &str, order: DateOrder) -> Option<jiff::civil::Date> {
             &YEAR_FIRST_FORMATS
         }
         [_, _, year] if !is_year(year) => return None,
-        [_, _, _] if text.contains(char::is_alphabetic) => &MONTH_NAME_FORMATS,
+        [first, second, _]
+            if [first, second]
+                .iter()
+                .any(|part| part.contains(char::is_alphabetic)) =>
+        {
+            &MONTH_NAME_FORMATS
+        }
         [_, _, _] if order == DateOrder::DayFirst => &["%d %m %Y"],
         [_, _, _] => &["%m %d %Y"],
         _ => return None,
@@ -154,9 +151,11 @@ fn parse_date(text: &str, order: DateOrder) -> Option<jiff::civil::Date> {
 }
 
 fn split_date(text: &str) -> Vec<&str> {
-    text.split(|character: char| "-/.,".contains(character) || character.is_whitespace())
-        .filter(|part| !part.is_empty())
-        .collect()
+    text.split(|character: char| {
+        matches!(character, '-' | '/' | '.' | ',' | '年' | '月' | '日') || character.is_whitespace()
+    })
+    .filter(|part| !part.is_empty())
+    .collect()
 }
 
 fn parse_any_format(formats: &[&str], text: &str) -> Option<BrokenDownTime> {

@@ -1,19 +1,50 @@
-//! Where each row of a file starts, for error messages.
+//! Where each row of a file starts, for messages and the preview.
 
-#[derive(Default)]
-pub(super) struct RowLocations {
+use std::ops::Range;
+
+pub struct RowLocations {
+    /// What the numbers count: `line`, `row` or `item`.
+    pub unit: &'static str,
     line_numbers: Vec<u64>,
-    /// In an archive with several tables, the first row index and the name of each of its files.
+    /// The first row index and the name of each table that was read.
     tables: Vec<(usize, String)>,
+    /// Whether a location names its table.
+    pub has_several_tables: bool,
 }
 
 impl RowLocations {
+    pub fn new() -> Self {
+        Self {
+            unit: "line",
+            line_numbers: Vec::new(),
+            tables: Vec::new(),
+            has_several_tables: false,
+        }
+    }
+
     pub fn start_table(&mut self, name: &str) {
         self.tables.push((self.line_numbers.len(), name.into()));
     }
 
     pub fn add_row(&mut self, line_number: u64) {
         self.line_numbers.push(line_number);
+    }
+
+    pub fn has_row_before(&self, line_number: u64) -> bool {
+        self.line_numbers
+            .first()
+            .is_some_and(|&first_line| first_line < line_number)
+    }
+
+    /// Each table's name and row indexes.
+    pub fn iter_tables(&self) -> impl Iterator<Item = (&str, Range<usize>)> {
+        let end_indexes = self
+            .tables
+            .iter()
+            .skip(1)
+            .map(|(first_index, _)| *first_index);
+        std::iter::zip(&self.tables, end_indexes.chain([self.line_numbers.len()]))
+            .map(|((first_index, name), end_index)| (name.as_str(), *first_index..end_index))
     }
 
     pub fn describe_row(&self, row_index: usize) -> String {
@@ -31,8 +62,10 @@ impl RowLocations {
             .iter()
             .rfind(|(first_index, _)| *first_index <= row_index)
         {
-            Some((_, name)) => format!("line {line_number} of {name:?}"),
-            None => format!("line {line_number}"),
+            Some((_, name)) if self.has_several_tables => {
+                format!("{} {line_number} of {name:?}", self.unit)
+            }
+            _ => format!("{} {line_number}", self.unit),
         }
     }
 }

@@ -4,39 +4,30 @@
 //! temporary file of payloads. `import_rows` compares those with the author's earlier records,
 //! and signs and saves the new ones.
 
-mod archive;
-mod candidates;
 mod columns;
-mod comparison;
 mod dates;
-mod delimited;
-mod digest;
 mod duplicates;
-mod history;
-mod json_lines;
-mod layout;
-mod lines;
+mod formats;
+mod json_filter;
 mod locations;
 mod options;
-mod outline_cache;
+mod privacy;
 mod publication;
 mod question;
-mod rounding;
-mod row_outline;
 mod rows;
-mod spelling;
-mod stamp;
 mod submission;
 mod summary;
-mod table;
 #[cfg(test)]
 mod tests;
+mod timestamp_columns;
+mod timestamps;
 mod validation;
+mod vocabulary;
 
+pub(crate) use duplicates::stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
 pub use options::*;
 pub use publication::run_import;
 pub use question::*;
-pub(crate) use stamp::{invalidate_stamp, is_stamp_valid, renew_stamp};
 pub use summary::*;
 pub use validation::{ValidatedFile, validate_file};
 
@@ -51,4 +42,14 @@ fn start_phase(progress: &indicatif::ProgressBar, name: &'static str, length: u6
     progress.reset();
     progress.set_length(length);
     progress.set_message(name);
+}
+
+/// As in `1 row` and `2 rows`.
+fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// Quotes and joins `names`.
+fn format_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    Vec::from_iter(names.into_iter().map(|name| format!("{:?}", name.as_ref()))).join(", ")
 }

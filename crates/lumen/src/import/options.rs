@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use clap::ValueEnum;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::{ChoiceAction, Question, QuestionKind};
 
 /// How to read and publish a file. An absent value is inferred, and an ambiguous file is an error.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
@@ -12,18 +14,29 @@ pub struct ImportOptions {
     /// Validate the file and count its new rows, but publish nothing
     #[arg(long)]
     pub dry_run: bool,
-    /// The column with each record's time; by default it is the signing time
-    #[arg(long, value_name = "NAME")]
-    pub timestamp_column: Option<String>,
+    /// The column with each row's date, or several, as in year,month,day or Date,Time; by default the
+    /// timestamp is the time of publication
+    #[arg(long, value_name = "NAME,...")]
+    #[serde(deserialize_with = "deserialize_list")]
+    pub timestamp_column: Vec<String>,
     /// The order in dates such as 01/02/2024
-    #[arg(long, value_name = "ORDER", requires = "timestamp_column")]
+    #[arg(long, value_name = "ORDER")]
     pub date_order: Option<DateOrder>,
     /// The time zone of times without an offset, as in Europe/Brussels; by default UTC
-    #[arg(long, value_name = "NAME", requires = "timestamp_column")]
+    #[arg(long, value_name = "NAME")]
     pub time_zone: Option<String>,
-    /// What to do with private_* columns; by default a value in one is an error
+    /// What to do with rows that have no date in the timestamp column
+    #[arg(long, value_name = "ACTION")]
+    pub undated_rows: Option<UndatedRows>,
+    /// What to do with private or hidden columns and with contact details; by default the import asks
     #[arg(long, value_name = "ACTION")]
     pub private_columns: Option<PrivateColumns>,
+    /// What to do with rows that are marked private or are hidden; by default the import asks
+    #[arg(long, value_name = "ACTION")]
+    pub private_rows: Option<PrivateRows>,
+    /// Publish the rows without these columns
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub drop_columns: Vec<String>,
     /// What to do with rows that differ from published ones only in spelling
     #[arg(long, value_name = "ACTION")]
     pub similar_rows: Option<SimilarRows>,
@@ -40,6 +53,10 @@ pub struct ImportOptions {
     /// The file's format
     #[arg(long)]
     pub format: Option<ImportFormat>,
+    /// The sheet, the file of an archive or the JSON member that has the rows; repeat it for several
+    #[arg(long, value_name = "NAME")]
+    #[serde(deserialize_with = "deserialize_list")]
+    pub table: Vec<String>,
     /// The character between cells
     #[arg(long)]
     pub separator: Option<Separator>,
@@ -49,7 +66,10 @@ pub struct ImportOptions {
     /// The line with the column names; earlier lines are ignored
     #[arg(long, value_name = "LINE")]
     pub header_line: Option<u64>,
-    /// Ignore the table rows that start on these lines
+    /// Ignore the rows that start after this line
+    #[arg(long, value_name = "LINE")]
+    pub last_line: Option<u64>,
+    /// Ignore the rows that start on these lines
     #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
     pub skip_lines: Vec<u64>,
     /// Import the table rows on these lines although they look like headers, units or totals
@@ -61,7 +81,151 @@ pub struct ImportOptions {
     /// The name of an uploaded file, which tells it from another file with equal rows
     #[arg(skip)]
     pub file_name: Option<PathBuf>,
+    /// The modification time of an uploaded file, which tells it from another file of its name
+    #[arg(skip)]
+    pub file_modified_ms: Option<i64>,
 }
+
+impl ImportOptions {
+    /// Each option that is set and does not apply to every file, with the formats that it applies to.
+    /// The pattern is exhaustive, so that no new option can be ignored for a format.
+    fn iter_restricted_options(
+        &self,
+    ) -> impl Iterator<Item = (&'static str, &'static [ImportFormat])> {
+        use ImportFormat::*;
+        const ROWS: &[ImportFormat] = &[Csv, Dwca, Json, Jsonl, Xlsx];
+        let Self {
+            dry_run: _,
+            format: _,
+            file_name: _,
+            file_modified_ms: _,
+            // The reader refuses a name that matches nothing.
+            table: _,
+            timestamp_column,
+            date_order,
+            time_zone,
+            undated_rows,
+            private_columns,
+            private_rows,
+            drop_columns,
+            similar_rows,
+            skip_equal_rows,
+            source,
+            duplicate_check,
+            separator,
+            quotes,
+            header_line,
+            last_line,
+            skip_lines,
+            keep_lines,
+            core_only,
+        } = self;
+        let options: [(_, _, &[_]); _] = [
+            ("timestamp_column", !timestamp_column.is_empty(), ROWS),
+            ("date_order", date_order.is_some(), ROWS),
+            ("time_zone", time_zone.is_some(), ROWS),
+            ("undated_rows", undated_rows.is_some(), ROWS),
+            (
+                "private_columns",
+                *private_columns == Some(PrivateColumns::Drop),
+                ROWS,
+            ),
+            (
+                "private_rows",
+                *private_rows == Some(PrivateRows::Drop),
+                ROWS,
+            ),
+            ("drop_columns", !drop_columns.is_empty(), ROWS),
+            ("similar_rows", similar_rows.is_some(), ROWS),
+            ("skip_equal_rows", *skip_equal_rows, ROWS),
+            ("source", source.is_some(), ROWS),
+            ("duplicate_check", duplicate_check.is_some(), ROWS),
+            ("separator", separator.is_some(), &[Csv]),
+            ("quotes", quotes.is_some(), &[Csv, Dwca]),
+            ("header_line", header_line.is_some(), &[Csv, Xlsx]),
+            ("last_line", last_line.is_some(), LINE_FORMATS),
+            ("skip_lines", !skip_lines.is_empty(), LINE_FORMATS),
+            ("keep_lines", !keep_lines.is_empty(), LINE_FORMATS),
+            ("core_only", *core_only, &[Dwca]),
+        ];
+        options
+            .into_iter()
+            .filter(|(_, is_set, _)| *is_set)
+            .map(|(name, _, formats)| (name, formats))
+    }
+
+    /// The options that are set and name lines.
+    pub(super) fn iter_line_options(&self) -> impl Iterator<Item = &'static str> {
+        self.iter_restricted_options()
+            .map(|(name, _)| name)
+            .filter(|name| name.contains("_line"))
+    }
+
+    /// Refuses an option that would have no effect on a file of `format`.
+    pub(super) fn check_applicability(&self, format: ImportFormat) -> Result<(), Question> {
+        let refuse = |option: &str, cause: &str| {
+            Question::for_inapplicable_option(
+                option,
+                format!("--{} {cause}", option.replace('_', "-")),
+            )
+        };
+        for (option, formats) in self.iter_restricted_options() {
+            if !formats.contains(&format) {
+                return Err(refuse(
+                    option,
+                    &format!("does not apply to {}", format.describe()),
+                ));
+            }
+            if self.timestamp_column.is_empty()
+                && ["date_order", "time_zone", "undated_rows"].contains(&option)
+            {
+                let mut question = refuse(option, "has no effect without --timestamp-column");
+                question.kind = QuestionKind::Timestamps;
+                return Err(question.with_action(
+                    "Name the column with the dates",
+                    "timestamp_column",
+                    ChoiceAction::Enter("NAME".into()),
+                ));
+            }
+        }
+        let is_skipped = |line: &u64| self.skip_lines.contains(line);
+        if self.keep_lines.iter().any(is_skipped) {
+            Err(refuse("keep_lines", "names a line of --skip-lines"))
+        } else if self.core_only && !self.table.is_empty() {
+            Err(refuse("core_only", "cannot be combined with --table"))
+        } else if self
+            .source
+            .as_ref()
+            .is_some_and(|source| source.trim().is_empty())
+        {
+            Err(refuse("source", "is blank"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Accepts one text for a list of one.
+fn deserialize_list<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum List {
+        One(Option<String>),
+        Several(Vec<String>),
+    }
+    Ok(match List::deserialize(deserializer)? {
+        List::One(text) => Vec::from_iter(text),
+        List::Several(texts) => texts,
+    })
+}
+
+/// The formats whose rows have line numbers.
+const LINE_FORMATS: &[ImportFormat] = &[
+    ImportFormat::Csv,
+    ImportFormat::Dwca,
+    ImportFormat::Jsonl,
+    ImportFormat::Xlsx,
+];
 
 /// The format of an imported file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
@@ -73,10 +237,31 @@ pub enum ImportFormat {
     Csv,
     /// A Darwin Core Archive
     Dwca,
+    /// A JSON array of objects
+    Json,
     /// One JSON object per line
     Jsonl,
     /// Signed records from `export --format records`
     Records,
+    /// An Excel workbook
+    Xlsx,
+}
+
+impl ImportFormat {
+    pub(super) fn has_lines(self) -> bool {
+        LINE_FORMATS.contains(&self)
+    }
+
+    pub(super) fn describe(self) -> &'static str {
+        match self {
+            Self::Csv => "a CSV or TSV table",
+            Self::Dwca => "a Darwin Core Archive",
+            Self::Json => "a JSON document",
+            Self::Jsonl => "JSON Lines",
+            Self::Records => "a backup of signed records",
+            Self::Xlsx => "an XLSX workbook",
+        }
+    }
 }
 
 /// The order of day and month in a numeric date that ends with the year.
@@ -89,7 +274,27 @@ pub enum DateOrder {
     MonthFirst,
 }
 
-/// The treatment of `private_*` columns.
+/// The treatment of rows without a date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum UndatedRows {
+    /// Do not publish them
+    Skip,
+    /// Give them the time of publication
+    SigningTime,
+}
+
+/// The treatment of rows that are marked private or are hidden.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum PrivateRows {
+    /// Do not publish them
+    Drop,
+    /// Publish them, irrevocably
+    Include,
+}
+
+/// The treatment of private or hidden columns, and of contact details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum PrivateColumns {

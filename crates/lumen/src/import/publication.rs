@@ -15,12 +15,11 @@ use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, OsFileSystem, StateFiles};
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
-use super::comparison::create_plan;
-use super::outline_cache::OutlineCache;
+use super::duplicates::{OutlineCache, create_plan};
 use super::submission::submit_entries;
 use super::{
-    ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB, ValidatedFile,
-    start_phase, validate_file,
+    FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB,
+    ValidatedFile, start_phase, validate_file,
 };
 use crate::client::{Client, ClientError};
 use crate::import_log::ImportRecorder;
@@ -80,12 +79,13 @@ async fn import_file(
             let name = options.file_name.as_deref().unwrap_or(path);
             format!("nothing was published from {}", name.display())
         })?;
-    let summary = file.summary.clone();
-    let report = match &client {
+    let (summary, report) = match &client {
         Some(client) => {
-            Some(import_rows(client, recorder, data_directory, file, options, progress).await?)
+            let (summary, report) =
+                import_rows(client, recorder, data_directory, file, options, progress).await?;
+            (summary, Some(report))
         }
-        None => None,
+        None => (file.create_preview(None)?, None),
     };
     Ok(ImportResult {
         dry_run: options.dry_run,
@@ -103,7 +103,7 @@ async fn import_rows(
     file: ValidatedFile,
     options: &ImportOptions,
     progress: &ProgressBar,
-) -> anyhow::Result<ImportReport> {
+) -> anyhow::Result<(FileSummary, ImportReport)> {
     // The session starts before the listing, so no request of a killed import is stored after it.
     let lock_and_session = match options.dry_run {
         true => None,
@@ -118,7 +118,7 @@ async fn import_rows(
         duplicate_count: 0,
         pending_count: 0,
     };
-    let mut signer = None;
+    let (mut signer, mut summary) = (None, file.summary.clone());
     if file.summary.format != ImportFormat::Records {
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
@@ -135,6 +135,7 @@ async fn import_rows(
         report.new_count = plan.timestamp_offsets.iter().flatten().count();
         report.duplicate_count = row_count - report.new_count;
         report.pending_count = plan.pending_count;
+        summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
         let cache = OutlineCache::new(data_directory, key.public_key());
         check_disk_quota(client, &cache, &file, report.new_count).await?;
         signer = Some(RowSigner {
@@ -166,7 +167,7 @@ async fn import_rows(
         .await
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
     }
-    Ok(report)
+    Ok((summary, report))
 }
 
 /// Own records are never handed off, so rows beyond the quota would fail after a partial publication.
@@ -211,7 +212,7 @@ struct RowSigner {
     /// Network time at `started_at`. The monotonic clock keeps identical rows' timestamps distinct.
     start_time: Timestamp,
     started_at: Instant,
-    timestamps: Vec<Timestamp>,
+    timestamps: Vec<Option<Timestamp>>,
     timestamp_offsets: Vec<Option<u32>>,
     next_row_index: usize,
 }
@@ -224,7 +225,12 @@ impl RowSigner {
         self.next_row_index = row_indexes.end;
         let sign_row = |(payload, row_index): (Bytes, usize)| {
             let offset = i64::from(self.timestamp_offsets[row_index]?);
-            let base = self.timestamps.get(row_index).unwrap_or(&signing_time);
+            let base = self
+                .timestamps
+                .get(row_index)
+                .copied()
+                .flatten()
+                .unwrap_or(signing_time);
             Some(VerifiedRecord::sign(
                 &self.key,
                 Timestamp(base.0 + offset),

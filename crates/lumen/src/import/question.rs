@@ -71,6 +71,14 @@ impl Question {
         }
     }
 
+    pub(super) fn for_inapplicable_option(option: &str, message: String) -> Self {
+        Self::new(QuestionKind::InapplicableOption, message).with_action(
+            "Import without it",
+            option,
+            ChoiceAction::Remove,
+        )
+    }
+
     /// Converts any error of [`run_import`](super::run_import). The message includes its context.
     pub fn from_error(error: &anyhow::Error) -> Self {
         let mut result = Self::new(QuestionKind::Other, "");
@@ -110,6 +118,13 @@ impl fmt::Display for Question {
             let flag = format!("--{}", choice.option.replace('_', "-"));
             let instruction = match &choice.action {
                 ChoiceAction::Set(Value::Bool(_)) => format!("pass {flag}"),
+                // A table's name can contain a comma.
+                ChoiceAction::Set(Value::Array(names)) if choice.option == "table" => {
+                    let arguments = names
+                        .iter()
+                        .map(|name| format!(" {flag} {}", format_argument(name)));
+                    format!("pass{}", String::from_iter(arguments))
+                }
                 ChoiceAction::Set(value) => format!("pass {flag} {}", format_argument(value)),
                 ChoiceAction::Enter(placeholder) => format!("pass {flag} {placeholder}"),
                 ChoiceAction::Remove => format!("omit {flag}"),

@@ -48,8 +48,10 @@ pub struct FileSummary {
 pub struct TableSummary {
     /// The value of `--table` that selects it.
     pub name: String,
-    /// The rows that are imported from it.
-    pub row_count: usize,
+    /// `None` if it was not read.
+    pub row_count: Option<usize>,
+    /// `None` if it was not compared with the published rows.
+    pub new_count: Option<usize>,
     /// Why it is not imported, if it is not.
     pub omission_cause: Option<String>,
 }

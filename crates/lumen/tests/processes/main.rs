@@ -8,6 +8,7 @@ mod compatibility;
 mod full_disk;
 mod import_cache;
 mod import_export;
+mod import_identity;
 mod import_log;
 mod import_scope;
 mod invalid_input;

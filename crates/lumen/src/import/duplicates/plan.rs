@@ -8,20 +8,21 @@ use std::io;
 use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
 
-use super::digest::{ColumnSet, Interpretation, MixedColumns, RowDigest, hash_column_name};
+use super::digest::{ColumnSet, Interpretation, MixedColumns, RowDigest};
 use super::rounding::Precision;
 use super::spelling::Notation;
-use super::{MIN_ROWS_PER_JOB, SOURCE_COLUMN, ValidatedFile};
+use crate::import::columns::Column;
+use crate::import::{MIN_ROWS_PER_JOB, SOURCE_COLUMN, ValidatedFile};
 
 /// An earlier record of the author.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct PublishedRow {
+pub struct PublishedRow {
     digest: RowDigest,
     timestamp: Timestamp,
 }
 
 /// Computes comparable digests: first those of all published records, then those of the file.
-pub(super) struct RowDigester<'a> {
+pub struct RowDigester<'a> {
     pub author: PublicKey,
     file_columns: &'a ColumnSet,
     pub interpretation: Interpretation,
@@ -42,7 +43,7 @@ impl<'a> RowDigester<'a> {
             file_columns,
             interpretation,
             // Unlike another added column, this one declares the rows distinct.
-            shared_columns: ColumnSet::from_iter([hash_column_name(SOURCE_COLUMN)]),
+            shared_columns: ColumnSet::from_iter([Column::from_name(SOURCE_COLUMN).key]),
             notations: HashSet::new(),
         }
     }
@@ -84,7 +85,7 @@ impl<'a> RowDigester<'a> {
 
     pub fn digest_records(&mut self, records: &[Record]) -> Vec<PublishedRow> {
         let digest_record = |record: &Record| {
-            let (digest, columns) =
+            let (digest, _, columns) =
                 RowDigest::from_payload(record.payload(), self.file_columns, &self.interpretation)?;
             Some((
                 PublishedRow {
@@ -103,15 +104,22 @@ impl<'a> RowDigester<'a> {
         rows
     }
 
-    pub fn digest_file(&mut self, file: &ValidatedFile) -> io::Result<Vec<RowDigest>> {
-        let mut digests = Vec::with_capacity(file.summary.row_count);
+    /// Also returns the key of each row in the history.
+    pub fn digest_file(&mut self, file: &ValidatedFile) -> io::Result<(Vec<RowDigest>, Vec<u64>)> {
+        let row_count = file.summary.row_count;
+        let mut digests = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
         file.read_batches(|batch| {
             let (batch_digests, column_lists): (Vec<_>, Vec<_>) = batch
                 .par_iter()
                 .with_min_len(MIN_ROWS_PER_JOB)
                 .map(|payload| {
-                    RowDigest::from_payload(payload, &self.shared_columns, &self.interpretation)
-                        .expect("a validated payload is a JSON object")
+                    let (digest, history_key, columns) = RowDigest::from_payload(
+                        payload,
+                        &self.shared_columns,
+                        &self.interpretation,
+                    )
+                    .expect("a validated payload is a JSON object");
+                    ((digest, history_key), columns)
                 })
                 .unzip();
             digests.extend(batch_digests);
@@ -122,7 +130,7 @@ impl<'a> RowDigester<'a> {
 }
 
 /// What to do with each row of a file.
-pub(super) struct ImportPlan {
+pub struct ImportPlan {
     /// `None` for a published row. For a new one, the microseconds to add to its timestamp, so that
     /// its record differs from those of identical rows.
     pub timestamp_offsets: Vec<Option<u32>>,
@@ -145,9 +153,9 @@ impl ImportPlan {
 }
 
 /// `timestamps` is empty if rows get the signing time. `pending_rows` are among `published_rows`.
-pub(super) fn plan_import(
+pub fn plan_import(
     digests: &[RowDigest],
-    timestamps: &[Timestamp],
+    timestamps: &[Option<Timestamp>],
     mut published_rows: Vec<PublishedRow>,
     mut pending_rows: Vec<PublishedRow>,
 ) -> ImportPlan {
@@ -185,11 +193,17 @@ pub(super) fn plan_import(
             plan.pending_count += matched_count.saturating_sub(saved_count);
             // Batches are sent concurrently, so an interrupted import can leave gaps in the offsets.
             let is_used = |offset: u32| {
-                timestamps.get(indexes[0]).is_some_and(|base| {
-                    matches
-                        .binary_search_by_key(&(base.0 + i64::from(offset)), |row| row.timestamp.0)
-                        .is_ok()
-                })
+                timestamps
+                    .get(indexes[0])
+                    .copied()
+                    .flatten()
+                    .is_some_and(|base| {
+                        matches
+                            .binary_search_by_key(&(base.0 + i64::from(offset)), |row| {
+                                row.timestamp.0
+                            })
+                            .is_ok()
+                    })
             };
             for (&index, offset) in indexes[matched_count..]
                 .iter()
@@ -266,7 +280,7 @@ mod tests {
         });
         let plan = plan_import(
             &[digest; 5],
-            &[Timestamp(100); 5],
+            &[Some(Timestamp(100)); 5],
             published_rows.into(),
             vec![published_rows[1]],
         );

@@ -3,31 +3,30 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use super::columns::is_private_column;
 use super::rounding::{Precision, count_decimals, round_number};
-use super::spelling::{
-    Notation, hash_approximately, hash_normalized_text, hash_value, normalize_unicode,
-};
+use super::spelling::{Notation, hash_approximately, hash_value, normalize_unicode};
+use crate::import::columns::Column;
+use crate::import::privacy::remove_private_values;
 use crate::payload::Members;
 
 /// The columns that have large numbers, and other cells in a notation that these may stand for.
-pub(super) type MixedColumns = HashMap<u64, Notation>;
+pub type MixedColumns = HashMap<u64, Notation>;
 
 /// What earlier passes over the file and the published rows have shown.
 #[derive(Default)]
-pub(super) struct Interpretation {
+pub struct Interpretation {
     pub mixed_columns: MixedColumns,
     /// The decimals to which numbers are rounded, sorted by [`RowDigest::without_numbers`].
     pub precisions: Vec<(u64, Precision)>,
 }
 
-/// Results of [`hash_column_name`].
-pub(super) type ColumnSet = foldhash::HashSet<u64>;
+/// Values of [`Column::key`].
+pub type ColumnSet = foldhash::HashSet<u64>;
 
 /// Identifies a row within one process. All parts ignore the column order, the case and punctuation
 /// of column names, blank cells, and whitespace around values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RowDigest {
+pub struct RowDigest {
     /// Like `approximate`, but ignores the values of numbers.
     pub without_numbers: u64,
     /// Also ignores the spelling of values, private columns, and a few added or removed columns.
@@ -46,18 +45,29 @@ impl RowDigest {
             mixed_columns,
             precisions,
         }: &Interpretation,
-    ) -> Option<(Self, Vec<(u64, Notation)>)> {
+    ) -> Option<(Self, u64, Vec<(u64, Notation)>)> {
         let mut digest = Self::default();
         let members = Members::from_payload(payload)?;
         let mut cells = Vec::with_capacity(members.0.len());
-        for (name, text) in members.iter_cells() {
+        let columns = Vec::from_iter(members.0.iter().map(|(name, _)| Column::from_name(name)));
+        let mut history_key = 0u64;
+        let keys = compute_distinct_keys(&members, &columns);
+        for (((name, text), column), key) in members.iter_cells().zip(columns).zip(keys) {
             if text.trim().is_empty() {
                 continue;
             }
-            let column = hash_column_name(name);
-            digest.exact = digest.exact.wrapping_add(hash_value((column, text.trim())));
-            if !is_private_column(name) {
-                cells.push(Cell::new(column, text, mixed_columns.get(&column).copied()));
+            let hash = hash_value((key, text.trim()));
+            digest.exact = digest.exact.wrapping_add(hash);
+            history_key = history_key.wrapping_add(match key == column.history_key {
+                true => hash,
+                false => hash_value((column.history_key, text.trim())),
+            });
+            if let Some(text) = remove_private_values(name, column.role, text) {
+                cells.push(Cell::new(
+                    column.key,
+                    text,
+                    mixed_columns.get(&column.key).copied(),
+                ));
             }
         }
         let is_shared = |cell: &&Cell| other_columns.contains(&cell.column);
@@ -91,7 +101,7 @@ impl RowDigest {
             .iter()
             .filter(|_| is_comparable)
             .map(|cell| (cell.column, cell.notation));
-        Some((digest, shared_columns.collect()))
+        Some((digest, history_key, shared_columns.collect()))
     }
 }
 
@@ -122,12 +132,26 @@ impl<'a> Cell<'a> {
 }
 
 /// Whether a row is compared by only those of its cells whose columns the other side has too.
-pub(super) fn is_comparable(shared_cell_count: usize, cell_count: usize) -> bool {
+pub fn is_comparable(shared_cell_count: usize, cell_count: usize) -> bool {
     3 * shared_cell_count >= 2 * cell_count
 }
 
-pub(super) fn hash_column_name(name: &str) -> u64 {
-    hash_normalized_text(name)
+/// Names that differ only in case or punctuation are different columns if one row has both.
+fn compute_distinct_keys(members: &Members, columns: &[Column]) -> Vec<u64> {
+    let mut sorted_keys = Vec::from_iter(columns.iter().map(|column| column.key));
+    sorted_keys.sort_unstable();
+    let shared_keys = Vec::from_iter(
+        sorted_keys
+            .windows(2)
+            .filter(|pair| pair[0] == pair[1])
+            .map(|pair| pair[0]),
+    );
+    let get_key =
+        |((name, _), column): (&(Cow<str>, _), &Column)| match shared_keys.contains(&column.key) {
+            true => hash_value(name),
+            false => column.key,
+        };
+    members.0.iter().zip(columns).map(get_key).collect()
 }
 
 #[cfg(test)]
@@ -142,7 +166,7 @@ mod tests {
                 .as_object()
                 .unwrap()
                 .keys()
-                .map(|name| hash_column_name(name))
+                .map(|name| Column::from_name(name).key)
                 .collect();
             RowDigest::from_payload(
                 row.to_string().as_bytes(),

@@ -1,5 +1,15 @@
 //! Compares a file with the author's records, and refuses it if the user must decide what is new.
 
+mod candidates;
+mod digest;
+mod history;
+mod outline_cache;
+mod plan;
+mod rounding;
+mod row_outline;
+mod spelling;
+pub mod stamp;
+
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,12 +19,7 @@ use lumen_core::{PublicKey, RING_LENGTH};
 use rayon::slice::ParallelSliceMut;
 use tokio::task::block_in_place;
 
-use super::candidates::select_candidates;
-use super::digest::{Interpretation, RowDigest, hash_column_name};
-use super::duplicates::{ImportPlan, PublishedRow, RowDigester, plan_import};
-use super::history::{EarlierVersion, ImportHistory};
-use super::outline_cache::OutlineCache;
-use super::stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
+use super::columns::Column;
 use super::{
     ChoiceAction, DuplicateCheck, ImportOptions, Question, QuestionKind, SOURCE_COLUMN,
     SimilarRows, ValidatedFile, start_phase,
@@ -23,6 +28,13 @@ use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
 use crate::data_directory::is_author_key_imported;
 use crate::ring_walk::{Listing, RingWalk};
+use candidates::select_candidates;
+pub use digest::ColumnSet;
+use digest::Interpretation;
+use history::{EarlierVersion, FileIdentity, ImportHistory};
+pub use outline_cache::OutlineCache;
+use plan::{ImportPlan, PublishedRow, RowDigester, plan_import};
+use stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;
@@ -35,7 +47,7 @@ const STAMP_ERROR: &str = "nothing was published: cannot update the import stamp
 struct Comparison {
     plan: ImportPlan,
     /// One per row of the file.
-    digests: Vec<RowDigest>,
+    history_keys: Vec<u64>,
     /// See [`RowDigester::has_dates`].
     has_dates: bool,
 }
@@ -49,7 +61,7 @@ enum RowSource {
 }
 
 /// Without `dry_run`, the caller must hold the import lock, because this adds `file` to the history.
-pub(super) async fn create_plan(
+pub async fn create_plan(
     client: &Client,
     data_directory: &Path,
     author: PublicKey,
@@ -63,7 +75,7 @@ pub(super) async fn create_plan(
     let mut source = choose_row_source(client, data_directory, author, file, options).await?;
     let Comparison {
         mut plan,
-        digests,
+        history_keys,
         has_dates,
     } = loop {
         let comparison = compare_file(client, author, file, &source, progress).await?;
@@ -86,13 +98,14 @@ pub(super) async fn create_plan(
         commit_stamp(data_directory).context(STAMP_ERROR)?;
     }
     resolve_similar_rows(&mut plan, file, options.similar_rows)?;
-    let history = ImportHistory::from_data_directory(data_directory)?;
+    let history =
+        ImportHistory::from_data_directory(data_directory, FileIdentity::new(&file.path, options))?;
     if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
-        check_equal_rows(&plan, file, &digests, &history, has_dates)?;
+        check_equal_rows(&plan, file, &history_keys, &history, has_dates)?;
     }
     if !options.dry_run {
         history
-            .record_file(&digests, &file.path)
+            .record_file(&history_keys)
             .context("nothing was published: cannot write the import history")?;
     }
     Ok(plan)
@@ -158,10 +171,10 @@ async fn compare_file(
         );
         comparison = compare_rows(client, &mut digester, file, source, progress).await?;
     }
-    let (plan, digests) = comparison;
+    let (plan, history_keys) = comparison;
     Ok(Comparison {
         plan,
-        digests,
+        history_keys,
         has_dates: digester.has_dates(),
     })
 }
@@ -172,7 +185,7 @@ async fn compare_rows(
     file: &ValidatedFile,
     source: &RowSource,
     progress: &ProgressBar,
-) -> anyhow::Result<(ImportPlan, Vec<RowDigest>)> {
+) -> anyhow::Result<(ImportPlan, Vec<u64>)> {
     start_phase(progress, "Comparing", RING_LENGTH);
     let (mut ids, mut excluded_count) = (None::<Arc<[_]>>, 0);
     if let RowSource::SelectedOwnRecords(cache) = source {
@@ -201,11 +214,11 @@ async fn compare_rows(
     }
     let has_remote_rows = published_rows.len() > own_row_count;
     block_in_place(|| {
-        let digests = digester.digest_file(file)?;
+        let (digests, history_keys) = digester.digest_file(file)?;
         let mut plan = plan_import(&digests, &file.timestamps, published_rows, pending_rows);
         plan.has_all_published_rows &= excluded_count == 0;
         plan.has_remote_rows = has_remote_rows;
-        Ok((plan, digests))
+        Ok((plan, history_keys))
     })
 }
 
@@ -242,12 +255,13 @@ fn resolve_similar_rows(
 fn check_equal_rows(
     plan: &ImportPlan,
     file: &ValidatedFile,
-    digests: &[RowDigest],
+    history_keys: &[u64],
     history: &ImportHistory,
     has_dates: bool,
 ) -> anyhow::Result<()> {
-    let published_indexes =
-        Vec::from_iter((0..digests.len()).filter(|&index| plan.timestamp_offsets[index].is_none()));
+    let published_indexes = Vec::from_iter(
+        (0..history_keys.len()).filter(|&index| plan.timestamp_offsets[index].is_none()),
+    );
     let Some(&row_index) = published_indexes.first() else {
         return Ok(());
     };
@@ -256,17 +270,19 @@ fn check_equal_rows(
     } else {
         MAX_COINCIDENT_UNDATED_ROWS
     };
-    let cause = match history.find_earlier_version(digests, &published_indexes, &file.path) {
+    let cause = match history.find_earlier_version(history_keys, &published_indexes) {
         Some(EarlierVersion::SamePath) => return Ok(()),
         None if !plan.has_all_published_rows => {
             "this is not an earlier file, with or without added rows"
         }
         _ if published_indexes.len() > max_count
-            || file.columns.contains(&hash_column_name(SOURCE_COLUMN)) =>
+            || file.columns.contains(&Column::from_name(SOURCE_COLUMN).key) =>
         {
             return Ok(());
         }
-        _ => "that row came from a file with another path, and so few rows can be equal by chance",
+        _ => {
+            "that row came from a file with another path or from another upload, and so few rows can be equal by chance"
+        }
     };
     let message = format!(
         "nothing was published: {} equals a published row, but {cause} (such rows: {})",

@@ -3,16 +3,16 @@
 //! `outline_cache` stores these hashes, so a change to them needs a new `HASH_CONTEXT` there.
 
 use std::borrow::Cow;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use super::DateOrder;
-use super::columns::normalize_name;
-use super::dates::parse_timestamp;
+use crate::import::DateOrder;
+use crate::import::columns::{hash_characters, is_separator};
+use crate::import::dates::parse_timestamp;
 
 /// Larger numbers are identifiers, which an `f64` would round.
 const MAX_EXACT_NUMBER: f64 = 1e15;
@@ -23,7 +23,7 @@ const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
 
 /// How a cell is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Notation {
+pub enum Notation {
     Date,
     /// As in `1,234`, with either a decimal mark or a thousands separator.
     AmbiguousNumber,
@@ -44,23 +44,16 @@ impl Notation {
     }
 }
 
-pub(super) fn hash_value(value: impl Hash) -> u64 {
+pub fn hash_value(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
 /// Does not allocate, because all cores would contend for the allocator.
-pub(super) fn hash_normalized_text(text: &str) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    if text.is_ascii() {
-        let letters = text.bytes().filter(u8::is_ascii_alphanumeric);
-        letters.for_each(|byte| char::from(byte.to_ascii_lowercase()).hash(&mut hasher));
-    } else {
-        normalize_name(text).for_each(|character| character.hash(&mut hasher));
-    }
-    hasher.finish()
+fn hash_normalized_text(text: &str) -> u64 {
+    hash_characters(text.chars().filter(|&character| !is_separator(character)))
 }
 
-pub(super) fn normalize_unicode(text: &str) -> Cow<'_, str> {
+pub fn normalize_unicode(text: &str) -> Cow<'_, str> {
     if text.is_ascii() {
         text.into()
     } else {
@@ -69,9 +62,9 @@ pub(super) fn normalize_unicode(text: &str) -> Cow<'_, str> {
 }
 
 /// Hashes a number by its value, a time by its minute with day and month in either order, and other
-/// text by its letters and digits in any case and Unicode form. A large number gets the hash of its
+/// text by its letters, digits and symbols in any case and Unicode form. A large number gets the hash of its
 /// spelling in `column_notation`.
-pub(super) fn hash_approximately(text: &str, column_notation: Option<Notation>) -> (u64, Notation) {
+pub fn hash_approximately(text: &str, column_notation: Option<Notation>) -> (u64, Notation) {
     let text = normalize_unicode(text);
     if text.contains(|character: char| character.is_ascii_digit()) {
         if let Some(number) = parse_number(&text).filter(|number| number.is_finite()) {
@@ -122,7 +115,7 @@ fn hash_minute(timestamp: Timestamp) -> u64 {
 }
 
 /// A single comma or period is a decimal mark.
-pub(super) fn parse_number(text: &str) -> Option<f64> {
+pub fn parse_number(text: &str) -> Option<f64> {
     let parse_decimal = |text: &str| {
         text.parse()
             .or_else(|_| text.replace(',', ".").parse())
@@ -142,7 +135,7 @@ fn parse_time(text: &str) -> Option<Timestamp> {
     let parse_any_order = |text: &str| {
         [DateOrder::DayFirst, DateOrder::MonthFirst]
             .into_iter()
-            .find_map(|order| parse_timestamp(text, order, &TimeZone::UTC))
+            .find_map(|order| parse_timestamp(text, order, &TimeZone::UTC).ok())
     };
     parse_any_order(text).or_else(|| {
         let first_word = text.split(' ').next()?;

@@ -21,7 +21,7 @@ pub(crate) fn is_stamp_valid(data_directory: &Path) -> bool {
 }
 
 /// Writes the stamp that [`commit_stamp`] installs.
-pub(super) fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
+pub fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(data_directory)?;
     let identity = format_file_identity(file.as_file())?;
     file.write_all(identity.as_bytes())?;
@@ -31,7 +31,7 @@ pub(super) fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
 }
 
 /// Durably installs a valid stamp, unless [`invalidate_stamp`] was called after [`prepare_stamp`].
-pub(super) fn commit_stamp(data_directory: &Path) -> io::Result<()> {
+pub fn commit_stamp(data_directory: &Path) -> io::Result<()> {
     let [source, target] = [PREPARED_STAMP_FILE, STAMP_FILE].map(|name| data_directory.join(name));
     sync_if_changed(data_directory, std::fs::rename(source, target))
 }

@@ -17,30 +17,30 @@ use lumen_core::{IdPrefix, PublicKey, RING_LENGTH, Record};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::MIN_ROWS_PER_JOB;
 use super::row_outline::RowOutline;
 use super::spelling::{Notation, hash_value};
+use crate::import::MIN_ROWS_PER_JOB;
 
-pub(super) const PARTITION_COUNT: u64 = 16;
-pub(super) const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
+pub const PARTITION_COUNT: u64 = 16;
+pub const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 
 /// Raise the number after any change to the format or to the hash of a name or cell. Another value
 /// invalidates all blocks.
-const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 1");
+const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 2");
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A hash, and a column index if no other row of the block has the same columns.
 const CELL_BYTES: u64 = 3;
 
 /// The entries of one append.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Block {
+pub struct Block {
     columns: Vec<(u64, Notation)>,
     groups: Vec<Group>,
 }
 
 /// The records of a block whose outlines have the same columns.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Group {
+pub struct Group {
     /// Indexes into [`Block::columns`]; `None` for records that are not rows of the author.
     column_indexes: Option<Vec<usize>>,
     /// Each record's ID prefix and cell hashes.
@@ -101,7 +101,7 @@ impl Group {
 }
 
 #[derive(Clone)]
-pub(super) struct OutlineCache {
+pub struct OutlineCache {
     data_directory: PathBuf,
     author: PublicKey,
     /// Makes the blocks of another author, release or hash function invalid.

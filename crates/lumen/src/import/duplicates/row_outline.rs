@@ -3,13 +3,14 @@
 //! A [`RowDigest`](super::digest::RowDigest) depends on the columns and notations of the other side,
 //! so it cannot be stored. An outline keeps a hash for each cell, and combines them on demand.
 
-use super::columns::is_private_column;
-use super::digest::{ColumnSet, MixedColumns, hash_column_name, is_comparable};
+use super::digest::{ColumnSet, MixedColumns, is_comparable};
 use super::spelling::{Notation, hash_approximately};
+use crate::import::columns::Column;
+use crate::import::privacy::remove_private_values;
 use crate::payload::Members;
 
 /// The cells of a row that are neither blank nor private.
-pub(super) struct RowOutline {
+pub struct RowOutline {
     pub columns: Vec<(u64, Notation)>,
     /// One per column. A large number has the hash of the serial date that it may be.
     pub cell_hashes: Vec<[u8; 2]>,
@@ -24,9 +25,12 @@ impl RowOutline {
             cell_hashes: Vec::with_capacity(members.0.len()),
         };
         for (name, text) in members.iter_cells() {
-            if !text.trim().is_empty() && !is_private_column(name) {
+            let column = Column::from_name(name);
+            if !text.trim().is_empty()
+                && let Some(text) = remove_private_values(name, column.role, text)
+            {
                 let (hash, notation) = hash_approximately(text.trim(), Some(Notation::Date));
-                outline.columns.push((hash_column_name(name), notation));
+                outline.columns.push((column.key, notation));
                 outline.cell_hashes.push((hash as u16).to_le_bytes());
             }
         }
@@ -36,7 +40,7 @@ impl RowOutline {
 
 /// Computes the keys of the outlines that have the same columns. Rows with equal
 /// [`without_numbers`](super::digest::RowDigest::without_numbers) digests get equal keys.
-pub(super) struct KeyFunction {
+pub struct KeyFunction {
     /// Whether the keys cover only the columns that the other side has too.
     pub is_comparable: bool,
     /// The sum for the numbers, whose values are ignored because either side may have rounded them.
@@ -87,7 +91,7 @@ mod tests {
     use rand::seq::IndexedRandom;
 
     use super::*;
-    use crate::import::digest::{Interpretation, RowDigest};
+    use crate::import::duplicates::digest::{Interpretation, RowDigest};
     use crate::payload::encode_object;
 
     #[test]
@@ -110,7 +114,7 @@ mod tests {
         let mut keys_by_digest = HashMap::new();
         for _ in 0..20_000 {
             let payload = encode_object(NAMES.map(|name| (name, TEXTS.choose(&mut rng))));
-            let mut choose_column = || hash_column_name(NAMES.choose(&mut rng).unwrap());
+            let mut choose_column = || Column::from_name(NAMES.choose(&mut rng).unwrap()).key;
             let other_columns = ColumnSet::from_iter([(); 5].map(|()| choose_column()));
             let interpretation = Interpretation {
                 mixed_columns: [Notation::Date, Notation::AmbiguousNumber]
@@ -118,7 +122,7 @@ mod tests {
                     .into(),
                 ..Interpretation::default()
             };
-            let (digest, _) =
+            let (digest, ..) =
                 RowDigest::from_payload(&payload, &other_columns, &interpretation).unwrap();
             let outline = RowOutline::from_payload(&payload).unwrap();
             let key = KeyFunction::new(

@@ -11,19 +11,19 @@ use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::digest::{ColumnSet, MixedColumns};
-use super::duplicates::RowDigester;
 use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGTH};
+use super::plan::RowDigester;
 use super::row_outline::{KeyFunction, RowOutline};
 use super::spelling::Notation;
-use super::{MIN_ROWS_PER_JOB, ValidatedFile};
 use crate::api::{IdSum, WriteListParameters};
 use crate::client::{Client, retry_while_overloaded};
+use crate::import::{MIN_ROWS_PER_JOB, ValidatedFile};
 use crate::ring_walk::{Listing, RingWalk, get_first_id};
 
 const CONCURRENT_PARTITION_COUNT: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Candidates {
+pub struct Candidates {
     /// In ascending order.
     pub ids: Vec<IdPrefix>,
     /// The number of the author's other rows.
@@ -59,7 +59,7 @@ struct RowFilter {
 }
 
 /// Also tells `digester` the shared columns of the rows that it will not see.
-pub(super) async fn select_candidates(
+pub async fn select_candidates(
     client: &Client,
     cache: &OutlineCache,
     file: &ValidatedFile,

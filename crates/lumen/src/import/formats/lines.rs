@@ -1,16 +1,16 @@
 //! Decoded, numbered lines of bounded length.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 
 use anyhow::{Context, bail, ensure};
 use encoding_rs::{Decoder, DecoderResult, Encoding};
 
 /// The longest row in a file. It exceeds the largest payload, because columns can be dropped.
-pub(super) const MAX_ROW_BYTES: usize = 256 << 10;
+pub const MAX_ROW_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 64 << 10;
 
-/// Splits text at LF, CRLF and CR.
-pub(super) struct LineReader<'a> {
+/// Splits text at its line terminator. A lone CR in a file with LF or CRLF is part of its line.
+pub struct LineReader<'a> {
     source: BufReader<Box<dyn Read + 'a>>,
     decoder: Decoder,
     text: String,
@@ -20,11 +20,17 @@ pub(super) struct LineReader<'a> {
     /// Whether undecodable bytes follow `text`.
     is_malformed: bool,
     line_number: u64,
+    /// `None` for any of LF, CRLF and CR.
+    terminator: Option<&'static str>,
 }
 
 impl<'a> LineReader<'a> {
-    /// A byte order mark overrides `encoding`.
-    pub fn new(source: impl Read + 'a, encoding: &'static Encoding) -> Self {
+    /// A byte order mark overrides `encoding`. `declared_terminator` applies if the text has it.
+    pub fn new(
+        source: impl Read + 'a,
+        encoding: &'static Encoding,
+        declared_terminator: Option<&'static str>,
+    ) -> Self {
         Self {
             source: BufReader::with_capacity(READ_BYTES, Box::new(source)),
             decoder: encoding.new_decoder(),
@@ -33,19 +39,25 @@ impl<'a> LineReader<'a> {
             is_at_end: false,
             is_malformed: false,
             line_number: 0,
+            terminator: declared_terminator,
         }
     }
 
     /// Returns the next line's number and its text with the terminator.
     pub fn read_line(&mut self) -> anyhow::Result<Option<(u64, &str)>> {
+        if self.line_number == 0 {
+            self.infer_terminator()?;
+        }
         self.line_number += 1;
         let line_number = self.line_number;
         let length = loop {
             let remainder = &self.text.as_bytes()[self.offset..];
-            let end = remainder
-                .iter()
-                .position(|byte| matches!(byte, b'\n' | b'\r'))
-                .unwrap_or(remainder.len());
+            let end = match self.terminator.map(str::as_bytes) {
+                None => memchr::memchr2(b'\n', b'\r', remainder),
+                Some(&[byte]) => memchr::memchr(byte, remainder),
+                Some(terminator) => memchr::memmem::find(remainder, terminator),
+            };
+            let end = end.unwrap_or(remainder.len());
             ensure!(
                 end <= MAX_ROW_BYTES,
                 "line {line_number} exceeds the maximum of {MAX_ROW_BYTES} bytes"
@@ -67,6 +79,24 @@ impl<'a> LineReader<'a> {
         Ok((length > 0).then_some((line_number, line)))
     }
 
+    /// Archives often declare CRLF for files with LF, and the reverse.
+    fn infer_terminator(&mut self) -> anyhow::Result<()> {
+        while self.text.len() < READ_BYTES / 2 && !self.is_at_end && !self.is_malformed {
+            self.decode_block()?;
+        }
+        let is_present = |terminator: &&str| self.text.contains(terminator);
+        let first_terminator = self
+            .text
+            .find(['\r', '\n'])
+            .map(|index| self.text[index..].trim_start_matches('\r'));
+        let has_line_feeds = first_terminator.is_some_and(|text| text.starts_with('\n'));
+        self.terminator = self
+            .terminator
+            .filter(is_present)
+            .or(has_line_feeds.then_some("\n"));
+        Ok(())
+    }
+
     fn decode_block(&mut self) -> anyhow::Result<()> {
         self.text.drain(..std::mem::take(&mut self.offset));
         let block = self.source.fill_buf()?;
@@ -84,5 +114,23 @@ impl<'a> LineReader<'a> {
         self.is_malformed = matches!(result, DecoderResult::Malformed(..));
         self.source.consume(read_bytes);
         Ok(())
+    }
+}
+
+/// Reads the decoded text without a bound on its lines.
+impl Read for LineReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.offset == self.text.len() && !self.is_at_end {
+            if self.is_malformed {
+                return Err(io::Error::other(format!(
+                    "the file is not valid {}: save it as UTF-8",
+                    self.decoder.encoding().name()
+                )));
+            }
+            self.decode_block().map_err(io::Error::other)?;
+        }
+        let length = (&self.text.as_bytes()[self.offset..]).read(buffer)?;
+        self.offset += length;
+        Ok(length)
     }
 }

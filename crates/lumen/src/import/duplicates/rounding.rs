@@ -7,7 +7,7 @@ const SLOT_COUNT: usize = 16;
 
 /// The decimals of each number of a row, in the order of the columns' hashes. `1.2E+5` has -4.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Precision([i8; SLOT_COUNT]);
+pub struct Precision([i8; SLOT_COUNT]);
 
 impl Precision {
     pub fn add_number(&mut self, number_index: usize, decimal_count: i8) {
@@ -40,7 +40,7 @@ impl Precision {
 }
 
 /// The decimals of the number `text`, minus its exponent.
-pub(super) fn count_decimals(text: &str) -> i8 {
+pub fn count_decimals(text: &str) -> i8 {
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let digit_count = mantissa
         .rfind(['.', ','])
@@ -54,7 +54,7 @@ pub(super) fn count_decimals(text: &str) -> i8 {
 
 /// Rounds the decimal digits, with ties away from zero, as spreadsheets do. `None` for a long
 /// identifier that needs no rounding.
-pub(super) fn round_number(text: &str, decimal_count: i8) -> Option<String> {
+pub fn round_number(text: &str, decimal_count: i8) -> Option<String> {
     let number = parse_number(text)?;
     let scientific = format!("{:e}", number.abs());
     let (mantissa, exponent) = scientific.split_once('e')?;

@@ -2,43 +2,84 @@
 //!
 //! The history holds two digests per imported file: of its rows, and of those with its path.
 //! It never decides that a row is published, so its
-//! loss can only cause a question. That is why it needs no fsync and no stable hash function.
+//! loss can only cause a question. That is why it needs no fsync.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::digest::RowDigest;
 use super::spelling::hash_value;
+use crate::import::ImportOptions;
 
 const HISTORY_FILE: &str = "import-history-v1";
 const MAX_DIGEST_COUNT: usize = 1 << 16;
 
 /// Where an earlier version of a file was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum EarlierVersion {
+pub enum EarlierVersion {
     OtherPath,
     SamePath,
 }
 
-pub(super) struct ImportHistory {
+/// Where a file is. A browser reveals no directory, so the name of an upload identifies only a file
+/// that has not changed.
+pub enum FileIdentity<'a> {
+    Path(&'a Path),
+    Upload {
+        name: &'a Path,
+        modified_ms: Option<i64>,
+    },
+}
+
+impl<'a> FileIdentity<'a> {
+    pub fn new(path: &'a Path, options: &ImportOptions) -> Self {
+        match options.file_name {
+            Some(_) => Self::Upload {
+                name: path,
+                modified_ms: options.file_modified_ms,
+            },
+            None => Self::Path(path),
+        }
+    }
+
+    fn add_to_digest(&self, file_digest: u64) -> u64 {
+        match self {
+            Self::Path(path)
+            | Self::Upload {
+                name: path,
+                modified_ms: None,
+            } => hash_value((file_digest, path)),
+            Self::Upload { name, modified_ms } => hash_value((file_digest, name, modified_ms)),
+        }
+    }
+}
+
+pub struct ImportHistory<'a> {
+    identity: FileIdentity<'a>,
     path: PathBuf,
     /// The oldest is first.
     file_digests: Vec<[u8; 8]>,
 }
 
-impl ImportHistory {
-    pub fn from_data_directory(data_directory: &Path) -> io::Result<Self> {
+impl<'a> ImportHistory<'a> {
+    pub fn from_data_directory(
+        data_directory: &Path,
+        identity: FileIdentity<'a>,
+    ) -> io::Result<Self> {
         let path = data_directory.join(HISTORY_FILE);
         let file_digests = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             content => content?.as_chunks().0.into(),
         };
-        Ok(Self { path, file_digests })
+        Ok(Self {
+            identity,
+            path,
+            file_digests,
+        })
     }
 
-    pub fn record_file(mut self, rows: &[RowDigest], file_path: &Path) -> io::Result<()> {
+    pub fn record_file(mut self, rows: &[u64]) -> io::Result<()> {
         let file_digest = rows.iter().fold(0, add_row);
-        let digests = [file_digest, add_path(file_digest, file_path)].map(u64::to_be_bytes);
+        let digests = [file_digest, self.identity.add_to_digest(file_digest)].map(u64::to_be_bytes);
         self.file_digests.retain(|digest| !digests.contains(digest));
         self.file_digests.extend(digests);
         let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
@@ -49,12 +90,16 @@ impl ImportHistory {
     /// is a prefix of `rows` with all of them, and whose import was interrupted.
     pub fn find_earlier_version(
         &self,
-        rows: &[RowDigest],
+        rows: &[u64],
         published_indexes: &[usize],
-        file_path: &Path,
     ) -> Option<EarlierVersion> {
         let file_digests = std::collections::HashSet::<_>::from_iter(&self.file_digests);
         let is_known = |digest: u64| file_digests.contains(&digest.to_be_bytes());
+        let is_same_file = |digest| {
+            is_known(self.identity.add_to_digest(digest))
+                && (matches!(self.identity, FileIdentity::Path(_))
+                    || digest == rows.iter().fold(0, add_row))
+        };
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);
         let prefix_digests = rows.iter().scan(0, |digest, row| {
             *digest = add_row(*digest, row);
@@ -64,7 +109,7 @@ impl ImportHistory {
             .skip(*published_indexes.last()?)
             .chain([published_rows.fold(0, add_row)])
             .filter(|digest| is_known(*digest))
-            .map(|digest| match is_known(add_path(digest, file_path)) {
+            .map(|digest| match is_same_file(digest) {
                 true => EarlierVersion::SamePath,
                 false => EarlierVersion::OtherPath,
             })
@@ -72,13 +117,9 @@ impl ImportHistory {
     }
 }
 
-fn add_path(file_digest: u64, file_path: &Path) -> u64 {
-    hash_value((file_digest, file_path))
-}
-
 /// Independent of the order of rows.
-fn add_row(file_digest: u64, row: &RowDigest) -> u64 {
-    file_digest.wrapping_add(hash_value(row.exact))
+fn add_row(file_digest: u64, row: &u64) -> u64 {
+    file_digest.wrapping_add(hash_value(row))
 }
 
 #[cfg(test)]
@@ -88,24 +129,21 @@ mod tests {
     #[test]
     fn only_extended_and_interrupted_files_have_an_earlier_version() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
-        let create_row = |exact| RowDigest {
-            exact,
-            ..RowDigest::default()
+        let open_history = || {
+            ImportHistory::from_data_directory(
+                directory.path(),
+                FileIdentity::Path(Path::new("a.csv")),
+            )
         };
-        ImportHistory::from_data_directory(directory.path())?
-            .record_file(&[1, 2, 3].map(create_row), Path::new("a.csv"))?;
-        let history = ImportHistory::from_data_directory(directory.path())?;
+        open_history()?.record_file(&[1, 2, 3])?;
+        let history = open_history()?;
         for (rows, published_indexes, expected) in [
             ([3, 4, 1, 2], &[0, 2, 3][..], true),
             ([1, 2, 3, 4], &[0, 2], true),
             ([1, 2, 3, 4], &[0, 3], false),
             ([1, 2, 4, 5], &[0, 1], false),
         ] {
-            let result = history.find_earlier_version(
-                &rows.map(create_row),
-                published_indexes,
-                Path::new("a.csv"),
-            );
+            let result = history.find_earlier_version(&rows, published_indexes);
             let expected = expected.then_some(EarlierVersion::SamePath);
             assert_eq!(result, expected, "{rows:?} with {published_indexes:?}");
         }

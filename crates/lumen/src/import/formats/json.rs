@@ -1,0 +1,128 @@
+//! Reads JSON Lines, and chooses the array that has the rows of a JSON document.
+
+use anyhow::{anyhow, bail};
+
+use super::json_document::{DocumentOutline, read_document};
+use super::{InputFile, refuse_content};
+use crate::import::rows::RowCollector;
+use crate::import::vocabulary::{is_listed, split_words};
+use crate::import::{ImportFormat, format_names};
+use crate::payload::Members;
+
+/// An array with one of these names has the rows, whatever else its object has.
+const WRAPPER_WORDS: &str =
+    "results result features data items records rows observations occurrences sightings entries";
+
+pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let options = collector.options;
+    let is_line_based = collector.summary.format == ImportFormat::Jsonl;
+    if options.format == Some(ImportFormat::Jsonl) && options.table.is_empty() {
+        return read_json_lines(input, collector);
+    }
+    let outline =
+        match DocumentOutline::from_text(input.read_lines_from(1)?, !options.table.is_empty()) {
+            // Its errors name each invalid line.
+            Err(_) if is_line_based && options.table.is_empty() => {
+                return read_json_lines(input, collector);
+            }
+            outline => outline?,
+        };
+    let paths = collector.find_selected_tables(&outline.array_paths);
+    if paths.is_empty() {
+        check_for_wrapper(&outline, is_line_based, collector)?;
+        if is_line_based {
+            return read_json_lines(input, collector);
+        }
+    } else {
+        collector.summary.notes.push(format!(
+            "Only the items of {} are published, without the members around them.",
+            format_names(&paths)
+        ));
+    }
+    collector.summary.format = ImportFormat::Json;
+    options.check_applicability(ImportFormat::Json)?;
+    collector.set_table_count(paths.len())?;
+    collector.locations.unit = "item";
+    let mut item_number = 0;
+    for path in paths
+        .iter()
+        .map(|path| Some(path.as_str()))
+        .chain(paths.is_empty().then_some(None))
+    {
+        if let Some(path) = path {
+            collector.start_table(path);
+            collector.table_mark = collector.table_mark.take().or(outline.private_mark.clone());
+            item_number = 0;
+        }
+        read_document(input.read_lines_from(1)?, path, &mut |json| {
+            item_number += 1;
+            collector.check_row(item_number, 0, |collector| {
+                let members = serde_json::from_str(json)
+                    .map_err(|_| anyhow!("expected a JSON object, with a name for each value"))?;
+                collector.add_json_row(item_number, json, &members)
+            })
+        })?;
+    }
+    Ok(())
+}
+
+/// Refuses a file whose first object is not an observation, but contains them or is something else.
+fn check_for_wrapper(
+    outline: &DocumentOutline,
+    is_line_based: bool,
+    collector: &RowCollector,
+) -> anyhow::Result<()> {
+    let is_wrapper_name = |path: &String| {
+        split_words(path)
+            .iter()
+            .any(|word| is_listed(WRAPPER_WORDS, word))
+    };
+    let paths = &outline.array_paths;
+    let is_wrapper = match (outline.is_single_object, paths.iter().any(is_wrapper_name)) {
+        (true, has_wrapper_name) => {
+            has_wrapper_name || !outline.has_observation_member || !is_line_based
+        }
+        (false, has_wrapper_name) => has_wrapper_name && !outline.has_observation_member,
+    };
+    let question = if is_wrapper && !paths.is_empty() {
+        let message = format!(
+            "the JSON object is a wrapper, such as an API response or GeoJSON, with rows in {}",
+            format_names(paths)
+        );
+        collector.ask_for_table(message, paths)
+    } else if outline.is_single_object
+        && (!outline.has_scalar_member || !is_line_based && !outline.has_observation_member)
+    {
+        refuse_content("a single JSON object instead of an array with one object per observation")
+    } else {
+        return Ok(());
+    };
+    match is_line_based {
+        true => bail!(question.with_choice("Publish each line as one record", "format", "jsonl")),
+        false => bail!(question),
+    }
+}
+
+fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let mut lines = input.read_lines_from(1)?;
+    while let Some((line_number, line)) = lines
+        .read_line()?
+        .filter(|(line_number, _)| !collector.is_past_end(*line_number))
+    {
+        let line = line.trim();
+        if line.is_empty() {
+            collector.match_lines(line_number, line_number);
+            continue;
+        }
+        collector.check_row(line_number, 0, |collector| {
+            let members: Members = serde_json::from_str(line).map_err(|error| {
+                anyhow!(
+                    "expected one complete JSON object per line, but parsing fails at column {}",
+                    error.column().max(1)
+                )
+            })?;
+            collector.add_json_row(line_number, line, &members)
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,178 @@
+//! Finds the header among the first rows of a delimited file or a sheet.
+
+use anyhow::{bail, ensure};
+
+use super::row::Row;
+use crate::import::rows::RowCollector;
+use crate::import::vocabulary::{is_numeric, is_observation_column};
+use crate::import::{ChoiceAction, ImportOptions, Question, QuestionKind, format_names};
+
+/// The rows from which the separator and the header are inferred.
+pub const SAMPLE_ROW_COUNT: usize = 100;
+/// The names of the header that the preview repeats.
+const NOTED_NAME_COUNT: usize = 4;
+
+pub struct Layout {
+    /// The rows above the header.
+    pub titles: Vec<Row>,
+    pub header: Row,
+    /// The first rows below the header.
+    pub sample: Vec<Row>,
+}
+
+impl Layout {
+    /// Takes as the header the first row that is at least as wide as the median row.
+    pub fn from_rows(mut rows: Vec<Row>, options: &ImportOptions) -> anyhow::Result<Self> {
+        ensure!(
+            !rows.is_empty(),
+            "the file has no rows from line {} on",
+            options.header_line.unwrap_or(1)
+        );
+        let mut widths = Vec::from_iter(rows.iter().map(Row::get_width).filter(|&width| width > 1));
+        widths.sort_unstable();
+        let min_width = match options.header_line {
+            Some(_) => 0,
+            None => widths.get(widths.len() / 2).copied().unwrap_or(0),
+        };
+        let is_header = |row: &Row| {
+            row.get_width() >= min_width && row.iter_values().count() >= min_width.min(2)
+        };
+        let mut sample = rows.split_off(rows.iter().position(is_header).unwrap_or(0));
+        Ok(Self {
+            titles: rows,
+            header: sample.remove(0),
+            sample,
+        })
+    }
+
+    /// Counts the sampled rows that have several cells, the header included.
+    pub fn count_split_rows(&self) -> usize {
+        self.sample
+            .iter()
+            .chain([&self.header])
+            .filter(|row| row.get_cell_count() > 1)
+            .count()
+    }
+
+    /// Refuses a header that could be data and a title that could be the header, and describes the
+    /// header in the preview.
+    pub fn check_header(&self, collector: &mut RowCollector) -> anyhow::Result<()> {
+        let options = collector.options;
+        let line_number = self.header.line_number;
+        let location = collector.locations.describe_current_line(line_number);
+        let ask = |message: String| {
+            Question::new(QuestionKind::Layout, message).with_choice(
+                &format!("The header is {location}"),
+                "header_line",
+                line_number,
+            )
+        };
+        if let Some(header_line) = options.header_line {
+            ensure!(
+                line_number == header_line,
+                "--header-line is {header_line}, but that line has no text"
+            );
+        } else if let Some(row) = self.find_other_header(options) {
+            let other_location = collector.locations.describe_current_line(row.line_number);
+            let message = format!(
+                "the header could be {other_location} ({} cells) or {location} ({} cells), as in a file with two tables",
+                row.get_width(),
+                self.header.get_width()
+            );
+            bail!(ask(message).with_choice(
+                &format!("The header is {other_location}"),
+                "header_line",
+                row.line_number
+            ));
+        } else if let Some(value) = self.header.iter_values().find(|value| is_numeric(value)) {
+            bail!(ask(format!(
+                "{location} should name the columns, but has the value {value:?}. If it is an observation, add a header that names every column"
+            )));
+        } else if let Some(value) = self.find_name_among_values() {
+            let message = format!(
+                "{location} should name the columns, but has {value:?}, as rows below it do. If it is an observation, add a header that names every column"
+            );
+            // The preview shows the effect of the wrong header best.
+            ensure!(options.dry_run, ask(message));
+            collector.summary.notes.push(format!("The file may have no header: {message}. Otherwise publication needs --header-line {line_number}."));
+        }
+        if options.skip_lines.contains(&line_number) {
+            let message = format!("--skip-lines names {location}, which is the header");
+            bail!(
+                Question::for_inapplicable_option("skip_lines", message).with_action(
+                    "Name the real header",
+                    "header_line",
+                    ChoiceAction::Enter("LINE".into())
+                )
+            );
+        }
+        let names = format_names(self.header.iter_values().take(NOTED_NAME_COUNT));
+        let ellipsis = if self.header.iter_values().count() > NOTED_NAME_COUNT {
+            " and more"
+        } else {
+            ""
+        };
+        let remark = if line_number > 1 {
+            " Everything above it is ignored."
+        } else {
+            ""
+        };
+        collector.summary.header_line.get_or_insert(line_number);
+        collector.summary.notes.push(format!("The header is {location}. It names the columns and is not published as a row: {names}{ellipsis}.{remark}"));
+        Ok(())
+    }
+
+    fn find_other_header(&self, options: &ImportOptions) -> Option<&Row> {
+        let Self {
+            titles,
+            header,
+            sample,
+        } = self;
+        let is_table = self.count_split_rows() > sample.len().div_ceil(2).max(1);
+        let is_title = |index: usize| {
+            let row = &titles[index];
+            let value_count = row.iter_values().count();
+            // Unlike `Site,North pond` and `Date,2024-01-31`, these have the shape of a table.
+            let starts_table = titles.get(index + 1).is_some_and(|next_row| {
+                let next_count = next_row.iter_values().count();
+                next_count > 1 && has_column_names(row)
+                    || value_count > 2 && next_count == value_count && !row.text.contains(':')
+            });
+            options.skip_lines.contains(&row.line_number)
+                || is_table
+                    && !starts_table
+                    && (header.blank_line_count > 0 || 2 * value_count <= header.get_width())
+        };
+        // A title is as wide as the header of a single column.
+        let below_title = sample
+            .first()
+            .filter(|row| header.get_width() == 1 && row.blank_line_count > 0);
+        (0..titles.len())
+            .find(|&index| !is_title(index))
+            .map(|index| &titles[index])
+            .or(below_title)
+    }
+
+    /// Finds a name that is also a value of its column, other than in a repeated header.
+    fn find_name_among_values(&self) -> Option<&str> {
+        let rows = self.sample.iter().filter(|row| {
+            !row.iter_values().eq(self.header.iter_values()) && row.blank_line_count == 0
+        });
+        let is_value = |(index, (name, _)): &(usize, (&str, bool))| {
+            !name.trim().is_empty() && rows.clone().any(|row| row.get_text(*index) == *name)
+        };
+        let (_, (name, _)) = self.header.iter_cells().enumerate().find(is_value)?;
+        (!has_column_names(&self.header)).then_some(name)
+    }
+}
+
+/// Whether `row` has several values, most of which are usual column names.
+pub fn has_column_names(row: &Row) -> bool {
+    let name_count = row
+        .iter_values()
+        .filter(|value| is_observation_column(value))
+        .count();
+    name_count > 1
+        && 2 * name_count > row.iter_values().count()
+        && !row.iter_values().any(is_numeric)
+}

@@ -1,0 +1,314 @@
+//! Recognizes rows below the header that are no observations: totals, footers and further tables.
+
+use super::delimited::spans_rows;
+use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names};
+use super::row::Row;
+use crate::import::rows::SuspiciousRow;
+use crate::import::vocabulary::{is_listed, is_missing_value, is_numeric, split_words};
+
+const TOTAL_LABELS: [&str; 22] = [
+    "total",
+    "totals",
+    "grand total",
+    "subtotal",
+    "sum",
+    "totaal",
+    "subtotaal",
+    "summe",
+    "gesamt",
+    "insgesamt",
+    "totale",
+    "totaux",
+    "somme",
+    "suma",
+    "summa",
+    "totalt",
+    "razem",
+    "average",
+    "Итого",
+    "Всего",
+    "合計",
+    "合计",
+];
+/// A summary row has one of these in its label, as in `Total birds`.
+const SUMMARY_WORDS: &str =
+    "total* totaal* subtotal* sum summe gesamt* mean average median gemiddeld* mittelwert moyenne";
+/// A note starts with one of these.
+const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end \
+    last legend rows row records bron quelle erstellt geexporteerd fuente";
+const MIN_WORDS_IN_NOTE: usize = 4;
+/// In a table whose rows all have this many values, a row with one is a heading or a note.
+const MIN_VALUES_IN_DENSE_ROW: usize = 3;
+/// Fewer rows can be dense by chance.
+const MIN_ROWS_FOR_DENSITY: usize = 2;
+
+#[derive(Clone, Copy, Default)]
+struct ColumnProfile {
+    number_count: usize,
+    text_count: usize,
+}
+
+/// What some observations of a table have in common.
+#[derive(Default)]
+struct Profile {
+    columns: Vec<ColumnProfile>,
+    row_count: usize,
+    /// The rows with a blank line above them.
+    spaced_count: usize,
+    /// The rows with fewer cells than the header.
+    short_count: usize,
+    min_value_count: usize,
+}
+
+impl Profile {
+    fn add_row(&mut self, row: &Row, header_width: usize) {
+        self.columns.resize(header_width, ColumnProfile::default());
+        for (column, (text, _)) in self.columns.iter_mut().zip(row.iter_cells()) {
+            if is_numeric(text) {
+                column.number_count += 1;
+            } else if !is_missing_value(text) {
+                column.text_count += 1;
+            }
+        }
+        if self.row_count == 0 || row.iter_values().count() < self.min_value_count {
+            self.min_value_count = row.iter_values().count();
+        }
+        self.row_count += 1;
+        self.spaced_count += usize::from(row.blank_line_count > 0);
+        self.short_count += usize::from(row.get_cell_count() < header_width);
+    }
+
+    /// Counts the cells of `row` that have text in a column of numbers.
+    fn count_misplaced_texts(&self, row: &Row) -> usize {
+        let is_misplaced = |(column, (text, _)): &(&ColumnProfile, (&str, bool))| {
+            column.number_count > 0
+                && column.text_count == 0
+                && !is_missing_value(text)
+                && !is_numeric(text)
+        };
+        self.columns
+            .iter()
+            .zip(row.iter_cells())
+            .filter(is_misplaced)
+            .count()
+    }
+}
+
+/// How a row differs from the earlier ones.
+struct Deviation<'a> {
+    first_value: &'a str,
+    value_count: usize,
+    has_numbers: bool,
+    misplaced_count: usize,
+    /// Whether it has fewer values than each of them.
+    is_sparser: bool,
+    /// Whether it follows a blank line, unlike most of them.
+    starts_block: bool,
+    /// Whether a blank line or the end follows it.
+    ends_block: bool,
+}
+
+impl Deviation<'_> {
+    fn is_other_header(&self, row: &Row) -> bool {
+        let evidence_count = self.misplaced_count
+            + usize::from(self.starts_block)
+            + usize::from(has_column_names(row));
+        !self.has_numbers && self.value_count > 1 && evidence_count >= 2
+    }
+
+    fn is_total(&self, row: &Row, profile: &Profile) -> bool {
+        let has_label = || {
+            let mut texts = row.iter_values().filter(|value| !is_numeric(value));
+            texts.any(|text| {
+                split_words(text)
+                    .iter()
+                    .any(|word| is_listed(SUMMARY_WORDS, word))
+            }) && row.iter_values().filter(|value| !is_numeric(value)).count() == 1
+        };
+        let lacks_label = || {
+            row.iter_values().all(is_numeric)
+                && profile
+                    .columns
+                    .iter()
+                    .any(|column| column.text_count == profile.row_count)
+        };
+        let is_at_boundary = self.starts_block || self.ends_block;
+        self.has_numbers
+            && ((is_at_boundary || self.is_sparser) && has_label()
+                || is_at_boundary && self.is_sparser && lacks_label())
+    }
+
+    fn is_note(&self, profile: &Profile, width: usize) -> bool {
+        let text = self.first_value;
+        let has_note_text = || {
+            text.starts_with(['#', '*', '©', '(', '/'])
+                || text.contains(": ")
+                || text.ends_with(':')
+                || self.value_count == 1 && text.split_whitespace().count() >= MIN_WORDS_IN_NOTE
+                || split_words(text)
+                    .first()
+                    .is_some_and(|word| is_listed(NOTE_WORDS, word))
+        };
+        if self.value_count == 1 && width > 1 {
+            let is_dense = profile.min_value_count >= MIN_VALUES_IN_DENSE_ROW
+                && profile.row_count >= MIN_ROWS_FOR_DENSITY;
+            return is_dense
+                || self.starts_block && self.is_sparser
+                || self.misplaced_count > 0
+                || has_note_text();
+        }
+        let is_unusual = self.is_sparser || self.misplaced_count > 0;
+        (self.starts_block && (is_unusual || self.ends_block) || self.ends_block && is_unusual)
+            && has_note_text()
+    }
+}
+
+pub struct RowClassifier {
+    header: Row,
+    width: usize,
+    /// `None` for a sheet.
+    separator: Option<char>,
+    /// The sampled rows after the first one, which is judged by them.
+    later_rows: Option<Profile>,
+    earlier_rows: Profile,
+    follows_other_header: bool,
+}
+
+impl RowClassifier {
+    pub fn new(layout: &Layout, separator: Option<char>) -> Self {
+        let width = layout.header.get_width();
+        let mut later_rows = Profile::default();
+        layout
+            .sample
+            .iter()
+            .skip(1)
+            .for_each(|row| later_rows.add_row(row, width));
+        Self {
+            header: layout.header.clone(),
+            width,
+            separator,
+            later_rows: Some(later_rows),
+            earlier_rows: Profile::default(),
+            follows_other_header: false,
+        }
+    }
+
+    /// Takes each row in order. The result completes "the row looks like". `is_confirmed` says that
+    /// the user has declared the row an observation.
+    pub fn describe_suspicious_row(
+        &mut self,
+        row: &Row,
+        next_row: Option<&Row>,
+        is_confirmed: bool,
+    ) -> Option<&'static str> {
+        let is_units = self.later_rows.take().is_some_and(|later_rows| {
+            !row.iter_values().any(is_numeric) && later_rows.count_misplaced_texts(row) > 0
+        });
+        let description = self
+            .describe_label(row)
+            .or(is_units.then_some("units, or the real header (see --header-line)"))
+            .or(self
+                .follows_other_header
+                .then_some("the first row of another table"))
+            .or_else(|| self.describe_deviation(row, next_row))
+            .or_else(|| self.describe_syntax(row, next_row))
+            .filter(|_| !is_confirmed);
+        self.follows_other_header = description == Some(SuspiciousRow::OTHER_HEADER);
+        if description.is_none() && self.earlier_rows.row_count < SAMPLE_ROW_COUNT {
+            self.earlier_rows.add_row(row, self.width);
+        }
+        description
+    }
+
+    fn describe_label(&self, row: &Row) -> Option<&'static str> {
+        let first_value = row.iter_values().next()?;
+        let label = first_value.trim_end_matches([':', ' ']);
+        let is_name = |(value, name): (&str, &str)| value.eq_ignore_ascii_case(name);
+        let is_rule =
+            |value: &str| value.len() > 2 && value.bytes().all(|byte| b"-=_*:+ ".contains(&byte));
+        if TOTAL_LABELS
+            .iter()
+            .any(|total_label| total_label.eq_ignore_ascii_case(label))
+        {
+            Some("a total")
+        } else if first_value.starts_with("```") {
+            Some("the end of a Markdown code block")
+        } else if row
+            .iter_values()
+            .zip(self.header.iter_values())
+            .all(is_name)
+            && row.get_width() == self.width
+        {
+            Some("a repeated header")
+        } else if row.iter_values().all(is_rule)
+            || self.width > 1 && row.iter_values().all(is_missing_value)
+        {
+            Some("a placeholder without values")
+        } else {
+            None
+        }
+    }
+
+    fn describe_deviation(&self, row: &Row, next_row: Option<&Row>) -> Option<&'static str> {
+        let profile = &self.earlier_rows;
+        let is_compact = 2 * profile.spaced_count < profile.row_count;
+        let starts_block = is_compact && row.blank_line_count > 0;
+        let ends_block =
+            next_row.is_none_or(|next_row| is_compact && next_row.blank_line_count > 0);
+        let value_count = row.iter_values().count();
+        let is_sparser = value_count < profile.min_value_count;
+        let has_numbers = row.iter_values().any(is_numeric);
+        let misplaced_count = if has_numbers && !starts_block && !ends_block {
+            0
+        } else {
+            profile.count_misplaced_texts(row)
+        };
+        if !(starts_block || ends_block || is_sparser || misplaced_count > 0 || value_count == 1) {
+            return None;
+        }
+        let deviation = Deviation {
+            first_value: row.iter_values().next()?,
+            value_count,
+            has_numbers,
+            misplaced_count,
+            is_sparser,
+            starts_block,
+            ends_block,
+        };
+        let is_first_short_row = self.separator.is_some()
+            && profile.short_count == 0
+            && row.get_cell_count() < self.width;
+        if deviation.is_other_header(row) {
+            Some(SuspiciousRow::OTHER_HEADER)
+        } else if deviation.is_total(row, profile) {
+            Some("a total")
+        } else if deviation.is_note(profile, self.width) || starts_block && is_first_short_row {
+            Some("a footer, note or heading")
+        } else {
+            None
+        }
+    }
+
+    /// Finds rows that were split or merged.
+    fn describe_syntax(&self, row: &Row, next_row: Option<&Row>) -> Option<&'static str> {
+        let separator = self.separator?;
+        let boundaries = [separator, '\r', '\n'];
+        let is_merged = |(text, is_quoted): (&str, bool)| {
+            is_quoted
+                && text.starts_with(boundaries)
+                && text.ends_with(boundaries)
+                && spans_rows(text, separator, self.width)
+        };
+        let are_rows_complete =
+            self.earlier_rows.short_count == 0 && self.earlier_rows.row_count > 0;
+        if row.iter_cells().any(is_merged) {
+            Some("two rows with ditto marks (see --quotes literal)")
+        } else if are_rows_complete
+            && next_row.is_some_and(|next_row| row.is_continued_by(next_row, self.width))
+        {
+            Some("the first part of a row with a line break in a cell without quotes")
+        } else {
+            None
+        }
+    }
+}

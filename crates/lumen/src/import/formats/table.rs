@@ -1,0 +1,102 @@
+//! Reads a table with a header: a CSV or TSV file, or a sheet.
+
+use anyhow::{Context, bail};
+
+use super::InputFile;
+use super::delimited::read_row;
+use super::dialect::infer_dialect;
+use super::layout::Layout;
+use super::row::Row;
+use super::row_classifier::RowClassifier;
+use super::text_kind::check_single_column;
+use crate::import::columns::{check_column_count, check_column_names};
+use crate::import::privacy::has_private_mark;
+use crate::import::rows::{RowCollector, SuspiciousRow};
+
+/// R and pandas write row labels in a first column without a name.
+pub const ROW_LABEL_COLUMN: &str = "column_1";
+
+pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
+    let (dialect, layout) = infer_dialect(input, collector.options)?;
+    if layout.header.get_width() == 1 && collector.options.header_line.is_none() {
+        check_single_column(&layout.header, &layout.sample)?;
+    }
+    let mut lines = input.read_lines_from(layout.header.line_number)?;
+    read_row(&mut lines, dialect)?;
+    let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
+    read_table(&layout, Some(dialect.separator), rows, |_| false, collector)
+}
+
+/// `rows` are all rows below the header. `separator` is `None` for a sheet.
+pub fn read_table(
+    layout: &Layout,
+    separator: Option<char>,
+    rows: impl Iterator<Item = anyhow::Result<Row>>,
+    is_hidden: impl Fn(u64) -> bool,
+    collector: &mut RowCollector,
+) -> anyhow::Result<()> {
+    let header = &layout.header;
+    layout.check_header(collector)?;
+    check_column_count(header.get_width())
+        .and_then(|()| check_column_names(&Vec::from_iter(header.iter_values())))
+        .with_context(|| {
+            collector
+                .locations
+                .describe_current_line(header.line_number)
+        })?;
+    collector.match_lines(0, header.line_number);
+    if let Some(title) = layout
+        .titles
+        .iter()
+        .flat_map(Row::iter_values)
+        .find(|title| has_private_mark(title))
+    {
+        collector.table_mark = Some(format!("a title is {title:?}"));
+    }
+    let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
+    let mut classifier = RowClassifier::new(layout, separator);
+    let mut rows = rows.peekable();
+    while let Some(row) = rows
+        .next()
+        .transpose()?
+        .filter(|row| !collector.is_past_end(row.line_number))
+    {
+        let line_number = row.line_number;
+        let next_row = rows.peek().and_then(|result| result.as_ref().ok());
+        let is_kept = collector.options.keep_lines.contains(&line_number);
+        let suspicion = classifier.describe_suspicious_row(&row, next_row, is_kept);
+        collector.check_row(line_number, row.blank_line_count, |collector| {
+            if let Some(description) = suspicion {
+                bail!(SuspiciousRow(description));
+            }
+            collector.row_mark = is_hidden(line_number).then(|| "it is hidden".into());
+            collector.add_table_row(line_number, name_cells(&names, &row)?)
+        })?;
+        // What follows the last line need not be valid.
+        if collector.is_past_end(line_number + 1) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Pairs each column name with its text. A short row gets empty cells.
+fn name_cells<'a>(names: &[&'a str], row: &'a Row) -> anyhow::Result<Vec<(&'a str, &'a str)>> {
+    let mut cells = Vec::with_capacity(names.len());
+    for column_index in 0..names.len().max(row.get_cell_count()) {
+        let text = row.get_text(column_index);
+        match names.get(column_index) {
+            Some(&name) if !name.is_empty() => cells.push((name, text)),
+            _ if text.trim().is_empty() => {}
+            _ if column_index == 0 && !names.contains(&ROW_LABEL_COLUMN) => {
+                cells.push((ROW_LABEL_COLUMN, text))
+            }
+            _ => bail!(
+                "column {} has the value {text:?}, but no name in the header. Name the column, or \
+                 put quotes around a cell that contains the separator",
+                column_index + 1
+            ),
+        }
+    }
+    Ok(cells)
+}

@@ -1,0 +1,150 @@
+//! Tells tables and JSON from markup, prose and other text.
+
+use anyhow::bail;
+use encoding_rs::UTF_8;
+
+use super::refuse_content;
+use super::row::Row;
+use crate::import::vocabulary::is_observation_column;
+use crate::import::{ImportFormat, ImportOptions, Question};
+
+/// Formats by the start of their first line, in lowercase.
+const SIGNATURES: [(&str, &str); 9] = [
+    ("begin:vcard", "a vCard file"),
+    ("begin:vcalendar", "an iCalendar file"),
+    ("lumen-author-key", "a secret author key"),
+    ("-----begin", "a PEM key or certificate"),
+    ("#!/", "a script"),
+    ("from: ", "an email message"),
+    ("mime-version:", "an email message"),
+    ("return-path:", "an email message"),
+    ("$gp", "an NMEA log"),
+];
+const MARKUP_KINDS: [(&str, &str); 5] = [
+    ("<gpx", "a GPX file"),
+    ("<kml", "a KML file"),
+    ("<html", "an HTML page"),
+    ("<table", "an HTML page"),
+    ("<svg", "an SVG image"),
+];
+const SENTENCE_ENDINGS: [char; 7] = ['.', '!', '?', ':', '。', '！', '？'];
+const MIN_WORDS_IN_WRAPPED_LINE: usize = 8;
+
+/// `prefix` is the start of the file.
+pub fn infer_text_format(prefix: &[u8], options: &ImportOptions) -> anyhow::Result<ImportFormat> {
+    let text = UTF_8.decode(prefix).0.trim_start().to_lowercase();
+    if is_markup(&text) {
+        let kind = MARKUP_KINDS.iter().find(|(tag, _)| text.contains(tag));
+        bail!(refuse_content(
+            kind.map_or("an XML or HTML document", |(_, kind)| kind)
+        ));
+    }
+    let mut lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+    // The JSON reader names the line of a comment or code fence.
+    let first_line = lines
+        .clone()
+        .find(|line| !line.starts_with(['`', '#', '/']))
+        .unwrap_or_default();
+    let array_content = text.strip_prefix('[').map(str::trim_start);
+    if first_line.starts_with("[{")
+        || array_content.is_some_and(|content| {
+            content.starts_with(['{', '[', ']', '"', '-']) || first_line == "["
+        })
+    {
+        return Ok(ImportFormat::Json);
+    } else if first_line.starts_with('{') {
+        let is_document = first_line.ends_with(['[', '{']) && text.contains('\n');
+        return Ok(if is_document {
+            ImportFormat::Json
+        } else {
+            ImportFormat::Jsonl
+        });
+    } else if options.header_line.is_some()
+        || options
+            .format
+            .is_some_and(|format| format != ImportFormat::Csv)
+    {
+        return Ok(ImportFormat::Csv);
+    }
+    if let Some((_, kind)) = SIGNATURES.iter().find(|(start, _)| text.starts_with(start)) {
+        bail!(refuse_content(kind));
+    }
+    let (line_count, prose_count) = (
+        lines.clone().count(),
+        lines.clone().filter(|line| is_prose(line)).count(),
+    );
+    let is_header = |line: &str| {
+        !line.ends_with(SENTENCE_ENDINGS)
+            && line.contains(',')
+            && line
+                .split(',')
+                .all(|name| name.split_whitespace().count() <= 3)
+            && line.split(',').any(is_observation_column)
+    };
+    if 2 * prose_count > line_count && !lines.any(is_header) {
+        bail!(refuse_plain_text(1));
+    }
+    Ok(ImportFormat::Csv)
+}
+
+/// A header such as `<5 mm` or `<id>,<name>` is no markup.
+fn is_markup(text: &str) -> bool {
+    let Some((tag, suffix)) = text.strip_prefix('<').and_then(|text| text.split_once('>')) else {
+        return false;
+    };
+    tag.starts_with(|character: char| character.is_alphabetic() || "?!".contains(character))
+        && !suffix.starts_with([',', ';', '|'])
+}
+
+fn is_prose(line: &str) -> bool {
+    let has_only_punctuation = !line.contains(['\t', '|', '"'])
+        && line.match_indices([',', ';']).all(|(index, _)| {
+            line[index + 1..]
+                .chars()
+                .next()
+                .is_none_or(|next| next == ' ')
+        });
+    let word_count = line.split_whitespace().count();
+    let is_sentence = line.ends_with(SENTENCE_ENDINGS) && (word_count > 1 || !line.is_ascii());
+    has_only_punctuation
+        && (is_sentence
+            || word_count >= MIN_WORDS_IN_WRAPPED_LINE * (1 + line.matches([',', ';']).count()))
+}
+
+/// Any text is a table with one column, so that needs a header that is a plain name, above short values.
+pub fn check_single_column(header: &Row, sample: &[Row]) -> Result<(), Question> {
+    let name = header.get_text(0).trim();
+    let is_name = !name.contains(['.', ':', '=', '#', '[', '*', '!', ','])
+        && !name.contains("  ")
+        && header.get_cell_count() == 1
+        || name.is_empty();
+    let name_word_count = name.split_whitespace().count();
+    let is_free_text = |row: &&Row| {
+        let text = row.get_text(0).trim();
+        let word_count = text.split_whitespace().count();
+        // Columns that are separated by spaces have as many words as their header.
+        text.contains([':', '=']) && text.contains(char::is_alphabetic) && text.contains(' ')
+            || text.starts_with(['-', '*', '#']) && word_count > 1
+            || word_count > 5
+            || name_word_count > 1
+                && word_count >= name_word_count
+                && text.contains(char::is_numeric)
+    };
+    let is_column = is_name
+        && (name_word_count <= 1 || is_observation_column(name))
+        && 2 * sample.iter().filter(is_free_text).count() < sample.len().max(1);
+    if is_column {
+        Ok(())
+    } else {
+        Err(refuse_plain_text(header.line_number))
+    }
+}
+
+fn refuse_plain_text(header_line: u64) -> Question {
+    refuse_content("plain text, such as a letter, notes or columns separated by spaces")
+        .with_choice(
+            &format!("It is a table with its header on line {header_line}"),
+            "header_line",
+            header_line,
+        )
+}

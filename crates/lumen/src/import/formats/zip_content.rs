@@ -1,0 +1,101 @@
+//! Recognizes what a ZIP file is: a workbook, a Darwin Core Archive, or a compressed table.
+
+use std::fs::File;
+
+use anyhow::{Context, bail};
+use zip::ZipArchive;
+
+use super::descriptor::DESCRIPTOR_NAME;
+use super::workbook::WORKBOOK_PATH;
+use super::{check_file_size, copy_to_temporary_file, refuse_content};
+use crate::import::rows::RowCollector;
+use crate::import::vocabulary::is_listed;
+use crate::import::{ImportFormat, format_names};
+
+const TABLE_NAMES: &str =
+    "*.csv *.tsv *.tab *.txt *.json *.jsonl *.ndjson *.geojson *.xlsx *.gz *.records";
+const METADATA_NAMES: &str =
+    "readme* license* licence* citation* rights* terms_of_use* datapackage.json";
+/// The names of entries that identify other formats.
+const OTHER_KINDS: [(&str, &str); 6] = [
+    ("workbook.bin", "an XLSB workbook"),
+    (
+        "document.xml presentation.xml",
+        "a Word or PowerPoint document",
+    ),
+    ("content.xml", "an OpenDocument file, such as ODS"),
+    ("*.iwa", "a Numbers or Pages document"),
+    ("*.kml", "a KMZ file"),
+    ("*.shp", "a shapefile"),
+];
+
+pub enum ZipContent {
+    Format(ImportFormat),
+    ExtractedFile(File),
+}
+
+/// Without directories, hidden files and the metadata of macOS.
+pub fn list_entries(archive: &ZipArchive<&File>) -> anyhow::Result<Vec<String>> {
+    let mut paths = Vec::new();
+    for path in archive.file_names() {
+        let path = path?;
+        let name = get_file_name(&path);
+        if !name.is_empty() && !name.starts_with('.') && !path.starts_with("__MACOSX/") {
+            paths.push(path.to_string());
+        }
+    }
+    Ok(paths)
+}
+
+/// In lowercase.
+pub fn get_file_name(path: &str) -> String {
+    path.rsplit(['/', '\\'])
+        .next()
+        .unwrap_or(path)
+        .to_lowercase()
+}
+
+pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<ZipContent> {
+    let mut archive = ZipArchive::new(file).context("the ZIP archive is damaged")?;
+    let mut paths = list_entries(&archive)?;
+    let has_entry = |names| {
+        paths
+            .iter()
+            .any(|path| is_listed(names, &get_file_name(path)))
+    };
+    if paths.iter().any(|path| path == WORKBOOK_PATH) {
+        return Ok(ZipContent::Format(ImportFormat::Xlsx));
+    } else if let Some((_, kind)) = OTHER_KINDS.iter().find(|(names, _)| has_entry(names))
+        // OpenDocument files have a `meta.xml` too.
+        && (!has_entry(DESCRIPTOR_NAME) || has_entry("mimetype"))
+    {
+        bail!(refuse_content(kind));
+    } else if has_entry(DESCRIPTOR_NAME) {
+        return Ok(ZipContent::Format(ImportFormat::Dwca));
+    }
+    paths.retain(|path| {
+        is_listed(TABLE_NAMES, &get_file_name(path))
+            && !is_listed(METADATA_NAMES, &get_file_name(path))
+    });
+    let selected_paths = collector.find_selected_tables(&paths);
+    let path = match (&paths[..], &selected_paths[..]) {
+        ([], _) => bail!(refuse_content("a ZIP archive without a table")),
+        ([path], _) | (_, [path]) => path,
+        _ => {
+            let message = format!(
+                "the ZIP archive has the files {}, and no {DESCRIPTOR_NAME} that relates them. Import one at a time",
+                format_names(&paths)
+            );
+            collector.unselect_tables(&paths);
+            bail!(collector.ask_for_table(message, &paths))
+        }
+    };
+    let entry = archive.by_name(path)?;
+    check_file_size(entry.size())?;
+    collector
+        .summary
+        .notes
+        .push(format!("Only {path:?} of the ZIP archive is read."));
+    let file = copy_to_temporary_file(entry).with_context(|| format!("{path:?} in the archive"))?;
+    Ok(ZipContent::ExtractedFile(file))
+}

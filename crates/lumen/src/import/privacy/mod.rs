@@ -1,0 +1,236 @@
+//! Withholds private columns, private rows and contact details until the user chooses.
+
+mod marks;
+
+use std::borrow::Cow;
+
+use indexmap::IndexMap;
+
+use super::columns::{Column, MAX_COLUMN_COUNT};
+use super::json_filter::{JsonFilter, Value, is_nested};
+use super::{
+    ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
+};
+pub use marks::{ColumnRole, has_private_mark};
+
+/// The private rows that a question names.
+const MAX_NAMED_ROW_COUNT: usize = 5;
+
+/// Returns what `--private-columns drop` would leave of a published cell, so that a row with and
+/// without its private values can be recognized.
+pub fn remove_private_values<'a>(
+    name: &str,
+    role: ColumnRole,
+    text: Cow<'a, str>,
+) -> Option<Cow<'a, str>> {
+    let is_public = |role: ColumnRole, value: Value| {
+        !role.is_private() && !matches!(value, Value::Text(text) if role.has_private_value(text))
+    };
+    let mut filter = JsonFilter {
+        keep_member: |name: &str, value: Value| is_public(Column::from_name(name).role, value),
+        is_compacting: false,
+    };
+    match is_nested(&text).then(|| filter.filter_value(name, &text, 0)) {
+        Some(Ok(replacement)) => is_public(role, Value::Nested)
+            .then(|| replacement.map_or(text, |json| json.get().to_owned().into())),
+        _ => is_public(role, Value::Text(&text)).then_some(text),
+    }
+}
+
+/// What the cells of one row have shown.
+#[derive(Default)]
+pub struct RowFindings {
+    /// Why the whole row is private.
+    pub mark: Option<String>,
+    /// The columns with a private value, and whether each is private as a whole.
+    private_cells: Vec<(String, bool)>,
+}
+
+/// Applies `--private-columns`, `--private-rows` and `--drop-columns`.
+pub struct PrivacyFilter<'a> {
+    options: &'a ImportOptions,
+    /// The key of each of `--drop-columns`, and whether the file has that column.
+    excluded_columns: Vec<(u64, bool)>,
+    /// The names of the columns that the current sheet hides.
+    pub hidden_columns: Vec<String>,
+    pub dropped_columns: indexmap::IndexSet<String, foldhash::fast::RandomState>,
+    /// Each column with a private value: the location of the first, and whether it is private as a whole.
+    private_columns: IndexMap<String, (String, bool)>,
+    private_row_count: usize,
+    first_private_rows: Vec<String>,
+}
+
+impl<'a> PrivacyFilter<'a> {
+    pub fn new(options: &'a ImportOptions) -> Self {
+        let get_key = |name: &String| (Column::from_name(name).key, false);
+        Self {
+            options,
+            excluded_columns: options.drop_columns.iter().map(get_key).collect(),
+            hidden_columns: Vec::new(),
+            dropped_columns: Default::default(),
+            private_columns: IndexMap::new(),
+            private_row_count: 0,
+            first_private_rows: Vec::new(),
+        }
+    }
+
+    /// Returns whether the cell stays. A mark counts even if its column is dropped.
+    pub fn filter_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
+        let Column { key, role, .. } = Column::from_name(name);
+        if let Value::Text(text) = value
+            && findings.mark.is_none()
+            && role.marks_row(text)
+        {
+            findings.mark = Some(format!(
+                "column {name:?} is {:?}",
+                format!("{:.60}", text.trim())
+            ));
+        }
+        let mut is_dropped = false;
+        for (_, is_found) in self
+            .excluded_columns
+            .iter_mut()
+            .filter(|column| column.0 == key)
+        {
+            (*is_found, is_dropped) = (true, true);
+        }
+        let is_hidden = self
+            .hidden_columns
+            .iter()
+            .any(|hidden_name| hidden_name == name);
+        let is_private_column = is_hidden || role.is_private();
+        let is_private = !is_dropped
+            && match value {
+                Value::Text(text) if is_hidden => !text.trim().is_empty(),
+                Value::Text(text) => role.has_private_value(text),
+                Value::Nested => is_private_column,
+            };
+        if is_private {
+            findings
+                .private_cells
+                .push((name.into(), is_private_column));
+        }
+        let drops_private = self.options.private_columns == Some(PrivateColumns::Drop);
+        is_dropped |= drops_private && is_private_column;
+        if is_dropped
+            && !self.dropped_columns.contains(name)
+            && self.dropped_columns.len() < MAX_COLUMN_COUNT
+        {
+            self.dropped_columns.insert(name.into());
+        }
+        !(is_dropped || drops_private && is_private)
+    }
+
+    /// Returns whether the row stays.
+    pub fn filter_row(&mut self, findings: RowFindings, describe_row: impl Fn() -> String) -> bool {
+        if let Some(mark) = findings.mark {
+            self.private_row_count += 1;
+            if self.first_private_rows.len() < MAX_NAMED_ROW_COUNT {
+                self.first_private_rows
+                    .push(format!("{} is marked private: {mark}", describe_row()));
+            }
+            if self.options.private_rows == Some(PrivateRows::Drop) {
+                return false;
+            }
+        }
+        for (name, is_private_column) in findings.private_cells {
+            if self.private_columns.len() < MAX_COLUMN_COUNT {
+                self.private_columns
+                    .entry(name)
+                    .or_insert_with(|| (describe_row(), is_private_column));
+            }
+        }
+        true
+    }
+
+    /// Asks about the private data that no option covers. Otherwise returns the notes for the preview.
+    pub fn check_choices(&self) -> Result<Vec<String>, Question> {
+        let names = std::iter::zip(&self.options.drop_columns, &self.excluded_columns);
+        if let Some((name, _)) = names.into_iter().find(|(_, (_, is_found))| !is_found) {
+            let message = format!("--drop-columns names {name:?}, but the file has no such column");
+            return Err(Question::for_inapplicable_option("drop_columns", message));
+        }
+        let mut question = Question::new(QuestionKind::PrivateData, "");
+        let (mut causes, mut notes) = (Vec::new(), Vec::new());
+        if !self.dropped_columns.is_empty() {
+            notes.push(format!(
+                "Dropped columns: {}.",
+                format_names(&self.dropped_columns)
+            ));
+        }
+        let private_rows = format_count(self.private_row_count, "private row");
+        match self.options.private_rows {
+            _ if self.private_row_count == 0 => {}
+            Some(PrivateRows::Drop) => notes.push(format!("Dropped: {private_rows}.")),
+            Some(PrivateRows::Include) => {
+                notes.push(format!("Included, and public for good: {private_rows}."))
+            }
+            None => {
+                causes.extend(self.first_private_rows.iter().cloned());
+                causes.push(format!("The file has {private_rows}"));
+                question = question
+                    .with_choice(
+                        "Publish the file without the private rows",
+                        "private_rows",
+                        "drop",
+                    )
+                    .with_choice(
+                        "Publish the private rows too, with their locations",
+                        "private_rows",
+                        "include",
+                    );
+            }
+        }
+        let columns = &self.private_columns;
+        match self.options.private_columns {
+            _ if columns.is_empty() => {}
+            Some(PrivateColumns::Drop) => {
+                let names = Vec::from_iter(
+                    columns
+                        .iter()
+                        .filter(|(_, (_, is_whole))| !is_whole)
+                        .map(|(name, _)| name),
+                );
+                if !names.is_empty() {
+                    notes.push(format!(
+                        "Dropped: the cells with contact details in {}.",
+                        format_names(names)
+                    ));
+                }
+            }
+            Some(PrivateColumns::Include) => notes.push(format!(
+                "Included, and public for good: the private values in {}.",
+                format_names(columns.keys())
+            )),
+            None => {
+                causes.extend(columns.iter().map(|(name, (location, is_whole))| {
+                    let cause = match Column::from_name(name).role {
+                        ColumnRole::Private | ColumnRole::PrivateFlag => {
+                            "has a value, and is marked private"
+                        }
+                        role if !is_whole || role == ColumnRole::Contact => "has contact details",
+                        _ => "has a value, and is hidden",
+                    };
+                    format!("{location}: column {name:?} {cause}")
+                }));
+                question = question
+                    .with_choice(
+                        "Publish the rows without the private values",
+                        "private_columns",
+                        "drop",
+                    )
+                    .with_choice(
+                        "Publish the private values too",
+                        "private_columns",
+                        "include",
+                    );
+            }
+        }
+        if causes.is_empty() {
+            return Ok(notes);
+        }
+        question.message =
+            causes.join("\n") + "\nEveryone can read a published record, and nobody can delete it";
+        Err(question)
+    }
+}

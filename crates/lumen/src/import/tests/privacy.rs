@@ -1,0 +1,205 @@
+//! Private columns, private rows and contact details.
+
+use super::*;
+
+#[test]
+fn private_values_need_a_decision() {
+    for name in [
+        "private_latitude",
+        "PRIVATE_LATITUDE",
+        " Private Latitude",
+        "privateLatitude",
+    ] {
+        let content = format!("a,{name}\n1,\n2,50.1\n");
+        assert_error(&content, "", "line 3: column");
+        assert_payloads(
+            &content,
+            "--private-columns drop",
+            &[r#"{"a":"1"}"#, r#"{"a":"2"}"#],
+        );
+    }
+    assert_payloads(
+        "privateer,private_x\n1,\n",
+        "",
+        &[r#"{"privateer":"1","private_x":""}"#],
+    );
+    assert_error(
+        "a private_x\n1 50.1\n",
+        "--header-line 1",
+        "is marked private",
+    );
+    let line = r#"{"lat": 1.10, "sites": [{"private_x": 5, "b": 1e3}]}"#;
+    assert_error(line, "", "line 1: column \"private_x\" has a value");
+    assert_payloads(
+        line,
+        "--private-columns drop",
+        &[r#"{"lat":1.10,"sites":[{"b":1e3}]}"#],
+    );
+    assert_payloads(line, "--private-columns include", &[line]);
+}
+
+#[test]
+fn private_columns_and_contact_details_are_found_in_any_spelling() {
+    let private_names = [
+        "latitude_private",
+        "Longitude (private)",
+        "latPrivate",
+        "PRIVATELAT",
+        "GPS-priv.",
+        "Ｐｒｉｖａｔｅ lat",
+        "Breite (vertraulich)",
+        "latitude privée",
+        "lat [do not publish]",
+        "hidden_location",
+        "secret site",
+        "非公開の緯度",
+    ];
+    let contact_names = [
+        "observer_email",
+        "E-Mail",
+        "Phone number",
+        "Tel.",
+        "Telefoonnummer",
+        "home address",
+        "contact",
+    ];
+    for name in private_names.into_iter().chain(contact_names) {
+        let content = format!("species,{name}\nHeron,\nEagle,50.1\n");
+        assert_error(&content, "", &format!("line 3: column {name:?}"));
+        assert_payloads(
+            &content,
+            "--private-columns drop",
+            &[r#"{"species":"Heron"}"#, r#"{"species":"Eagle"}"#],
+        );
+        assert_eq!(
+            get_preview(&content, "--private-columns drop").dropped_columns,
+            [name]
+        );
+        assert_note(
+            &get_preview(&content, "--private-columns include"),
+            "Included",
+        );
+    }
+    for text in [
+        "Ann <ann@example.org>",
+        "ann(at)example.org",
+        "call +32 470 12 34 56",
+        "Ann (555) 123-4567",
+        "tel. 0470123456",
+        "Ann 0470 12 34 56",
+    ] {
+        let content = format!("species,observer\nHeron,Bob\nEagle,{text}\n");
+        assert_error(
+            &content,
+            "",
+            "line 3: column \"observer\" has contact details",
+        );
+        assert_payloads(
+            &content,
+            "--private-columns drop",
+            &[
+                r#"{"species":"Heron","observer":"Bob"}"#,
+                r#"{"species":"Eagle"}"#,
+            ],
+        );
+    }
+}
+
+#[test]
+fn private_rows_need_their_own_decision() {
+    for (name, public_text, private_text) in [
+        ("geoprivacy", "", "private"),
+        ("taxon_geoprivacy", "open", "obscured"),
+        ("coordinates_obscured", "false", "true"),
+        ("Private?", "no", "Yes"),
+        ("is_sensitive", "0", "1"),
+        ("Embargo until", "", "2030-01-01"),
+        ("sensitive location", "", "x"),
+        ("public", "TRUE", "FALSE"),
+        ("visibility", "public", " PRIVATE "),
+        ("Status", "offen", "vertraulich"),
+        ("remarks", "on private land", "nest - do not publish"),
+        ("remarks", "secretive", "[private] nest"),
+        ("dynamicProperties", "", "geoprivacy=private"),
+    ] {
+        let content = format!(
+            "species;latitude;{name}\nHeron;10.1;{public_text}\nEagle;10.123456;{private_text}\n"
+        );
+        for arguments in ["", "--private-columns drop", "--private-columns include"] {
+            assert_error(&content, arguments, "line 3 is marked private");
+        }
+        let preview = get_preview(&content, "--private-rows drop");
+        assert_eq!(
+            (preview.row_count, &*preview.first_rows[0][0]),
+            (1, "Heron")
+        );
+        assert_note(&preview, "Dropped: 1 private row.");
+        assert_eq!(
+            get_preview(&content, "--private-rows include --private-columns include").row_count,
+            2
+        );
+    }
+    assert_error(
+        "species,geoprivacy\nEagle,private\n",
+        "--drop-columns geoprivacy",
+        "line 2 is marked private",
+    );
+    assert_error(
+        "Confidential\n\nspecies,count\nEagle,1\nOwl,2\n",
+        "",
+        "a title is",
+    );
+}
+
+#[test]
+fn marks_are_found_at_any_depth_of_json() {
+    let line = r#"{"species":"Eagle","private":{"latitude":10.123456},"user":{"name":"Ann","links":["a@example.org","x"]}}"#;
+    assert_error(line, "", "column \"private\"");
+    assert_payloads(
+        line,
+        "--private-columns drop",
+        &[r#"{"species":"Eagle","user":{"name":"Ann","links":["x"]}}"#],
+    );
+    for content in [
+        r#"[{"species":"Eagle","location":{"latitude":1,"private":true}}]"#,
+        r#"[{"species":"Eagle","tags":["nest","sensitive"]}]"#,
+        r#"[{"species":"Eagle","geopriv\u0061cy":"obscured"}]"#,
+    ] {
+        assert_error(
+            content,
+            "--private-columns drop",
+            "item 1 is marked private",
+        );
+    }
+    assert_error(
+        r#"{"results":[{"species":"Eagle"}],"private":true}"#,
+        "--table results",
+        "is marked private",
+    );
+}
+
+#[test]
+fn ordinary_values_are_not_private() {
+    for (name, text) in [
+        ("confidence", "high"),
+        ("microphone", "A"),
+        ("contact call", "yes"),
+        ("land ownership", "private"),
+        ("locality", "Private garden"),
+        ("informationWithheld", "see the publisher"),
+        ("public_positional_accuracy", "0"),
+        ("latitude", "+51.123456789"),
+        ("date", "2024-01-31 06:30:00 +0200"),
+        ("date", "01 02 2024"),
+        ("id", "0123-456789"),
+        ("photo", "https://example.org/a@2x.png"),
+        ("species", "Secretarybird"),
+        ("private", "false"),
+    ] {
+        assert_eq!(
+            get_preview(format!("n,{name}\n1,{text}\n"), "").row_count,
+            1,
+            "{name}"
+        );
+    }
+}

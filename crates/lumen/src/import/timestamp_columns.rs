@@ -1,0 +1,180 @@
+//! Finds the cells of `--timestamp-column`, and joins them into one text.
+
+use std::borrow::Cow;
+
+use anyhow::ensure;
+
+use super::columns::Column;
+use super::json_filter::is_nested;
+use super::vocabulary::{is_listed, is_missing_value, split_words};
+use super::{Question, QuestionKind};
+use crate::payload::Members;
+
+/// What a column contributes, in the order of the joined text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    Year,
+    Month,
+    Day,
+    /// A whole date, or a part with an unknown name. These keep the order of the option.
+    Other,
+    /// A time of day, or its hour.
+    Time,
+    Minute,
+    Second,
+    Zone,
+}
+
+const PART_WORDS: [(Part, &str); 8] = [
+    (Part::Zone, "zone timezone tz offset"),
+    (Part::Other, "date datum fecha data"),
+    (
+        Part::Year,
+        "year y yr yyyy jaar jahr annee ano anno ar rok 年",
+    ),
+    (Part::Month, "month m mon mo maand monat mois mes mese 月"),
+    (Part::Day, "day d dy dd dag tag jour dia giorno 日"),
+    (
+        Part::Time,
+        "time hour hr hh tijd uur *zeit stunde heure hora ora",
+    ),
+    (Part::Minute, "minute minutes min minuut minuto"),
+    (Part::Second, "second seconds sec seconde sekunde segundo"),
+];
+
+pub struct TimestampColumn {
+    pub name: String,
+    part: Part,
+    /// Whether any row had this column.
+    pub is_found: bool,
+}
+
+/// Splits each of `names` at commas, unless `cells`, the first row, has a column of that name.
+pub fn parse_columns(
+    names: &[String],
+    cells: &[(&str, &str)],
+) -> anyhow::Result<Vec<TimestampColumn>> {
+    let split_name = |name: &String| match cells.iter().any(|cell| cell.0 == name) {
+        true => vec![name.clone()],
+        false => name.split(',').map(|part| part.trim().into()).collect(),
+    };
+    let create_column = |name: String| {
+        let words = split_words(&name);
+        let is_named = |(_, list): &&(Part, &str)| words.iter().any(|word| is_listed(list, word));
+        TimestampColumn {
+            part: PART_WORDS
+                .iter()
+                .find(is_named)
+                .map_or(Part::Other, |(part, _)| *part),
+            name,
+            is_found: false,
+        }
+    };
+    let mut columns = Vec::from_iter(names.iter().flat_map(split_name).map(create_column));
+    // Only a named year gives the other names their meaning, unlike in `day,time` with a whole date.
+    let has_part = |part| columns.iter().any(|column| column.part == part);
+    let has_unnamed_part = has_part(Part::Other);
+    if columns.len() == 1 || !has_part(Part::Year) || has_unnamed_part {
+        let last_part = if columns.len() == 1 {
+            Part::Zone
+        } else {
+            Part::Day
+        };
+        for column in columns.iter_mut().filter(|column| column.part <= last_part) {
+            column.part = Part::Other;
+        }
+    } else {
+        let message = "--timestamp-column has a year and a day, but no month";
+        ensure!(
+            has_part(Part::Month) || !has_part(Part::Day),
+            Question::new(QuestionKind::Timestamps, message)
+        );
+    }
+    columns.sort_by_key(|column| column.part);
+    Ok(columns)
+}
+
+/// Returns an empty text for a row without a date. An absent later part makes the time less precise.
+pub fn join_cells(columns: &mut [TimestampColumn], cells: &[(&str, &str)]) -> String {
+    let mut joined = String::new();
+    let (mut has_date, mut lacks_part) = (false, false);
+    let has_minutes = columns.iter().any(|column| column.part == Part::Minute);
+    for (index, column) in columns.iter_mut().enumerate() {
+        let cell = find_cell(cells, &column.name);
+        column.is_found |= cell.is_some();
+        let text = cell.as_deref().unwrap_or_default().trim();
+        // Data frames write the integers of a column with gaps as decimals.
+        let text = text
+            .strip_suffix(".0")
+            .filter(|digits| digits.len() <= 4)
+            .unwrap_or(text);
+        if is_missing_value(text)
+            || ["unknown", "0000-00-00"]
+                .iter()
+                .any(|label| text.eq_ignore_ascii_case(label))
+        {
+            lacks_part |= column.part < Part::Other;
+            continue;
+        }
+        has_date |= index == 0;
+        // Keeps a day without a month from being parsed as the month.
+        if std::mem::take(&mut lacks_part) && column.part != Part::Zone {
+            joined.push_str(" ?");
+        }
+        match column.part {
+            Part::Time if has_minutes => joined += &format!(" {text}"),
+            Part::Time => {
+                let date_length = joined
+                    .trim_end_matches("00:00:00")
+                    .trim_end_matches(['T', ' '])
+                    .len();
+                joined.truncate(date_length);
+                joined += &format!(" {}", normalize_time(text));
+            }
+            Part::Minute | Part::Second => joined += &format!(":{text:0>2}"),
+            Part::Zone if !joined.contains(':') => joined += &format!(" 0:00 {text}"),
+            _ if index == 0 => joined += text,
+            _ => joined += &format!(" {text}"),
+        }
+    }
+    if has_date { joined } else { String::new() }
+}
+
+/// Accepts `6`, `630`, `0630`, `6h30` and `06.30` beside `6:30`.
+fn normalize_time(text: &str) -> Cow<'_, str> {
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    match text.split_once(['h', 'u', '.']) {
+        Some((hour, minute)) if is_digits(hour) && minute.len() == 2 && hour != "0" => {
+            format!("{hour}:{minute}").into()
+        }
+        None if is_digits(text) && text.len() <= 2 => format!("{text}:00").into(),
+        None if is_digits(text) && text.len() <= 4 => {
+            format!("{}:{}", &text[..text.len() - 2], &text[text.len() - 2..]).into()
+        }
+        _ => text.into(),
+    }
+}
+
+/// Finds the column `name`, or else the only one that differs from it in case or punctuation, or else
+/// a nested member such as `properties.date`.
+fn find_cell<'a>(cells: &[(&str, &'a str)], name: &str) -> Option<Cow<'a, str>> {
+    if let Some((_, text)) = cells.iter().find(|cell| cell.0 == name) {
+        return Some(Cow::Borrowed(text));
+    }
+    let key = Column::from_name(name).key;
+    let mut similar_cells = cells
+        .iter()
+        .filter(|cell| Column::from_name(cell.0).key == key);
+    if let Some((_, text)) = similar_cells.next() {
+        return similar_cells
+            .next()
+            .is_none()
+            .then_some(Cow::Borrowed(text));
+    }
+    let (parent_name, child_name) = name.split_once('.')?;
+    let parent = find_cell(cells, parent_name).filter(|text| is_nested(text))?;
+    let members = Members::from_payload(parent.as_bytes())?;
+    let texts = Vec::from_iter(members.iter_cells());
+    let children = Vec::from_iter(texts.iter().map(|(name, text)| (*name, text.as_ref())));
+    Some(find_cell(&children, child_name)?.into_owned().into())
+}

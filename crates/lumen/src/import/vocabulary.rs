@@ -1,0 +1,71 @@
+//! The words by which the names of columns are recognized in several languages.
+//!
+//! A list is a string of lowercase words without accents. `*` stands for any prefix or suffix.
+
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+
+/// Words that occur in the column names of most tables of observations.
+const OBSERVATION_WORDS: &str = "species taxon taxa scientific* vernacular* name count number \
+    quantity abundance date time year site station plot location locality habitat observer lat \
+    latitude lon lng longitude note notes remarks comment comments id sex stage weather \
+    temperature soort* aantal datum tijd locatie art anzahl ort uhrzeit espece nom nombre lieu \
+    heure especie fecha cantidad lugar specie gatunek";
+
+const MISSING_VALUES: [&str; 7] = ["", "-", "?", "na", "n/a", "nan", "null"];
+
+/// Splits at punctuation, digits and case changes, as in `GPSLatitude2`, and removes case and accents.
+pub fn split_words(text: &str) -> Vec<String> {
+    let characters = Vec::from_iter(
+        text.nfkd()
+            .filter(|&character| !is_combining_mark(character)),
+    );
+    let mut spaced_text = String::new();
+    for (index, &character) in characters.iter().enumerate() {
+        let is_lowercase = |index| {
+            characters
+                .get(index)
+                .is_some_and(|other: &char| other.is_lowercase())
+        };
+        let starts_word = character.is_uppercase()
+            && (is_lowercase(index.wrapping_sub(1)) || is_lowercase(index + 1));
+        if starts_word || !character.is_alphabetic() {
+            spaced_text.push(' ');
+        }
+        if character.is_alphabetic() {
+            spaced_text.extend(character.to_lowercase());
+        }
+    }
+    spaced_text.split_whitespace().map(String::from).collect()
+}
+
+pub fn is_listed(list: &str, word: &str) -> bool {
+    list.split_whitespace().any(|pattern| {
+        let stem = pattern.trim_matches('*');
+        match (pattern.starts_with('*'), pattern.ends_with('*')) {
+            (true, true) => word.contains(stem),
+            (true, false) => word.ends_with(stem),
+            (false, true) => word.starts_with(stem),
+            (false, false) => word == stem,
+        }
+    })
+}
+
+/// Whether `text` is a usual column name, such as `Species` or `eventDate`.
+pub fn is_observation_column(text: &str) -> bool {
+    let words = split_words(text);
+    words.len() <= 3 && words.iter().any(|word| is_listed(OBSERVATION_WORDS, word))
+}
+
+/// Whether `text` is blank, or a placeholder such as `NA`.
+pub fn is_missing_value(text: &str) -> bool {
+    let text = text.trim();
+    MISSING_VALUES
+        .iter()
+        .any(|label| label.eq_ignore_ascii_case(text))
+}
+
+/// Whether `text` is a number, or a date or time in digits.
+pub fn is_numeric(text: &str) -> bool {
+    !text.contains(char::is_alphabetic) && text.contains(char::is_numeric)
+}
