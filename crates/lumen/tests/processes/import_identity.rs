@@ -42,6 +42,11 @@ async fn rows_that_differ_in_symbols_or_case_of_names_are_new() -> Result<()> {
         "species,count\nCoot,>5\n",
         "species,M,m\nStork,3,0\n",
         "species,M,m\nStork,0,3\n",
+        "species,date\nCrane,2024-01-02\n",
+        "species,date\nCrane,2024-02-01\n",
+        "species,date\nCrane,1924-02-01\n",
+        "species,time\nOwl,2024-01-02T06:30:10\n",
+        "species,time\nOwl,2024-01-02T06:30:20\n",
     ] {
         assert_eq!(
             import_content(&cluster, 0, table, &["--similar-rows=skip"]),

@@ -10,10 +10,9 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::digest::{ColumnSet, MixedColumns};
+use super::comparable_row::{ColumnSet, ComparableRow, KeyFunction, MixedColumns};
+use super::digest::RowDigester;
 use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGTH};
-use super::plan::RowDigester;
-use super::row_outline::{KeyFunction, RowOutline};
 use super::spelling::Notation;
 use crate::api::{IdSum, WriteListParameters};
 use crate::client::{Client, retry_while_overloaded};
@@ -62,11 +61,10 @@ struct RowFilter {
 pub async fn select_candidates(
     client: &Client,
     cache: &OutlineCache,
-    file: &ValidatedFile,
     digester: &mut RowDigester<'_>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Candidates> {
-    let mixed_columns = digester.interpretation.mixed_columns.clone();
+    let (file, mixed_columns) = (digester.file, digester.mixed_columns.clone());
     // The keys depend on the shared columns, which only a scan shows. Usually all columns are shared,
     // and otherwise a second scan follows.
     let mut keys = block_in_place(|| compute_keys(file, &file.columns, &mixed_columns))?;
@@ -77,8 +75,8 @@ pub async fn select_candidates(
             keys,
         });
         let candidates = scan_ring(client, cache, &filter, progress).await?;
-        digester.add_shared_columns(vec![candidates.notations.iter().copied().collect()]);
-        keys = block_in_place(|| compute_keys(file, digester.shared_columns(), &mixed_columns))?;
+        digester.add_shared_columns(candidates.notations.iter().copied());
+        keys = block_in_place(|| compute_keys(file, &digester.shared_columns, &mixed_columns))?;
         if keys == filter.keys {
             return Ok(candidates);
         }
@@ -94,10 +92,10 @@ fn compute_keys(
     file.read_batches(|payloads| {
         let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
         keys.par_extend(payloads.map(|payload| {
-            let outline =
-                RowOutline::from_payload(payload).expect("a validated payload is a JSON object");
-            KeyFunction::new(&outline.columns, shared_columns, mixed_columns)
-                .compute_key(&outline.cell_hashes)
+            let row =
+                ComparableRow::from_payload(payload).expect("a validated payload is a JSON object");
+            KeyFunction::new(&row.list_columns(), shared_columns, mixed_columns)
+                .compute_key(row.iter_short_hashes())
         }));
     })?;
     Ok(keys)

@@ -1,12 +1,12 @@
 //! Compares a file with the author's records, and refuses it if the user must decide what is new.
 
 mod candidates;
+mod comparable_row;
 mod digest;
 mod history;
 mod outline_cache;
 mod plan;
 mod rounding;
-mod row_outline;
 mod spelling;
 pub mod stamp;
 
@@ -29,11 +29,11 @@ use crate::client::{Client, ClientError};
 use crate::data_directory::is_author_key_imported;
 use crate::ring_walk::{Listing, RingWalk};
 use candidates::select_candidates;
-pub use digest::ColumnSet;
-use digest::Interpretation;
+pub use comparable_row::ColumnSet;
+use digest::{PublishedRow, RowDigester};
 use history::{EarlierVersion, FileIdentity, ImportHistory};
 pub use outline_cache::OutlineCache;
-use plan::{ImportPlan, PublishedRow, RowDigester, plan_import};
+use plan::{ImportPlan, plan_import};
 use stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
@@ -50,6 +50,8 @@ struct Comparison {
     history_keys: Vec<u64>,
     /// See [`RowDigester::has_dates`].
     has_dates: bool,
+    /// Whether the network has rows of the author that are not among the peer's own records.
+    has_remote_rows: bool,
 }
 
 /// Where the published rows come from.
@@ -73,11 +75,7 @@ pub async fn create_plan(
         prepare_stamp(data_directory).context(STAMP_ERROR)?;
     }
     let mut source = choose_row_source(client, data_directory, author, file, options).await?;
-    let Comparison {
-        mut plan,
-        history_keys,
-        has_dates,
-    } = loop {
+    let mut comparison = loop {
         let comparison = compare_file(client, author, file, &source, progress).await?;
         // The peer omits a damaged record, and this comparison may have been the first to read it.
         let store = client.get_status().await?.store;
@@ -90,25 +88,25 @@ pub async fn create_plan(
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;
         source = RowSource::OwnRecordsAndNetwork;
     };
-    if plan.has_remote_rows {
+    if comparison.has_remote_rows {
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;
     } else if !options.dry_run
         && (matches!(source, RowSource::OwnRecordsAndNetwork) || is_stamp_valid(data_directory))
     {
         commit_stamp(data_directory).context(STAMP_ERROR)?;
     }
-    resolve_similar_rows(&mut plan, file, options.similar_rows)?;
+    resolve_similar_rows(&mut comparison.plan, file, options.similar_rows)?;
     let history =
         ImportHistory::from_data_directory(data_directory, FileIdentity::new(&file.path, options))?;
     if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
-        check_equal_rows(&plan, file, &history_keys, &history, has_dates)?;
+        check_equal_rows(&comparison, file, &history)?;
     }
     if !options.dry_run {
         history
-            .record_file(&history_keys)
+            .record_file(&comparison.history_keys)
             .context("nothing was published: cannot write the import history")?;
     }
-    Ok(plan)
+    Ok(comparison.plan)
 }
 
 async fn choose_row_source(
@@ -133,7 +131,7 @@ async fn choose_row_source(
     Ok(RowSource::SelectedOwnRecords(cache))
 }
 
-/// Repeats the comparison as long as it refines the [`Interpretation`].
+/// Repeats the comparison as long as it refines the digests.
 async fn compare_file(
     client: &Client,
     author: PublicKey,
@@ -141,55 +139,31 @@ async fn compare_file(
     source: &RowSource,
     progress: &ProgressBar,
 ) -> anyhow::Result<Comparison> {
-    let mut digester = RowDigester::new(author, &file.columns, Interpretation::default());
-    let mut comparison = compare_rows(client, &mut digester, file, source, progress).await?;
-    // Only both sides together show that 45322 is a date, or that 1,234 is no decimal number.
-    let mixed_columns = digester.find_mixed_columns();
-    if !mixed_columns.is_empty() && comparison.0.has_new_rows() {
-        drop(comparison);
-        digester = RowDigester::new(
-            author,
-            &file.columns,
-            Interpretation {
-                mixed_columns,
-                ..digester.interpretation
-            },
-        );
-        comparison = compare_rows(client, &mut digester, file, source, progress).await?;
+    let mut digester = RowDigester::new(author, file);
+    loop {
+        let mut comparison = compare_rows(client, &mut digester, source, progress).await?;
+        let has_new_rows = comparison
+            .plan
+            .timestamp_offsets
+            .iter()
+            .any(Option::is_some);
+        match digester.refine(std::mem::take(&mut comparison.plan.common_precisions)) {
+            Some(next_digester) if has_new_rows => digester = next_digester,
+            _ => return Ok(comparison),
+        }
     }
-    // Likewise, only both sides show to how many decimals their numbers can be compared.
-    let precisions = std::mem::take(&mut comparison.0.common_precisions);
-    if !precisions.is_empty() {
-        drop(comparison);
-        digester = RowDigester::new(
-            author,
-            &file.columns,
-            Interpretation {
-                precisions,
-                ..digester.interpretation
-            },
-        );
-        comparison = compare_rows(client, &mut digester, file, source, progress).await?;
-    }
-    let (plan, history_keys) = comparison;
-    Ok(Comparison {
-        plan,
-        history_keys,
-        has_dates: digester.has_dates(),
-    })
 }
 
 async fn compare_rows(
     client: &Client,
     digester: &mut RowDigester<'_>,
-    file: &ValidatedFile,
     source: &RowSource,
     progress: &ProgressBar,
-) -> anyhow::Result<(ImportPlan, Vec<u64>)> {
+) -> anyhow::Result<Comparison> {
     start_phase(progress, "Comparing", RING_LENGTH);
     let (mut ids, mut excluded_count) = (None::<Arc<[_]>>, 0);
     if let RowSource::SelectedOwnRecords(cache) = source {
-        let candidates = select_candidates(client, cache, file, digester, progress).await?;
+        let candidates = select_candidates(client, cache, digester, progress).await?;
         (ids, excluded_count) = (Some(candidates.ids.into()), candidates.excluded_count);
     }
     let [writes, pending_writes] = [false, true].map(|pending| Listing::Writes {
@@ -214,11 +188,20 @@ async fn compare_rows(
     }
     let has_remote_rows = published_rows.len() > own_row_count;
     block_in_place(|| {
-        let (digests, history_keys) = digester.digest_file(file)?;
-        let mut plan = plan_import(&digests, &file.timestamps, published_rows, pending_rows);
+        let (digests, history_keys) = digester.digest_file()?;
+        let mut plan = plan_import(
+            &digests,
+            &digester.file.timestamps,
+            published_rows,
+            pending_rows,
+        );
         plan.has_all_published_rows &= excluded_count == 0;
-        plan.has_remote_rows = has_remote_rows;
-        Ok((plan, history_keys))
+        Ok(Comparison {
+            plan,
+            history_keys,
+            has_dates: digester.has_dates(),
+            has_remote_rows,
+        })
     })
 }
 
@@ -253,19 +236,20 @@ fn resolve_similar_rows(
 
 /// Two days' or two observers' files can have an equal row, and skipping it would lose an observation.
 fn check_equal_rows(
-    plan: &ImportPlan,
+    comparison: &Comparison,
     file: &ValidatedFile,
-    history_keys: &[u64],
     history: &ImportHistory,
-    has_dates: bool,
 ) -> anyhow::Result<()> {
+    let Comparison {
+        plan, history_keys, ..
+    } = comparison;
     let published_indexes = Vec::from_iter(
         (0..history_keys.len()).filter(|&index| plan.timestamp_offsets[index].is_none()),
     );
     let Some(&row_index) = published_indexes.first() else {
         return Ok(());
     };
-    let max_count = if has_dates {
+    let max_count = if comparison.has_dates {
         MAX_COINCIDENT_DATED_ROWS
     } else {
         MAX_COINCIDENT_UNDATED_ROWS

@@ -1,6 +1,7 @@
 //! Files in the data directory that map the IDs of records to the outlines of their rows.
 //!
-//! An ID determines its outline, so no entry can become stale. The cache never says which records
+//! An outline has the column, the notation and a short hash of each cell, from which a key function
+//! computes the key for any file. An ID determines its outline, so no entry can become stale. The cache never says which records
 //! exist, and an entry that is lost is computed again. That is why it needs no fsync and no lock.
 //!
 //! Each file covers one partition of the ring. It is a sequence of blocks, each preceded by its
@@ -17,7 +18,7 @@ use lumen_core::{IdPrefix, PublicKey, RING_LENGTH, Record};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::row_outline::RowOutline;
+use super::comparable_row::ComparableRow;
 use super::spelling::{Notation, hash_value};
 use crate::import::MIN_ROWS_PER_JOB;
 
@@ -30,6 +31,9 @@ const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A hash, and a column index if no other row of the block has the same columns.
 const CELL_BYTES: u64 = 3;
+
+/// A record's ID, the columns of its row unless it is no row of the author, and its short hashes.
+type Outline = (IdPrefix, Option<Vec<(u64, Notation)>>, Vec<u16>);
 
 /// The entries of one append.
 #[derive(Serialize, Deserialize)]
@@ -48,17 +52,12 @@ pub struct Group {
 }
 
 impl Block {
-    fn from_outlines<'a>(
-        outlines: impl Iterator<Item = &'a (IdPrefix, Option<RowOutline>)>,
-    ) -> Self {
+    fn from_outlines(outlines: &[Outline]) -> Self {
         let mut entries_by_columns = IndexMap::<_, Vec<u8>, foldhash::fast::RandomState>::default();
-        for (id, outline) in outlines {
-            let columns = outline.as_ref().map(|outline| &outline.columns);
-            let entries = entries_by_columns.entry(columns).or_default();
+        for (id, columns, hashes) in outlines {
+            let entries = entries_by_columns.entry(columns.as_ref()).or_default();
             entries.extend(id.0);
-            if let Some(outline) = outline {
-                entries.extend(outline.cell_hashes.as_flattened());
-            }
+            entries.extend(hashes.iter().flat_map(|hash| hash.to_le_bytes()));
         }
         let mut block_columns = IndexSet::new();
         let mut get_index = |column: &(u64, Notation)| block_columns.insert_full(*column).0;
@@ -80,7 +79,7 @@ impl Block {
         entries.map(|(id, _)| id)
     }
 
-    /// Each group of the author's rows, with the [`RowOutline::columns`] of its entries.
+    /// Each group of the author's rows, with the columns of its entries.
     pub fn iter_row_groups(&self) -> impl Iterator<Item = (&Group, Vec<(u64, Notation)>)> {
         self.groups.iter().filter_map(|group| {
             let indexes = group.column_indexes.as_ref()?.iter();
@@ -90,13 +89,23 @@ impl Block {
 }
 
 impl Group {
-    /// Each record's ID prefix and [`RowOutline::cell_hashes`].
-    pub fn iter_entries(&self) -> impl Iterator<Item = (IdPrefix, &[[u8; 2]])> {
+    /// Each record's ID prefix and short hashes.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (IdPrefix, impl Iterator<Item = u16>)> {
         let cell_count = self.column_indexes.as_ref().map_or(0, Vec::len);
         self.entries
             .chunks_exact(size_of::<IdPrefix>() + 2 * cell_count)
             .filter_map(<[u8]>::split_first_chunk)
-            .map(|(id, cell_hashes)| (IdPrefix(*id), cell_hashes.as_chunks().0))
+            .map(|(id, cell_hashes)| {
+                (
+                    IdPrefix(*id),
+                    cell_hashes
+                        .as_chunks()
+                        .0
+                        .iter()
+                        .copied()
+                        .map(u16::from_le_bytes),
+                )
+            })
     }
 }
 
@@ -132,9 +141,12 @@ impl OutlineCache {
     ) -> Vec<Block> {
         let compute_outline = |record: &Record| {
             let payload = (record.author() == self.author).then(|| record.payload());
+            let row = payload.and_then(ComparableRow::from_payload);
+            let hashes = Vec::from_iter(row.iter().flat_map(ComparableRow::iter_short_hashes));
             (
                 record.id().prefix(),
-                payload.and_then(RowOutline::from_payload),
+                row.map(|row| row.list_columns()),
+                hashes,
             )
         };
         let mut outlines: Vec<_> = records
@@ -142,12 +154,12 @@ impl OutlineCache {
             .map(compute_outline)
             .collect();
         let get_partition = |id: IdPrefix| u64::from(id.address()) / PARTITION_LENGTH;
-        outlines.sort_unstable_by_key(|(id, _)| get_partition(*id));
+        outlines.sort_unstable_by_key(|(id, ..)| get_partition(*id));
         let mut blocks = Vec::new();
         for outlines in
             outlines.chunk_by(|left, right| get_partition(left.0) == get_partition(right.0))
         {
-            let block = Block::from_outlines(outlines.iter());
+            let block = Block::from_outlines(outlines);
             if let Err(error) = self.append_block(get_partition(outlines[0].0), &block) {
                 tracing::debug!(%error, "cannot append to the import cache");
             }

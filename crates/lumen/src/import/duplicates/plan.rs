@@ -2,132 +2,11 @@
 //!
 //! Only the records say what is published, so nothing can disagree with them after a crash.
 
-use std::collections::HashSet;
-use std::io;
-
-use lumen_core::{PublicKey, Record, Timestamp};
+use lumen_core::Timestamp;
 use rayon::prelude::*;
 
-use super::digest::{ColumnSet, Interpretation, MixedColumns, RowDigest};
+use super::digest::{PublishedRow, RowDigest};
 use super::rounding::Precision;
-use super::spelling::Notation;
-use crate::import::columns::Column;
-use crate::import::{MIN_ROWS_PER_JOB, SOURCE_COLUMN, ValidatedFile};
-
-/// An earlier record of the author.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PublishedRow {
-    digest: RowDigest,
-    timestamp: Timestamp,
-}
-
-/// Computes comparable digests: first those of all published records, then those of the file.
-pub struct RowDigester<'a> {
-    pub author: PublicKey,
-    file_columns: &'a ColumnSet,
-    pub interpretation: Interpretation,
-    /// The columns of the file that comparable published rows have too.
-    shared_columns: ColumnSet,
-    /// Each shared column with every notation that it has on either side.
-    notations: HashSet<(u64, Notation)>,
-}
-
-impl<'a> RowDigester<'a> {
-    pub fn new(
-        author: PublicKey,
-        file_columns: &'a ColumnSet,
-        interpretation: Interpretation,
-    ) -> Self {
-        Self {
-            author,
-            file_columns,
-            interpretation,
-            // Unlike another added column, this one declares the rows distinct.
-            shared_columns: ColumnSet::from_iter([Column::from_name(SOURCE_COLUMN).key]),
-            notations: HashSet::new(),
-        }
-    }
-
-    /// Considers the rows digested so far.
-    pub fn find_mixed_columns(&self) -> MixedColumns {
-        let find_notation = |&column: &u64| {
-            let is_present = |&notation: &Notation| self.notations.contains(&(column, notation));
-            let notation = [Notation::Date, Notation::AmbiguousNumber]
-                .into_iter()
-                .find(is_present)?;
-            is_present(&Notation::LargeNumber).then_some((column, notation))
-        };
-        self.shared_columns
-            .iter()
-            .filter_map(find_notation)
-            .collect()
-    }
-
-    /// Whether a column that both sides have contains a date or time.
-    pub fn has_dates(&self) -> bool {
-        self.notations
-            .iter()
-            .any(|(_, notation)| *notation == Notation::Date)
-    }
-
-    pub fn shared_columns(&self) -> &ColumnSet {
-        &self.shared_columns
-    }
-
-    pub fn add_shared_columns(&mut self, mut column_lists: Vec<Vec<(u64, Notation)>>) {
-        column_lists.dedup();
-        for (column, notation) in column_lists.into_iter().flatten() {
-            if self.notations.insert((column, notation)) {
-                self.shared_columns.insert(column);
-            }
-        }
-    }
-
-    pub fn digest_records(&mut self, records: &[Record]) -> Vec<PublishedRow> {
-        let digest_record = |record: &Record| {
-            let (digest, _, columns) =
-                RowDigest::from_payload(record.payload(), self.file_columns, &self.interpretation)?;
-            Some((
-                PublishedRow {
-                    digest,
-                    timestamp: record.timestamp(),
-                },
-                columns,
-            ))
-        };
-        let own_records = records
-            .par_iter()
-            .with_min_len(MIN_ROWS_PER_JOB)
-            .filter(|record| record.author() == self.author);
-        let (rows, column_lists): (Vec<_>, Vec<_>) = own_records.filter_map(digest_record).unzip();
-        self.add_shared_columns(column_lists);
-        rows
-    }
-
-    /// Also returns the key of each row in the history.
-    pub fn digest_file(&mut self, file: &ValidatedFile) -> io::Result<(Vec<RowDigest>, Vec<u64>)> {
-        let row_count = file.summary.row_count;
-        let mut digests = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
-        file.read_batches(|batch| {
-            let (batch_digests, column_lists): (Vec<_>, Vec<_>) = batch
-                .par_iter()
-                .with_min_len(MIN_ROWS_PER_JOB)
-                .map(|payload| {
-                    let (digest, history_key, columns) = RowDigest::from_payload(
-                        payload,
-                        &self.shared_columns,
-                        &self.interpretation,
-                    )
-                    .expect("a validated payload is a JSON object");
-                    ((digest, history_key), columns)
-                })
-                .unzip();
-            digests.extend(batch_digests);
-            self.add_shared_columns(column_lists);
-        })?;
-        Ok(digests)
-    }
-}
 
 /// What to do with each row of a file.
 pub struct ImportPlan {
@@ -140,16 +19,8 @@ pub struct ImportPlan {
     pub pending_count: usize,
     /// Whether the file contains every row that the author has published.
     pub has_all_published_rows: bool,
-    /// Whether the network has rows of the author that are not among the peer's own records.
-    pub has_remote_rows: bool,
-    /// The value of [`Interpretation::precisions`] with which another pass would find rounded rows.
+    /// The decimals for each key with which another pass would find rounded rows.
     pub common_precisions: Vec<(u64, Precision)>,
-}
-
-impl ImportPlan {
-    pub fn has_new_rows(&self) -> bool {
-        self.timestamp_offsets.iter().any(Option::is_some)
-    }
 }
 
 /// `timestamps` is empty if rows get the signing time. `pending_rows` are among `published_rows`.
@@ -169,10 +40,9 @@ pub fn plan_import(
         similar_row_indexes: Vec::new(),
         pending_count: 0,
         has_all_published_rows: false,
-        has_remote_rows: false,
         common_precisions: find_common_precisions(digests, &row_indexes, &published_rows),
     };
-    let get_key = |digest: RowDigest| (digest.without_numbers, digest.approximate);
+    let get_key = |digest: RowDigest| (digest.key, digest.approximate);
     for similar_indexes in row_indexes
         .chunk_by(|&left, &right| digests[left].approximate == digests[right].approximate)
     {
@@ -231,8 +101,8 @@ fn find_common_precisions(
     published_rows: &[PublishedRow],
 ) -> Vec<(u64, Precision)> {
     let find_precision = |indexes: &[usize]| {
-        let key = digests[indexes[0]].without_numbers;
-        let group = find_equal_rows(published_rows, key, |row| row.digest.without_numbers);
+        let key = digests[indexes[0]].key;
+        let group = find_equal_rows(published_rows, key, |row| row.digest.key);
         let new_rows = indexes
             .iter()
             .map(|&index| digests[index])
@@ -253,7 +123,7 @@ fn find_common_precisions(
         ))
     };
     row_indexes
-        .chunk_by(|&left, &right| digests[left].without_numbers == digests[right].without_numbers)
+        .chunk_by(|&left, &right| digests[left].key == digests[right].key)
         .filter_map(find_precision)
         .collect()
 }

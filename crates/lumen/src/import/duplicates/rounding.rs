@@ -54,7 +54,7 @@ pub fn count_decimals(text: &str) -> i8 {
 
 /// Rounds the decimal digits, with ties away from zero, as spreadsheets do. `None` for a long
 /// identifier that needs no rounding.
-pub fn round_number(text: &str, decimal_count: i8) -> Option<String> {
+pub fn round_number(text: &str, decimal_count: i8) -> Option<f64> {
     let number = parse_number(text)?;
     let scientific = format!("{:e}", number.abs());
     let (mantissa, exponent) = scientific.split_once('e')?;
@@ -65,14 +65,14 @@ pub fn round_number(text: &str, decimal_count: i8) -> Option<String> {
     let excess_count = digits.len() as i32 - 1 - exponent - i32::from(decimal_count);
     if excess_count <= 0 {
         // The addition turns -0 into 0.
-        return Some((number + 0.0).to_string());
+        return Some(number + 0.0);
     }
     let divisor = 10u64.saturating_pow(excess_count as u32);
     let units = (digits.parse::<u64>().ok()? + divisor / 2) / divisor;
     let magnitude: f64 = format!("{units}e{}", -i32::from(decimal_count))
         .parse()
         .ok()?;
-    Some((magnitude.copysign(number) + 0.0).to_string())
+    Some(magnitude.copysign(number) + 0.0)
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
+use super::rounding::round_number;
 use crate::import::DateOrder;
 use crate::import::columns::{hash_characters, is_separator};
 use crate::import::dates::parse_timestamp;
@@ -24,23 +25,101 @@ const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
 /// How a cell is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Notation {
-    Date,
+    /// It starts with its year, and has seconds or no time.
+    IsoDate,
+    /// The same with only hours and minutes.
+    IsoMinute,
+    /// Any other date or time. Its order of day and month, its century or its seconds may be unknown.
+    LocalDate,
     /// As in `1,234`, with either a decimal mark or a thousands separator.
     AmbiguousNumber,
-    /// At least 1,000, so it can be another spelling of the two notations above.
+    /// At least 1,000, so it can be another spelling of the notations above.
     LargeNumber,
     OtherNumber,
     Text,
 }
 
 impl Notation {
-    /// `column_notation` is what the large numbers of the cell's column stand for.
-    pub fn is_number(self, column_notation: Option<Self>) -> bool {
-        match self {
-            Self::AmbiguousNumber | Self::OtherNumber => true,
-            Self::LargeNumber => column_notation != Some(Self::Date),
-            Self::Date | Self::Text => false,
+    pub const DATES: [Self; 3] = [Self::IsoDate, Self::IsoMinute, Self::LocalDate];
+}
+
+/// The notation and the value of a cell.
+#[derive(Clone, Copy)]
+pub struct Spelling {
+    pub notation: Notation,
+    /// Covers a time to the minute, without its century and with day and month in either order, and
+    /// other text by its letters, digits and symbols in any case and Unicode form. A large number has
+    /// the hash of the serial date that it may be.
+    pub loose_hash: u64,
+    /// The same, but covers all of a date in ISO order, and the value of a number.
+    pub strict_hash: u64,
+}
+
+impl Spelling {
+    pub fn from_text(text: &str) -> Self {
+        let text = normalize_unicode(text);
+        let has_digits = text.contains(|character: char| character.is_ascii_digit());
+        let number = has_digits
+            .then(|| parse_number(&text))
+            .flatten()
+            .filter(|number| number.is_finite());
+        let (notation, loose_hash, strict_hash) = match number {
+            Some(number) if number.abs() >= MAX_EXACT_NUMBER => {
+                (Notation::OtherNumber, 0, Some(hash_normalized_text(&text)))
+            }
+            Some(number) if number.abs() >= 1000.0 => {
+                let second = ((number - UNIX_EPOCH_SERIAL_DATE) * SECONDS_PER_DAY).round();
+                let hash =
+                    Timestamp::from_second(second as i64).map_or(number.to_bits(), hash_minute);
+                (Notation::LargeNumber, hash, Some(number.to_bits()))
+            }
+            Some(number) => match text.as_bytes() {
+                [.., b',' | b'.', _, _, _] => {
+                    (Notation::AmbiguousNumber, 0, Some(number.to_bits()))
+                }
+                _ => (Notation::OtherNumber, 0, Some(number.to_bits())),
+            },
+            None if has_digits && let Some(time) = parse_time(&text) => {
+                let notation = match text.bytes().take_while(u8::is_ascii_digit).count() {
+                    4 if text.matches(':').count() == 1 => Notation::IsoMinute,
+                    4 => Notation::IsoDate,
+                    _ => Notation::LocalDate,
+                };
+                (
+                    notation,
+                    hash_minute(time),
+                    (notation != Notation::LocalDate).then(|| time.as_second() as u64),
+                )
+            }
+            None => (Notation::Text, hash_normalized_text(&text), None),
+        };
+        Self {
+            notation,
+            loose_hash,
+            strict_hash: strict_hash.unwrap_or(loose_hash),
         }
+    }
+}
+
+/// Hashes the number `text` after rounding it to `decimal_count`. `column_notation` is its column's
+/// entry in the mixed columns.
+pub fn hash_number(
+    text: &str,
+    spelling: Spelling,
+    decimal_count: Option<i8>,
+    column_notation: Option<Notation>,
+) -> u64 {
+    let may_have_thousands =
+        column_notation.is_some() && spelling.notation == Notation::AmbiguousNumber;
+    let rounded = decimal_count
+        .filter(|_| !may_have_thousands)
+        .and_then(|count| round_number(text, count));
+    let bits = rounded.map_or(spelling.strict_hash, f64::to_bits);
+    match (column_notation, spelling.notation) {
+        (Some(Notation::AmbiguousNumber), Notation::LargeNumber) => {
+            (f64::from_bits(bits) / 1000.0).to_bits()
+        }
+        _ => bits,
     }
 }
 
@@ -58,46 +137,6 @@ pub fn normalize_unicode(text: &str) -> Cow<'_, str> {
         text.into()
     } else {
         text.nfkc().collect()
-    }
-}
-
-/// Hashes a number by its value, a time by its minute with day and month in either order, and other
-/// text by its letters, digits and symbols in any case and Unicode form. A large number gets the hash of its
-/// spelling in `column_notation`.
-pub fn hash_approximately(text: &str, column_notation: Option<Notation>) -> (u64, Notation) {
-    let text = normalize_unicode(text);
-    if text.contains(|character: char| character.is_ascii_digit()) {
-        if let Some(number) = parse_number(&text).filter(|number| number.is_finite()) {
-            if number.abs() >= MAX_EXACT_NUMBER {
-                return (hash_normalized_text(&text), Notation::OtherNumber);
-            }
-            if number.abs() >= 1000.0 {
-                return (
-                    hash_large_number(number, column_notation),
-                    Notation::LargeNumber,
-                );
-            }
-            let notation = match text.as_bytes() {
-                [.., b',' | b'.', _, _, _] => Notation::AmbiguousNumber,
-                _ => Notation::OtherNumber,
-            };
-            return (number.to_bits(), notation);
-        }
-        if let Some(timestamp) = parse_time(&text) {
-            return (hash_minute(timestamp), Notation::Date);
-        }
-    }
-    (hash_normalized_text(&text), Notation::Text)
-}
-
-fn hash_large_number(number: f64, column_notation: Option<Notation>) -> u64 {
-    match column_notation {
-        Some(Notation::Date) => {
-            let second = ((number - UNIX_EPOCH_SERIAL_DATE) * SECONDS_PER_DAY).round();
-            Timestamp::from_second(second as i64).map_or(number.to_bits(), hash_minute)
-        }
-        Some(Notation::AmbiguousNumber) => (number / 1000.0).to_bits(),
-        _ => number.to_bits(),
     }
 }
 
@@ -156,12 +195,12 @@ mod tests {
 
     #[test]
     fn only_other_spellings_of_a_value_have_its_hash() {
-        let [date, ambiguous] = [Notation::Date, Notation::AmbiguousNumber].map(Some);
+        let [date, ambiguous] = [Notation::LocalDate, Notation::AmbiguousNumber].map(Some);
         for (left, right, column_notation, expected) in [
-            ("2024-02-01", "2/1/2024", None, true),
-            ("2024-01-31T00:00:00Z", "31 Jan 2024", None, true),
-            ("1994-01-31T06:30:12", "1/31/94 6:30", None, true),
-            ("2024-01-31", "31-Jan-24", None, true),
+            ("2024-02-01", "2/1/2024", date, true),
+            ("2024-01-31T00:00:00Z", "31 Jan 2024", date, true),
+            ("1994-01-31T06:30:12", "1/31/94 6:30", date, true),
+            ("2024-01-31", "31-Jan-24", date, true),
             ("18:30", "6:30:00 PM", None, true),
             ("2024-01-31", "45322", date, true),
             ("2024-01-31 06:30", "45322,27083", date, true),
@@ -177,12 +216,21 @@ mod tests {
             ("2024-01-31", "45323", date, false),
             // As serial dates, these are 2 January and 1 February.
             ("45293", "45323", None, false),
+            ("2024-01-02", "2024-02-01", None, false),
+            ("1924-01-02", "2024-01-02", None, false),
+            ("2024-01-02T06:30:10", "2024-01-02T06:30:20", None, false),
+            ("♂", "♀", None, false),
             ("6:30", "6:31", None, false),
             ("1000", "1", None, false),
             ("10", "1", None, false),
             ("-1", "1", None, false),
         ] {
-            let hashes = [left, right].map(|text| hash_approximately(text, column_notation).0);
+            let hashes = [left, right].map(|text| {
+                match (Spelling::from_text(text), column_notation == date) {
+                    (spelling, true) => spelling.loose_hash,
+                    (spelling, false) => hash_number(text, spelling, None, column_notation),
+                }
+            });
             assert_eq!(hashes[0] == hashes[1], expected, "{left} and {right}");
         }
     }
