@@ -9,7 +9,7 @@ use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
 use crate::partition::{MachinePositions, Suspicion};
-use crate::public_contacts::PublicContacts;
+use crate::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContacts};
 use crate::record::truncate_address;
 use crate::routing::get_ring_distance;
 
@@ -25,10 +25,9 @@ const MAX_RELAYS: usize = 8;
 const FIRST_NEIGHBOR_SEEDS: usize = 26;
 /// The contacts of the newest ticket.
 pub(super) const FIRST_TICKET_SEEDS: usize = 4;
-/// If a fifth of the public contacts remain, one return in 2,000 finds none of these.
-pub(super) const FIRST_PUBLIC_SEEDS: usize = 34;
 /// The seeds that discovery contacts at the same time.
-pub const SEED_BATCH_SIZE: usize = FIRST_NEIGHBOR_SEEDS + FIRST_TICKET_SEEDS + FIRST_PUBLIC_SEEDS;
+pub(super) const SEED_BATCH_SIZE: usize =
+    FIRST_NEIGHBOR_SEEDS + FIRST_TICKET_SEEDS + FIRST_PUBLIC_SEEDS;
 
 /// The value of the contacts file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,11 +13,12 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Membership;
-use super::contacts::{FIRST_PUBLIC_SEEDS, SEED_BATCH_SIZE};
+use super::contacts::SEED_BATCH_SIZE;
 use super::extent::find_missing_address;
 use super::message::{Entry, Query, Reply, Request, Scope};
 use super::persistence::repair_contacts;
 use super::probes::copy_lost_contacts;
+use super::public_contacts::FIRST_PUBLIC_SEEDS;
 use super::record::{is_address_bounded, is_public};
 use super::search::{Referrer, Search, SeedResponse};
 use super::server::MAX_NEAREST_CONTACTS;

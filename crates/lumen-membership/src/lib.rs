@@ -37,7 +37,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use contacts::SEED_BATCH_SIZE;
 pub use environment::{Clock, Environment};
 pub use extent::MAX_REQUIRED_PEERS;
 use futures::future::join_all;
@@ -88,7 +87,7 @@ pub struct Neighborhood {
     /// The `neighbors` that failed a probe and have not yet refuted that.
     pub suspected_ids: BTreeSet<PeerId>,
     /// Over a quarter of the neighbor machines, and at least 4, were lost within 5 minutes, and
-    /// neither have they returned nor has an hour passed.
+    /// they have not returned. It ends after an hour, unless half are missing and no merge followed.
     pub is_partition_suspected: bool,
 }
 
@@ -376,6 +375,16 @@ impl Membership {
     pub fn get_admission_limit(&self) -> Timestamp {
         self.get_network_time()
             .saturating_add(lumen_core::MAX_FUTURE_OFFSET)
+    }
+
+    /// Ends a suspected partition, because the operator knows that the lost machines are gone.
+    pub async fn dismiss_suspicion(&self) {
+        self.update_state(|state| {
+            state.partition.dismiss_suspicion();
+            (state.contacts.suspicion, state.has_changed) = (None, true);
+            state.contacts.expected_machines.clear();
+        });
+        persistence::write_contacts(self).await;
     }
 
     /// Starts a new epoch and learns the neighborhood again, as after a restart.

@@ -14,6 +14,7 @@ use super::view::MAX_MEMBERS;
 /// Machines that are missing after a restart count as lost if the contacts file is at most this old.
 /// The file can be [`EVENT_LIFETIME`] older than the end of the previous process.
 pub(super) const MAX_COMPARABLE_FILE_AGE: Duration = EVENT_LIFETIME.saturating_mul(2);
+/// With [`is_mass_loss`], this matches `lumen_completeness::MassLoss`, which states the promise.
 const MIN_LOST_MACHINES: usize = 4;
 /// The remaining lifetime once other peers have appeared on the missing machines. The lost peers
 /// may still be in another ring, so this exceeds the period in which each contact is probed.
@@ -24,9 +25,11 @@ pub(super) type MachinePositions = BTreeMap<MachineHash, Address>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Suspicion {
-    missing_machines: MachinePositions,
+    pub missing_machines: MachinePositions,
     /// The neighbor machines before the loss.
-    original_machine_count: usize,
+    pub original_machine_count: usize,
+    /// Whether another ring has appeared since the loss.
+    pub has_merged: bool,
 }
 
 impl Suspicion {
@@ -109,6 +112,7 @@ impl PartitionDetector {
             .map(|(machine, loss)| (*machine, loss.position));
         suspicion.missing_machines.extend(lost.take(free_count));
         suspicion.original_machine_count = original_machine_count;
+        suspicion.has_merged = false;
         self.suspicion = Some((suspicion, now + ASSUMPTION_LIFETIME));
         true
     }
@@ -177,10 +181,25 @@ impl PartitionDetector {
         let unreachable_count = missing_machines.len() - self.reachable_machines.len();
         if !is_mass_loss(unreachable_count, suspicion.original_machine_count) {
             *expires_at = (*expires_at).min(now + SUSPICION_LIFETIME_AFTER_HEAL);
+        } else if 2 * unreachable_count >= suspicion.original_machine_count && !suspicion.has_merged
+        {
+            // This may be the smaller side of a partition, however long that lasts.
+            *expires_at = now + ASSUMPTION_LIFETIME;
         }
         self.suspicion
             .take_if(|(_, expires_at)| *expires_at <= now)
             .is_some()
+    }
+
+    pub fn record_merge(&mut self) {
+        if let Some((suspicion, _)) = &mut self.suspicion {
+            suspicion.has_merged = true;
+        }
+    }
+
+    pub fn dismiss_suspicion(&mut self) {
+        self.suspicion = None;
+        self.recent_losses.clear();
     }
 
     /// The current suspicion and its remaining lifetime.

@@ -10,9 +10,9 @@ use lumen_store::StoreError;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
-use crate::contacts::{Contacts, FIRST_PUBLIC_SEEDS};
+use crate::contacts::Contacts;
 use crate::partition::{MachinePositions, Suspicion};
-use crate::public_contacts::PublicContact;
+use crate::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContact};
 use crate::timing::{EVENT_LIFETIME, TICK_INTERVAL};
 use crate::{Environment, Membership, Neighborhood};
 
@@ -30,7 +30,8 @@ struct ContactsV1 {
     partitioned: Vec<PeerAddressV1>,
     relay_urls: Vec<String>,
     expected_machines: MachinePositions,
-    suspicion: Option<(Suspicion, Duration)>,
+    /// The missing machines, the original number of machines, and the remaining lifetime.
+    suspicion: Option<(MachinePositions, usize, Duration)>,
     updated_at: Timestamp,
 }
 
@@ -44,7 +45,18 @@ impl From<ContactsV1> for Contacts {
             partitioned: convert(stored.partitioned),
             relay_urls: stored.relay_urls,
             expected_machines: stored.expected_machines,
-            suspicion: stored.suspicion,
+            suspicion: stored.suspicion.map(
+                |(missing_machines, original_machine_count, lifetime)| {
+                    (
+                        Suspicion {
+                            missing_machines,
+                            original_machine_count,
+                            has_merged: false,
+                        },
+                        lifetime,
+                    )
+                },
+            ),
             updated_at: stored.updated_at,
             ..Self::default()
         };

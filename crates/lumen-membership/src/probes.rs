@@ -8,9 +8,10 @@ use lumen_net::{PeerAddress, Service};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Membership;
-use crate::contacts::{FIRST_PUBLIC_SEEDS, FIRST_TICKET_SEEDS};
+use crate::contacts::FIRST_TICKET_SEEDS;
 use crate::message::{Query, Reply, Request, Scope};
 use crate::probe_scheduler::{AbsentContact, Probe};
+use crate::public_contacts::{FIRST_PUBLIC_SEEDS, SHARED_CONTACT_COUNT};
 use crate::record::create_connected_address;
 use crate::routing::{MAX_SAMPLE_CONTACTS, get_ring_distance, select_nearest};
 use crate::search::Search;
@@ -167,15 +168,15 @@ async fn refresh_sector(membership: &Membership, sector: AddressRange) {
             .send_request(&address, &Request::Sample(sector), REQUEST_TIMEOUT)
             .await;
         if let Ok(Reply::Contacts(mut contacts)) = result.map(|response| response.reply) {
-            contacts.truncate(MAX_SAMPLE_CONTACTS);
+            contacts.truncate(MAX_SAMPLE_CONTACTS + SHARED_CONTACT_COUNT);
+            contacts.retain(|contact| sector.contains(contact.address.peer_id.position()));
             // In their given order, every table would keep the last peer of each cell.
             membership.environment.with_rng(|rng| contacts.shuffle(rng));
             return membership.update_state(|state| {
-                for contact in contacts {
-                    if sector.contains(contact.address.peer_id.position()) {
-                        state.add_contact(contact);
-                    }
-                }
+                state.store_public_contacts(contacts.clone());
+                contacts
+                    .into_iter()
+                    .for_each(|contact| state.add_contact(contact));
             });
         }
     }

@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use lumen_core::{Address, Timestamp};
+use lumen_core::{Address, AddressRange, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,12 @@ use crate::routing::get_ring_distance;
 /// public peer, which makes a return fast. The far ones select among many, which makes it certain.
 /// `lumen-sim scale rejoin` evaluates this size.
 const BUCKET_SIZE: usize = 64;
+/// The public contacts that a returning peer asks at once. If a fifth of them remain, one return in
+/// 2,000 finds none.
+pub const FIRST_PUBLIC_SEEDS: usize = 34;
+/// A sample of a sector also has this many of the responder's best contacts in it. Routing tables
+/// do not tell an uptime of days from one of years, so only this spreads the rare peers that last.
+pub const SHARED_CONTACT_COUNT: usize = 8;
 /// A contact that is unseen for this long has half of its score.
 const SCORE_HALVING_SECONDS: u64 = 86_400;
 
@@ -67,6 +73,13 @@ impl PublicContacts {
             *length <= BUCKET_SIZE
         });
         self.0.shrink_to_fit();
+    }
+
+    /// The best contacts in `range`, for another peer.
+    pub fn iter_shared(&self, range: AddressRange) -> impl Iterator<Item = &PublicContact> {
+        (self.0.iter())
+            .filter(move |contact| range.contains(contact.address.peer_id.position()))
+            .take(SHARED_CONTACT_COUNT)
     }
 
     /// The addresses, best first.

@@ -60,7 +60,17 @@ pub(super) fn handle_request(
         Request::Query(query) => answer_query(state, query),
         Request::Sample(range) => {
             let routes = select_spread(state.iter_routes(), range, MAX_SAMPLE_CONTACTS);
-            Reply::Contacts(convert_routes(state, routes))
+            let mut contacts = convert_routes(state, routes);
+            let time = state.time.get_time(state.now);
+            contacts.extend(state.contacts.public.iter_shared(range).map(|contact| {
+                let age = time.saturating_duration_since(contact.seen_at);
+                Contact {
+                    address: contact.address.clone(),
+                    age_seconds: u32::try_from(age.as_secs()).unwrap_or(u32::MAX),
+                    uptime_seconds: contact.uptime_seconds,
+                }
+            }));
+            Reply::Contacts(contacts)
         }
         Request::Nearest(target) => {
             let routes = state.iter_routes().filter(|route| {
@@ -164,11 +174,5 @@ pub(super) fn restrict_to_radius(
 }
 
 fn convert_routes(state: &State, routes: Vec<Route<&PeerAddress>>) -> Vec<Contact> {
-    let now_seconds = state.get_elapsed_seconds();
-    let convert_route = |route: Route<&PeerAddress>| Contact {
-        address: route.address.clone(),
-        age_seconds: u32::try_from(now_seconds - route.seen_at_seconds).unwrap_or(u32::MAX),
-        uptime_seconds: route.public_uptime_seconds.unwrap_or(0),
-    };
-    routes.into_iter().map(convert_route).collect()
+    Vec::from_iter(routes.into_iter().map(|route| state.convert_route(route)))
 }

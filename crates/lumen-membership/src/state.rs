@@ -1,6 +1,7 @@
 //! The membership state of one peer and its transitions. No I/O.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId, SecretKey, Timestamp};
 use lumen_net::{NetError, PeerAddress};
@@ -285,20 +286,35 @@ impl State {
             .iter_online()
             .map(|member| member.signed.record.address.clone());
         (self.contacts).set_neighbors(self.own.position, neighbors.collect());
-        let (time, elapsed_seconds) = (self.time.get_time(self.now), self.get_elapsed_seconds());
-        let public = Vec::from_iter(self.iter_routes().filter_map(|route| {
-            let age_seconds = (elapsed_seconds - route.seen_at_seconds).unsigned_abs();
-            Some(PublicContact {
-                uptime_seconds: route.public_uptime_seconds?,
-                seen_at: time.saturating_sub(std::time::Duration::from_secs(age_seconds)),
-                address: route.address.clone(),
-            })
-        }));
-        (self.contacts.public).insert_contacts(public, self.own.position, time);
+        let routes = self.iter_routes().map(|route| self.convert_route(route));
+        self.store_public_contacts(routes.collect());
         self.contacts.own_uptime_seconds = self.own.uptime.get_seconds(self.now);
         self.contacts.expected_machines = self.list_machines(self.view.iter_online());
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
-        self.contacts.updated_at = time;
+        self.contacts.updated_at = self.time.get_time(self.now);
+    }
+
+    /// Offers the public peers among `contacts` to the stored list.
+    pub fn store_public_contacts(&mut self, mut contacts: Vec<Contact>) {
+        let (time, own_id) = (self.time.get_time(self.now), self.own.peer_id());
+        contacts.retain(|Contact { address, .. }| {
+            is_public(address) && is_address_bounded(address) && address.peer_id != own_id
+        });
+        let contacts = contacts.into_iter().map(|contact| PublicContact {
+            address: contact.address,
+            uptime_seconds: contact.uptime_seconds,
+            seen_at: time.saturating_sub(Duration::from_secs(contact.age_seconds.into())),
+        });
+        (self.contacts.public).insert_contacts(contacts, self.own.position, time);
+    }
+
+    pub fn convert_route(&self, route: Route<&PeerAddress>) -> Contact {
+        let age_seconds = self.get_elapsed_seconds() - route.seen_at_seconds;
+        Contact {
+            address: route.address.clone(),
+            age_seconds: u32::try_from(age_seconds).unwrap_or(u32::MAX),
+            uptime_seconds: route.public_uptime_seconds.unwrap_or(0),
+        }
     }
 
     /// Signs and announces the own record with `change` applied and the next version.
@@ -410,6 +426,9 @@ impl State {
             && self.view.known_range().contains(arrived.position)
         {
             self.merge.record_arrival(arrived, self.now);
+            if self.merge.is_merging {
+                self.partition.record_merge();
+            }
         }
     }
 

@@ -12,6 +12,7 @@ mod ingest;
 mod node;
 mod peer;
 pub mod placement;
+mod reachability;
 pub mod reads;
 pub mod replication;
 mod services;
@@ -25,6 +26,7 @@ pub use identity::Identity;
 pub use lumen_core::Problem;
 pub use lumen_membership::{self as membership, Clock, Environment};
 pub use peer::{Peer, PeerError};
+pub use reachability::{ReachabilityState, ReachabilityStatus};
 pub use status::{PeerStatus, REQUIRED_MACHINE_COUNT};
 
 const _: () = assert!(REQUIRED_MACHINE_COUNT == membership::REQUIRED_MACHINE_COUNT);

@@ -37,6 +37,9 @@ pub struct PeerStatus {
     pub pending_write_count: u64,
     /// The number of online neighbors.
     pub neighbor_count: usize,
+    /// Whether this peer and its neighbors can be contacted.
+    #[serde(default)]
+    pub reachability: crate::ReachabilityStatus,
     /// Transport bytes sent since the start.
     pub bytes_sent: u64,
     /// Transport bytes received since the start.
@@ -62,6 +65,7 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
     let store = node.store.get_statistics();
     let traffic = node.network.transport().get_traffic();
     let network_time = node.membership.get_network_time();
+    let (reachability, reachability_problems) = crate::reachability::inspect_reachability(node);
     let mut status = PeerStatus {
         peer_id: node.identity.peer_key.peer_id(),
         machine_id: node.config.machine_id.clone(),
@@ -74,6 +78,7 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
         record_count: store.record_count,
         pending_write_count: store.pending_write_count,
         neighbor_count: node.membership.get_neighborhood().neighbors.len(),
+        reachability,
         bytes_sent: traffic.bytes_sent,
         bytes_received: traffic.bytes_received,
         network_time_us: network_time.0,
@@ -90,6 +95,7 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
         problems: Vec::new(),
     };
     status.problems = find_problems(node, &status);
+    status.problems.extend(reachability_problems);
     status.problems.extend(node.ingest.disk.find_problem());
     status.problems.extend(node.writes.find_problems());
     status

@@ -3,6 +3,7 @@
 
 mod membership_run;
 mod peer;
+mod rejoin_model;
 mod ring;
 mod routing_model;
 mod slice_model;
@@ -20,6 +21,8 @@ pub enum Experiment {
     Membership(membership_run::Options),
     /// Compare iterative and recursive look-ups in a model over the real routing table.
     Routing(routing_model::Options),
+    /// Compute how long stored contacts and tickets stay valid, in a model of churn.
+    Rejoin(rejoin_model::Options),
     /// Measure coverage and moved data in a model over the real sizing rules.
     Slices(slice_model::Options),
 }
@@ -30,6 +33,7 @@ impl Experiment {
         match self {
             Self::Membership(options) => membership_run::run_experiment(&options),
             Self::Routing(options) => routing_model::run_experiment(&options),
+            Self::Rejoin(options) => rejoin_model::run_experiment(&options),
             Self::Slices(options) => slice_model::run_experiment(&options),
         }
     }

@@ -2,7 +2,7 @@
 
 use indicatif::HumanCount;
 use lumen_core::ChunkState;
-use lumen_peer::PeerStatus;
+use lumen_peer::{PeerStatus, ReachabilityState};
 
 use super::format::{format_bytes, format_fields, format_range, format_state};
 use super::{Context, Outcome};
@@ -26,6 +26,14 @@ fn format_status(status: &PeerStatus) -> String {
         format_bytes(status.bytes_sent),
         format_bytes(status.bytes_received),
     );
+    let reachability = &status.reachability;
+    let reachability_text = match reachability.state {
+        ReachabilityState::Unknown => "not measured until another peer answers",
+        ReachabilityState::Public => "yes, directly",
+        ReachabilityState::BehindNat => "yes, behind NAT through public peers",
+        ReachabilityState::TcpOnly => "yes, without UDP through public peers",
+        ReachabilityState::Unreachable => "no",
+    };
     let mut text = format_fields([
         (
             "State",
@@ -37,7 +45,16 @@ fn format_status(status: &PeerStatus) -> String {
             "Pending writes",
             HumanCount(status.pending_write_count).to_string(),
         ),
-        ("Neighbors", status.neighbor_count.to_string()),
+        (
+            "Neighbors",
+            format!(
+                "{}, of which {} reachable and {} public",
+                status.neighbor_count,
+                reachability.reachable_neighbor_count,
+                reachability.public_neighbor_count
+            ),
+        ),
+        ("Reachable", reachability_text.into()),
         ("Disk", format!("{used} of {quota}")),
         (
             "Traffic",

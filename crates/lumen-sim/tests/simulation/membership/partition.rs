@@ -61,14 +61,29 @@ fn rings_merge_after_a_partition_longer_than_every_timeout() {
 fn suspicion_survives_a_restart_and_ends_after_an_hour() {
     run_test(async |simulation| {
         let mut ring = create_ring(&simulation, 12).await;
-        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
+        ring.peers[7..].iter().for_each(|peer| peer.process.kill());
         sleep_seconds(60).await;
         ring.restart_peer(2).await.wait_until_known().await;
         sleep_seconds(3000).await;
         ring.restart_peer(2).await.wait_until_known().await;
-        assert!(ring.peers[..6].iter().all(is_partition_suspected));
+        assert!(ring.peers[..7].iter().all(is_partition_suspected));
         sleep_seconds(700).await;
-        assert!(!ring.peers[..6].iter().any(is_partition_suspected));
+        assert!(!ring.peers[..7].iter().any(is_partition_suspected));
+    });
+}
+
+#[test]
+fn loss_of_half_of_the_machines_stays_suspected_until_it_is_dismissed() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 12).await;
+        ring.peers[6..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(2 * 3600).await;
+        ring.restart_peer(2).await.wait_until_known().await;
+        assert!(ring.peers[..6].iter().all(is_partition_suspected));
+        ring.peers[2].membership.dismiss_suspicion().await;
+        assert!(!is_partition_suspected(&ring.peers[2]));
+        ring.restart_peer(2).await.wait_until_known().await;
+        assert!(!is_partition_suspected(&ring.peers[2]));
     });
 }
 

@@ -1,0 +1,152 @@
+//! Whether this peer and its neighbors can be contacted, for the status.
+
+use std::collections::BTreeSet;
+
+use lumen_core::Problem;
+use lumen_net::Reachability;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::{PeerRecord, REQUIRED_MACHINE_COUNT};
+use crate::services::Services;
+
+/// With more peers behind NAT for each public one, a few failures or uplinks limit the network.
+const MAX_PEERS_PER_PUBLIC_PEER: usize = 20;
+const ADVICE: &str = "On a router with a public address, forward the port of `--listen` for UDP and \
+    TCP, or run more peers on public servers, or start `lumen relay` on one and pass its URL with `--relay`.";
+
+/// How other peers can contact this one first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub enum ReachabilityState {
+    /// No other peer has answered a measurement yet.
+    #[default]
+    Unknown,
+    /// Directly. The peer also introduces peers behind NAT.
+    Public,
+    /// Through an introducer, because a NAT or a firewall drops unsolicited datagrams.
+    BehindNat,
+    /// Through an introducer over TCP, because no datagram arrives.
+    TcpOnly,
+    /// Not at all: the peer is not public and has no introducer.
+    Unreachable,
+}
+
+/// The reachability of a peer and of its neighbors.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ReachabilityStatus {
+    /// The reachability of this peer.
+    pub state: ReachabilityState,
+    /// The unsuspected neighbors that are public, have an introducer, or are in contact with this peer.
+    pub reachable_neighbor_count: usize,
+    /// Those of them that are public.
+    pub public_neighbor_count: usize,
+}
+
+/// Returns the status and its problems.
+pub(crate) fn inspect_reachability(services: &Services) -> (ReachabilityStatus, Vec<Problem>) {
+    let neighborhood = services.membership.get_neighborhood();
+    let own_record = services.membership.get_own_record();
+    let reachable = Vec::from_iter(neighborhood.neighbors.iter().filter(|peer| {
+        !neighborhood.suspected_ids.contains(&peer.peer_id())
+            && (peer.is_public()
+                || has_introducer(peer)
+                || services.network.is_recent_peer(&peer.peer_id()))
+    }));
+    let status = ReachabilityStatus {
+        state: match services.network.transport().get_reachability() {
+            Reachability::Unknown => ReachabilityState::Unknown,
+            Reachability::Public => ReachabilityState::Public,
+            _ if !has_introducer(&own_record) => ReachabilityState::Unreachable,
+            Reachability::BehindNat => ReachabilityState::BehindNat,
+            Reachability::TcpOnly => ReachabilityState::TcpOnly,
+        },
+        reachable_neighbor_count: reachable.len(),
+        public_neighbor_count: reachable.iter().filter(|peer| peer.is_public()).count(),
+    };
+    let iter_listed = || neighborhood.neighbors.iter().chain([&own_record]);
+    let listed_machine_ids = BTreeSet::from_iter(iter_listed().map(|peer| &peer.machine_id));
+    let reachable_machine_ids = BTreeSet::from_iter(
+        (reachable.into_iter().chain([&own_record])).map(|peer| &peer.machine_id),
+    );
+    let counts = NeighborCounts {
+        unsuspected_count: neighborhood.neighbors.len() - neighborhood.suspected_ids.len(),
+        lacks_reachable_quorum: (reachable_machine_ids.len() + 1..=listed_machine_ids.len())
+            .contains(&REQUIRED_MACHINE_COUNT),
+        has_relay: iter_listed().any(|peer| !peer.address.relay_urls.is_empty()),
+    };
+    // Other problems name these causes.
+    let is_explained = services.network.is_paused() || neighborhood.neighbors.is_empty();
+    let problem = find_problem(&status, &counts).filter(|_| !is_explained);
+    (status, Vec::from_iter(problem))
+}
+
+fn has_introducer(peer: &PeerRecord) -> bool {
+    !peer.address.introducers.is_empty()
+}
+
+struct NeighborCounts {
+    unsuspected_count: usize,
+    /// The listed machines could save a write, but the reachable ones cannot.
+    lacks_reachable_quorum: bool,
+    has_relay: bool,
+}
+
+/// The most severe problem. All have the same remedy.
+fn find_problem(status: &ReachabilityStatus, counts: &NeighborCounts) -> Option<Problem> {
+    let (count, reachable_count) = (counts.unsuspected_count, status.reachable_neighbor_count);
+    let public_count =
+        status.public_neighbor_count + usize::from(status.state == ReachabilityState::Public);
+    let (code, cause) = if status.state == ReachabilityState::Unreachable {
+        let cause = "Other peers cannot contact this one: it is behind a NAT or a firewall, and no \
+            public peer or relay introduces it.";
+        ("unreachable", cause.to_owned())
+    } else if counts.lacks_reachable_quorum || 4 * reachable_count < 3 * count {
+        let cause = format!(
+            "Only {reachable_count} neighbors are reachable, so writes may stay pending. The others \
+            have just failed, or are behind NAT without an introducer."
+        );
+        ("too_few_reachable", cause)
+    } else if !counts.has_relay && count > MAX_PEERS_PER_PUBLIC_PEER * public_count.max(1) {
+        let cause = format!(
+            "Only {public_count} of the {} peers in this neighborhood are public, and all others \
+            depend on them.",
+            count + 1
+        );
+        ("too_few_public", cause)
+    } else {
+        return None;
+    };
+    Some(Problem::new(code, format!("{cause} {ADVICE}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ReachabilityState::*;
+    use super::*;
+
+    #[test]
+    fn problem_follows_reachable_neighbors_instead_of_listed_ones() {
+        for (state, reachable_count, public_count, has_relay, expected_code) in [
+            (BehindNat, 79, 16, false, None),
+            (BehindNat, 79, 0, true, None),
+            (BehindNat, 79, 2, false, Some("too_few_public")),
+            (Public, 20, 1, false, Some("too_few_reachable")),
+            (Unreachable, 79, 16, false, Some("unreachable")),
+        ] {
+            let status = ReachabilityStatus {
+                state,
+                reachable_neighbor_count: reachable_count,
+                public_neighbor_count: public_count,
+            };
+            let counts = NeighborCounts {
+                unsuspected_count: 79,
+                lacks_reachable_quorum: false,
+                has_relay,
+            };
+            let code = find_problem(&status, &counts).map(|problem| problem.code);
+            assert_eq!(code.as_deref(), expected_code);
+        }
+    }
+}
