@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use crate::header::StreamKind;
 use crate::network_state::NetworkState;
 use crate::pooled_connection::{PooledConnection, StreamLease, StreamRole};
-use crate::{ByteStream, FrameReceiver, FrameSender, NetError, Stream, TrafficMeter};
+use crate::{ByteStream, FrameReceiver, FrameSender, NetError, Stream};
 
 /// Streams that wait for their header or for the accept queue. Their headers are read concurrently,
 /// because a later stream can fill the connection's window before an earlier one sends its proof.
@@ -53,12 +53,9 @@ async fn dispatch_stream(
     connection: &Arc<PooledConnection>,
     byte_stream: ByteStream,
 ) -> Result<(), NetError> {
-    let usage = connection.get_usage();
-    let is_first_stream = usage.sent_stream_count + usage.received_stream_count == 0;
     match connection.accept_stream(byte_stream).await? {
-        (StreamKind::Service(service), halves) => {
+        (StreamKind::Service(service), halves, meter) => {
             network.pool.lock().prefer_connection(connection);
-            let meter = TrafficMeter::new(&connection.transport, is_first_stream);
             let stream = Stream::new(
                 connection.remote_id,
                 service,
@@ -76,7 +73,7 @@ async fn dispatch_stream(
                 .await
                 .map_err(|_| NetError::Closed)
         }
-        (StreamKind::Drain, halves) => {
+        (StreamKind::Drain, halves, _) => {
             network.pool.lock().mark_draining(connection);
             if connection.record_drain_request() {
                 let connection = connection.clone();

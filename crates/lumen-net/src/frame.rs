@@ -106,9 +106,10 @@ impl FrameSender {
         {
             self.throttle.charge_bytes(chunk.len()).await;
             while !chunk.is_empty() {
-                chunk = &chunk[await_progress(&self.lease, self.writer.write(chunk)).await?..];
+                let byte_count = await_progress(&self.lease, self.writer.write(chunk)).await?;
+                chunk = &chunk[byte_count..];
                 if let Some(lease) = &self.lease {
-                    lease.record_write();
+                    lease.record_write(byte_count);
                 }
             }
         }
@@ -250,8 +251,12 @@ impl FrameReceiver {
         }
         let mut destination =
             (&mut self.buffer).limit(max_bytes.min(self.throttle.get_grant_bytes()));
-        self.uncharged_bytes +=
+        let byte_count =
             await_progress(&self.lease, self.reader.read_buf(&mut destination)).await?;
+        self.uncharged_bytes += byte_count;
+        if let Some(lease) = &self.lease {
+            lease.record_read(byte_count);
+        }
         Ok(())
     }
 }

@@ -24,6 +24,7 @@ mod router;
 mod stream;
 mod stream_activity;
 mod ticket;
+mod traffic_meter;
 mod transport;
 
 pub use address::{Introducer, PeerAddress, Reachability};
@@ -39,8 +40,9 @@ pub use router::{
     Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce,
     NullCipher, Received, RelayUrl, Route, Router, RouterOptions, ShortId, Transmit, WIRE_VERSION,
 };
-pub use stream::{Stream, TrafficMeter};
+pub use stream::Stream;
 pub use ticket::{PeerAddressV1, Ticket, TicketError};
+pub use traffic_meter::TrafficMeter;
 pub use transport::{
     ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
 };

@@ -152,7 +152,7 @@ impl NetworkState {
                 if let Some(connection) = pool.get_preferred_connection(&address.peer_id) {
                     let lease = StreamLease::new(connection, StreamRole::Outgoing);
                     drop(pool);
-                    let meter = TrafficMeter::new(&lease.connection.transport, has_dialed);
+                    let meter = TrafficMeter::new(&lease, has_dialed);
                     return Ok((lease, meter));
                 }
                 if has_dialed {

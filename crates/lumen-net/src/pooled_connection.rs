@@ -13,7 +13,7 @@ use crate::header::{Proof, StreamHeader, StreamKind};
 use crate::stream_activity::StreamActivity;
 use crate::{
     ByteStream, Connection, FairQuota, FrameReceiver, FrameSender, NetError, NetworkSecret,
-    Reservation,
+    Reservation, Traffic, TrafficMeter,
 };
 
 /// Bounds on incomplete frames of incoming streams, beyond each frame's first allocation. Outgoing
@@ -52,6 +52,8 @@ pub(crate) struct PooledConnection {
     local_proof: Proof,
     remote_proof: Proof,
     usage: Mutex<Usage>,
+    /// The bytes that all streams have written and read.
+    pub payload: Mutex<Traffic>,
     became_idle: Notify,
     network_quotas: Arc<NetworkQuotas>,
 }
@@ -78,6 +80,7 @@ impl PooledConnection {
                 sent_stream_count: 0,
                 received_stream_count: 0,
             }),
+            payload: Mutex::default(),
             became_idle: Notify::new(),
             network_quotas,
         })
@@ -132,7 +135,9 @@ impl PooledConnection {
     pub async fn accept_stream(
         self: &Arc<Self>,
         (writer, mut reader): ByteStream,
-    ) -> Result<(StreamKind, (FrameSender, FrameReceiver)), NetError> {
+    ) -> Result<(StreamKind, (FrameSender, FrameReceiver), TrafficMeter), NetError> {
+        let usage = self.get_usage();
+        let is_first_stream = usage.sent_stream_count + usage.received_stream_count == 0;
         let header = timeout(STALL_TIMEOUT, StreamHeader::read_from(&mut reader)).await??;
         self.verify_proof(header.proof)?;
         let lease = Arc::new(match header.kind {
@@ -147,11 +152,13 @@ impl PooledConnection {
                 lease
             }
         });
+        let meter = TrafficMeter::new(&lease, is_first_stream);
         let preamble = header.proof.map(|_| self.local_proof.as_bytes().to_vec());
         let sender = FrameSender::new(writer, preamble.unwrap_or_default(), lease.clone());
         Ok((
             header.kind,
             (sender, FrameReceiver::new(reader, false, lease)),
+            meter,
         ))
     }
 }
@@ -169,6 +176,8 @@ pub(crate) struct StreamLease {
     pub connection: Arc<PooledConnection>,
     role: StreamRole,
     has_written: AtomicBool,
+    /// The bytes that this stream has written and read.
+    pub payload: Arc<Mutex<Traffic>>,
     /// Only incoming streams can be preempted.
     pub activity: Option<Arc<StreamActivity>>,
     stream_reservation: Option<Reservation>,
@@ -184,6 +193,7 @@ impl StreamLease {
             connection: connection.clone(),
             role,
             has_written: AtomicBool::new(false),
+            payload: Arc::default(),
             activity: (role == StreamRole::Incoming).then(Arc::default),
             stream_reservation: None,
             buffer_reservations: Mutex::default(),
@@ -207,10 +217,17 @@ impl StreamLease {
     }
 
     /// Counts an outgoing stream at its first write, which makes it visible to the remote side.
-    pub fn record_write(&self) {
+    pub fn record_write(&self, byte_count: usize) {
+        self.payload.lock().bytes_sent += byte_count as u64;
+        self.connection.payload.lock().bytes_sent += byte_count as u64;
         if self.role == StreamRole::Outgoing && !self.has_written.swap(true, Ordering::Relaxed) {
             self.connection.usage.lock().sent_stream_count += 1;
         }
+    }
+
+    pub fn record_read(&self, byte_count: usize) {
+        self.payload.lock().bytes_received += byte_count as u64;
+        self.connection.payload.lock().bytes_received += byte_count as u64;
     }
 
     /// Accounts for `byte_count` more bytes of an incomplete frame.

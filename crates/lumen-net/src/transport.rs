@@ -19,6 +19,24 @@ pub struct Traffic {
     pub bytes_received: u64,
 }
 
+impl Traffic {
+    /// The bytes of both directions.
+    pub fn get_total_bytes(self) -> u64 {
+        self.bytes_sent + self.bytes_received
+    }
+}
+
+impl std::ops::Sub for Traffic {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self {
+            bytes_sent: self.bytes_sent.saturating_sub(other.bytes_sent),
+            bytes_received: self.bytes_received.saturating_sub(other.bytes_received),
+        }
+    }
+}
+
 impl std::ops::Add for Traffic {
     type Output = Self;
 
@@ -124,7 +142,7 @@ pub trait Connection: Send + Sync + 'static {
     /// Lifts the small bound on buffered bytes that applies while the remote side is unknown.
     /// A later call can raise it further, once other connections have closed.
     fn expand_receive_window(&self) {}
-    /// The traffic of this connection.
+    /// The traffic of this connection on all hops, NAT traversal included.
     fn get_traffic(&self) -> Traffic;
     /// The current estimate of the round-trip time.
     fn get_round_trip_time(&self) -> Duration;

@@ -30,8 +30,8 @@ pub use self::packet::{
     WIRE_VERSION,
 };
 use self::packet::{
-    FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, Frame, HEADER_BYTES, Header,
-    MAX_FRAMES_BYTES, Packet, Token, are_tokens_equal, decode_frames, encode_forward,
+    FORWARDED_OVERHEAD_BYTES, Frame, HEADER_BYTES, Header, MAX_FRAMES_BYTES, Packet, Token,
+    are_tokens_equal, decode_frames, encode_forward,
 };
 use self::reachability::Measurement;
 #[cfg(feature = "sockets")]
@@ -308,6 +308,10 @@ impl Router {
         self.is_member(sender_id).then_some(())?;
         self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
         self.record_arrival(now, sender_id, route);
+        let peer = self.get_peer(now, sender_id);
+        let forwarding_bytes = route.count_wire_bytes(packet.len()) - packet.len() as u64;
+        peer.quic_overhead.bytes_received +=
+            forwarding_bytes + peer.traversal_bytes.take().unwrap_or(0);
         Some(Received::Quic { sender_id, packet })
     }
 
@@ -354,11 +358,7 @@ impl Router {
         self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
         let initial_bytes = self.caused_bytes;
         let payload = self.handle_frames(now, sender_id, route, &frames);
-        let first_hop_bytes = match route {
-            Route::Direct(_) => 0,
-            Route::Forwarded { .. } => bytes.len() + FORWARD_OVERHEAD_BYTES,
-        };
-        let wire_bytes = (byte_count + first_hop_bytes) as u64 + self.caused_bytes - initial_bytes;
+        let wire_bytes = route.count_wire_bytes(bytes.len()) + self.caused_bytes - initial_bytes;
         let traversal_bytes = &mut self.get_peer(now, sender_id).traversal_bytes;
         let Some(payload) = payload else {
             *traversal_bytes = traversal_bytes.map(|total| total + wire_bytes);

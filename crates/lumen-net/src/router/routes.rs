@@ -7,9 +7,9 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use super::links::is_local_address;
-use super::packet::{Frame, ShortId};
+use super::packet::{FORWARD_OVERHEAD_BYTES, FORWARDED_OVERHEAD_BYTES, Frame, ShortId};
 use super::{Link, RESPONSE_TIMEOUT, Router, Trust};
-use crate::{Introducer, PeerAddress};
+use crate::{Introducer, PeerAddress, Traffic};
 
 /// NATs and firewalls keep an idle UDP mapping for 30 s.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(25);
@@ -44,6 +44,14 @@ impl Route {
         match self {
             Self::Direct(_) => peer_id,
             Self::Forwarded { forwarder_id, .. } => forwarder_id,
+        }
+    }
+
+    /// The UDP payload of a packet of `byte_count` on all hops.
+    pub(super) fn count_wire_bytes(self, byte_count: usize) -> u64 {
+        match self {
+            Self::Direct(_) => byte_count as u64,
+            _ => (2 * byte_count + FORWARD_OVERHEAD_BYTES + FORWARDED_OVERHEAD_BYTES) as u64,
         }
     }
 
@@ -97,6 +105,8 @@ pub(super) struct Peer {
     next_requested_punch_at: Instant,
     /// The bytes of hole punching that are not yet attributed to a datagram; `None` outside one.
     pub traversal_bytes: Option<u64>,
+    /// What forwarding and probing have added to the bytes of QUIC packets.
+    pub quic_overhead: Traffic,
 }
 
 impl Peer {
@@ -134,6 +144,7 @@ impl Router {
             punch_backoff: Backoff::default(),
             next_requested_punch_at: now,
             traversal_bytes: None,
+            quic_overhead: Traffic::default(),
         })
     }
 
@@ -389,12 +400,26 @@ impl Router {
         self.record_address(now, address);
         let peer = self.get_peer(now, address.peer_id);
         (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
+        peer.traversal_bytes = Some(0);
+        let initial_bytes = self.caused_bytes;
         for route in self.select_routes(now, address.peer_id, 0) {
             let ping = self.create_ping(now, address.peer_id, route.0);
             self.send_with_traversal(now, address.peer_id, route, ping);
         }
+        self.count_quic_overhead(address.peer_id, initial_bytes);
         let peer = self.get_peer(now, address.peer_id);
         (peer.selection.is_some() || peer.address.has_route()) && address.peer_id != self.local_id
+    }
+
+    /// What forwarding and probing have added to the bytes of the QUIC packets of `peer_id`.
+    pub fn get_quic_overhead(&self, peer_id: PeerId) -> Traffic {
+        (self.peers.get(&peer_id.into())).map_or(Traffic::default(), |peer| peer.quic_overhead)
+    }
+
+    fn count_quic_overhead(&mut self, peer_id: PeerId, initial_bytes: u64) {
+        if let Some(peer) = self.peers.get_mut(&peer_id.into()) {
+            peer.quic_overhead.bytes_sent += self.caused_bytes.saturating_sub(initial_bytes);
+        }
     }
 
     /// Counts a QUIC packet, and searches for a better route or for one that answers.
@@ -432,11 +457,13 @@ impl Router {
         packets: impl IntoIterator<Item = &'a [u8]>,
     ) -> Option<SocketAddr> {
         let peer_id = self.peers.get(&receiver.into())?.peer_id();
+        let mut initial_bytes = self.caused_bytes;
         self.maintain_route(now, peer_id);
         let peer = self.get_peer(now, peer_id);
         let attempt = peer.probe_backoff.attempt_count.saturating_sub(1);
         let routes = match peer.get_route(now) {
             Some(Route::Direct(link @ Link::Udp(address))) if self.links.is_validated(link) => {
+                self.count_quic_overhead(peer_id, initial_bytes);
                 return Some(address);
             }
             Some(route) => {
@@ -446,10 +473,12 @@ impl Router {
             None => self.select_routes(now, peer_id, attempt),
         };
         for packet in packets {
+            initial_bytes += packet.len() as u64;
             for (route, trust) in &routes {
                 self.send_on_route(now, peer_id, *route, *trust, packet.to_vec());
             }
         }
+        self.count_quic_overhead(peer_id, initial_bytes);
         None
     }
 }

@@ -13,13 +13,31 @@ use noq::{ConnectionError, PathId, RecvStream, SendStream, VarInt};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 
+use super::driver::Driver;
 use super::endpoint::INITIAL_ROUND_TRIP_TIME;
 use super::receive_window::{WindowBudget, WindowShare};
 use super::send_buffer::{BudgetedWriter, SendAccount, SendBudget};
 use crate::{ByteStream, Connection, NetError, Traffic};
 
-pub(super) struct QuicConnection {
+/// Counts what the router adds to the packets of one peer from now on.
+pub(super) struct OverheadMeter {
+    driver: Arc<Driver>,
     remote_id: PeerId,
+    baseline: Traffic,
+}
+
+impl OverheadMeter {
+    pub fn new(driver: &Arc<Driver>, remote_id: PeerId) -> Self {
+        Self {
+            driver: driver.clone(),
+            remote_id,
+            baseline: driver.with_router(|router, _| router.get_quic_overhead(remote_id)),
+        }
+    }
+}
+
+pub(super) struct QuicConnection {
+    overhead: OverheadMeter,
     quic: noq::Connection,
     window_share: Mutex<WindowShare>,
     send_account: SendAccount,
@@ -27,13 +45,13 @@ pub(super) struct QuicConnection {
 
 impl QuicConnection {
     pub fn new(
-        remote_id: PeerId,
+        overhead: OverheadMeter,
         quic: noq::Connection,
         window_budget: &WindowBudget,
         send_budget: &SendBudget,
     ) -> Arc<Self> {
         Arc::new(Self {
-            remote_id,
+            overhead,
             window_share: WindowShare::new(window_budget).into(),
             send_account: SendAccount::new(send_budget, &quic),
             quic,
@@ -73,7 +91,7 @@ impl Drop for StreamReader {
 #[async_trait]
 impl Connection for QuicConnection {
     fn remote_id(&self) -> PeerId {
-        self.remote_id
+        self.overhead.remote_id
     }
 
     async fn open_stream(&self) -> Result<ByteStream, NetError> {
@@ -91,10 +109,13 @@ impl Connection for QuicConnection {
 
     fn get_traffic(&self) -> Traffic {
         let statistics = self.quic.stats();
-        Traffic {
-            bytes_sent: statistics.udp_tx.bytes,
-            bytes_received: statistics.udp_rx.bytes,
-        }
+        let driver = &self.overhead.driver;
+        let overhead = driver.with_router(|router, _| router.get_quic_overhead(self.remote_id()));
+        (overhead - self.overhead.baseline)
+            + Traffic {
+                bytes_sent: statistics.udp_tx.bytes,
+                bytes_received: statistics.udp_rx.bytes,
+            }
     }
 
     fn get_round_trip_time(&self) -> Duration {

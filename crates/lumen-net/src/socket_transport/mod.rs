@@ -24,7 +24,7 @@ use noq::{Endpoint, VarInt};
 use tokio::sync::{Mutex, mpsc};
 
 pub use self::cipher::PeerCipher;
-use self::connection::QuicConnection;
+use self::connection::{OverheadMeter, QuicConnection};
 use self::driver::{Driver, Sockets};
 use self::endpoint::{accept_connections, create_endpoint};
 use self::quic_socket::{QuicSocket, get_virtual_address};
@@ -144,6 +144,7 @@ impl Transport for SocketTransport {
 
     async fn connect(&self, address: &PeerAddress) -> Result<Arc<dyn Connection>, NetError> {
         let peer_id = address.peer_id;
+        let overhead = OverheadMeter::new(&self.driver, peer_id);
         let describe_failure =
             |error: &dyn std::fmt::Display| NetError::Unreachable(error.to_string());
         if !self
@@ -161,7 +162,7 @@ impl Transport for SocketTransport {
             return Err(describe_failure(&"the remote side has another key"));
         }
         Ok(QuicConnection::new(
-            peer_id,
+            overhead,
             quic,
             &self.dialed_windows,
             &self.send_budget,
@@ -171,7 +172,7 @@ impl Transport for SocketTransport {
     async fn accept(&self) -> Option<Arc<dyn Connection>> {
         let (peer_id, quic) = self.incoming.lock().await.recv().await?;
         Some(QuicConnection::new(
-            peer_id,
+            OverheadMeter::new(&self.driver, peer_id),
             quic,
             &self.accepted_windows,
             &self.send_budget,

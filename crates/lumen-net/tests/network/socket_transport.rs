@@ -98,6 +98,36 @@ async fn handshake_and_small_round_cost_under_16_kilobytes() {
 }
 
 #[tokio::test]
+async fn stream_does_not_count_the_bytes_of_others_on_its_connection() {
+    let (client, server) = (start_peer(1).await, start_peer(2).await);
+    let address = get_address(&server);
+    request_echo(&client, &address).await.unwrap();
+    let mut streams = Vec::new();
+    for frame_bytes in [1000, 500_000] {
+        streams.push((
+            client.open_stream(&address, Service::Sync).await.unwrap(),
+            frame_bytes,
+        ));
+    }
+    for (stream, frame_bytes) in &mut streams {
+        stream
+            .sender
+            .send_frame(&vec![0; *frame_bytes])
+            .await
+            .unwrap();
+        stream.receiver.receive_frame(*frame_bytes).await.unwrap();
+    }
+    for (stream, frame_bytes) in &streams {
+        let byte_count = stream.meter.get_traffic().get_total_bytes() as usize;
+        assert!(
+            (2 * frame_bytes + 1..3 * frame_bytes).contains(&byte_count),
+            "{byte_count}"
+        );
+        assert!(stream.meter.get_connection_traffic().get_total_bytes() > 1_000_000);
+    }
+}
+
+#[tokio::test]
 async fn exchange_needs_no_connection() {
     let transport = bind_member(1).await;
     let (address, _) = serve_bytes(start_network(transport, Default::default()), Duration::ZERO);

@@ -71,7 +71,7 @@ struct ConnectionActivity {
 
 impl ConnectionActivity {
     fn measure_idle_duration(&mut self) -> Duration {
-        let bytes_received = self.meter.get_traffic().bytes_received;
+        let bytes_received = self.meter.get_connection_traffic().bytes_received;
         if bytes_received >= self.bytes_received + MIN_ACTIVITY_BYTES {
             (self.bytes_received, self.active_at) = (bytes_received, Instant::now());
         }
@@ -107,7 +107,7 @@ impl RoundMonitor {
 
     pub fn set_meter(&self, meter: TrafficMeter) {
         self.state.lock().connection = Some(ConnectionActivity {
-            bytes_received: meter.get_traffic().bytes_received,
+            bytes_received: meter.get_connection_traffic().bytes_received,
             active_at: Instant::now(),
             meter,
         });
@@ -249,7 +249,7 @@ impl RoundMonitor {
         let Some(meter) = meter else {
             return false;
         };
-        let count_bytes = || meter.get_traffic().bytes_received + meter.get_traffic().bytes_sent;
+        let count_bytes = || meter.get_connection_traffic().get_total_bytes();
         let initial_bytes = count_bytes();
         sleep(SLOW_FRAME_PROBE_DURATION).await;
         count_bytes() >= initial_bytes + MIN_PROBE_BYTES

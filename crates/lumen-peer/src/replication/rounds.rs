@@ -139,12 +139,14 @@ pub(crate) async fn sync_with_peer(
         }
     };
     let peer = peer.ok_or(SyncError::UnknownPeer)?;
-    let probe = if replication.network.is_connected(&peer.peer_id()) {
-        Probe::None
-    } else {
-        Probe::Datagrams
-    };
     let monitor = RoundMonitor::new();
-    let round = run_monitored_round(replication, &peer, range, RoundKind::Full, &monitor, probe);
+    let round = run_monitored_round(
+        replication,
+        &peer,
+        range,
+        RoundKind::Full,
+        &monitor,
+        Probe::Datagrams,
+    );
     Ok(round.await?.report)
 }
