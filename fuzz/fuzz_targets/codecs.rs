@@ -1,4 +1,4 @@
-//! Records, record streams, batches and tickets. The first input byte selects the parser.
+//! Records, record streams, batches, tickets and relay URLs. The first input byte selects the parser.
 #![no_main]
 
 use bytes::Bytes;
@@ -8,7 +8,8 @@ use lumen_core::{
 };
 use lumen_fuzz::{create_records, write_seeds};
 use lumen_net::{
-    MAX_BATCH_BYTES, NetworkSecret, PeerAddress, Ticket, TicketError, decode_batch, encode_batch,
+    MAX_BATCH_BYTES, NetworkSecret, PeerAddress, RelayUrl, Ticket, TicketError, decode_batch,
+    encode_batch,
 };
 
 const TICKET_PREFIX: &str = "lumen2";
@@ -21,6 +22,7 @@ libfuzzer_sys::fuzz_target!(init: write_seeds("codecs", create_seeds()), |input:
         [2, text @ ..] => check_ticket(&String::from_utf8_lossy(text)),
         [3, body @ ..] => check_ticket(&encode_ticket_body(body)),
         [4, body @ ..] => check_ticket(&format!("lumen1{}", BASE32_DNSSEC.encode(&append_checksum(body)))),
+        [5, text @ ..] => check_relay_url(&String::from_utf8_lossy(text)),
         _ => {}
     }
 });
@@ -64,6 +66,12 @@ fn check_ticket(text: &str) {
     }
 }
 
+fn check_relay_url(text: &str) {
+    if let Ok(url) = text.parse::<RelayUrl>() {
+        assert!(url.to_string().parse() == Ok(url));
+    }
+}
+
 fn append_checksum(body: &[u8]) -> Vec<u8> {
     let checksum = blake3::hash(body);
     [body, &checksum.as_bytes()[..TICKET_CHECKSUM_BYTES]].concat()
@@ -95,6 +103,10 @@ fn create_seeds() -> Vec<Vec<u8>> {
     body.truncate(body.len() - TICKET_CHECKSUM_BYTES);
     assert_eq!(encode_ticket_body(&body).as_bytes(), ticket);
     let mut seeds = vec![[vec![2], ticket].concat(), [vec![3], body].concat()];
+    for authority in ["relay.invalid:443", "127.0.0.1:1", "[::1]:2"] {
+        let url = RelayUrl::new(authority, PeerId([2; 32]), &[]).unwrap();
+        seeds.push([&[5], url.to_string().as_bytes()].concat());
+    }
     for records in [
         create_records(1, 0),
         create_records(3, 10),

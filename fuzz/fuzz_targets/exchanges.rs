@@ -1,7 +1,7 @@
 //! Exchange packets, received by a network that serves requests and awaits one response.
 //!
-//! Each part of the input is: flags, exchange number, packet body, clock. The harness adds the proof
-//! and the exchange ID, and replaces [`TOKEN_PLACEHOLDER`] by the latest token of a response.
+//! Each part of the input is: delay, exchange number, clock, packet body. The harness adds the
+//! exchange ID, and replaces [`TOKEN_PLACEHOLDER`] by the latest token of a response.
 #![no_main]
 
 use std::sync::{Arc, Mutex};
@@ -11,7 +11,8 @@ use bytes::Bytes;
 use lumen_core::PeerId;
 use lumen_fuzz::{SEPARATOR, split_parts, write_seeds};
 use lumen_net::{
-    Datagram, MAX_FRAME_BYTES, NetError, Network, NetworkOptions, NetworkSecret, Service, Stream,
+    Datagram, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, NetError, Network, NetworkOptions,
+    NetworkSecret, Service, Stream,
 };
 use lumen_sim::{Simulation, run_simulation};
 use tokio::time::{sleep, timeout};
@@ -22,13 +23,11 @@ const MOCK_ID: PeerId = PeerId([2; 32]);
 const TOKEN_PLACEHOLDER: [u8; 8] = *b"TOKENTOK";
 /// The exchange number of the target's own request.
 const OUTGOING_EXCHANGE: u8 = 0;
-const WRONG_PROOF_FLAG: u8 = 0x80;
-/// The other flag bits count the delay before the packet in these units.
 const DELAY_UNIT: Duration = Duration::from_millis(100);
 const MAX_PACKET_COUNT: usize = 64;
-const AMPLIFICATION_FACTOR: u64 = 3;
-/// What the limit assumes for the encryption and the header of each packet.
-const PACKET_OVERHEAD_BYTES: u64 = 100;
+const CLOCK_BYTES: usize = 4;
+/// The largest response, with the headers of its fragments.
+const MAX_REPLY_BYTES_PER_PACKET: u64 = 36_100;
 const REQUEST_TAG: u8 = 0;
 const RESUME_TAG: u8 = 1;
 const REPLY_TAG: u8 = 2;
@@ -62,8 +61,9 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
         SECRET,
         NetworkOptions::default(),
     );
-    let target_address = network.transport().get_local_address().socket_addresses[0];
+    let target_address = network.transport().get_local_address();
     let transport = mock.bind_transport(MOCK_ID);
+    transport.get_datagram_socket().set_network_secret(SECRET);
     let observations = Arc::new(Mutex::new(Observations::default()));
 
     let server = network.clone();
@@ -83,7 +83,8 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
     tokio::spawn(async move {
         while let Some(Datagram { payload, .. }) = socket.receive_datagram().await {
             let mut observations = shared.lock().unwrap();
-            let (exchange_id, body) = payload[16..].split_first_chunk().unwrap();
+            let (exchange_id, rest) = payload.split_first_chunk().unwrap();
+            let body = &rest[CLOCK_BYTES..];
             if body[0] == REQUEST_TAG {
                 observations.outgoing_exchange_id = *exchange_id;
             } else if body[0] == REPLY_TAG {
@@ -93,69 +94,56 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
         }
     });
 
-    let message = [&b"lumen-network-proof-v1"[..], &MOCK_ID.0, &TARGET_ID.0].concat();
-    let proof = blake3::keyed_hash(&SECRET.0, &message);
-    let (mut authenticated_bytes, mut has_returned_token) = (0, false);
+    let mut packet_count = 0;
     for part in split_parts(input).into_iter().take(MAX_PACKET_COUNT) {
-        let [flags, exchange_number, body @ ..] = part else {
+        let [delay, exchange_number, body @ ..] = part else {
             continue;
         };
-        sleep(DELAY_UNIT * u32::from(flags & !WRONG_PROOF_FLAG)).await;
+        sleep(DELAY_UNIT * u32::from(delay & 0x7f)).await;
         let latest = observations.lock().unwrap().clone();
         let exchange_id = match *exchange_number {
             OUTGOING_EXCHANGE => latest.outgoing_exchange_id,
             number => [number; 8],
         };
-        let mut payload = [&proof.as_bytes()[..16], &exchange_id, body].concat();
+        let mut payload = [&exchange_id, body].concat();
         if let Some(index) = payload
             .windows(8)
             .position(|bytes| bytes == TOKEN_PLACEHOLDER)
         {
             payload[index..][..8].copy_from_slice(&latest.token);
         }
-        // The simulation's tokens are constants, which the fuzzer can also find by itself.
-        has_returned_token |= body.first() == Some(&RESUME_TAG);
-        if flags & WRONG_PROOF_FLAG == 0 {
-            authenticated_bytes += body.len() as u64 + PACKET_OVERHEAD_BYTES;
-        } else {
-            payload[0] ^= 1;
-        }
-        transport.get_datagram_socket().send_datagram(Datagram {
-            remote_id: TARGET_ID,
-            remote_address: target_address,
-            payload,
-        });
+        payload.truncate(MAX_DATAGRAM_BYTES);
+        (transport.get_datagram_socket()).send_request(&target_address, 0, &payload);
+        packet_count += 1;
     }
     sleep(10 * DELAY_UNIT).await;
-    // A connection of the stream fallback that stays in the accept queue forms a reference cycle.
+    // A connection for a large response that stays in the accept queue forms a reference cycle.
     while let Ok(Some(_)) = timeout(DELAY_UNIT, transport.accept()).await {}
     let observations = observations.lock().unwrap().clone();
-    if authenticated_bytes == 0 || !has_returned_token {
-        assert!(observations.reply_body_bytes <= AMPLIFICATION_FACTOR * authenticated_bytes);
-    }
+    assert!(observations.reply_body_bytes <= packet_count * MAX_REPLY_BYTES_PER_PACKET);
     observations
 }
 
 /// Each seed is checked against the target, so that a change of the format is noticed.
 fn create_seeds() -> Vec<Vec<u8>> {
-    let append_clock = |part: Vec<u8>| [&part[..], &0u32.to_le_bytes()].concat();
+    let insert_clock = |part: Vec<u8>| [&part[..2], &[0; CLOCK_BYTES], &part[2..]].concat();
     let encode_request =
         |index, byte| vec![1, 1, REQUEST_TAG, Service::Read as u8, 1, index, 2, 1, byte];
     let resume = [&[2, 1, RESUME_TAG][..], &TOKEN_PLACEHOLDER, &[0x7f]].concat();
     let request_seed = [encode_request(0, 1), encode_request(1, 20), resume]
-        .map(append_clock)
+        .map(insert_clock)
         .join(SEPARATOR);
     let encode_response = |index, data: [u8; 2]| {
         [
             &[1, OUTGOING_EXCHANGE, REPLY_TAG, 0][..],
             &[9; 8],
-            &[1, index, 2, 2],
+            &[index, 2, 2],
             &data,
         ]
         .concat()
     };
     let response_seed = [encode_response(0, [3, 2]), encode_response(1, *b"ok")]
-        .map(append_clock)
+        .map(insert_clock)
         .join(SEPARATOR);
     let run_seed =
         |seed| run_simulation(0, async |simulation| send_packets(&simulation, seed).await);

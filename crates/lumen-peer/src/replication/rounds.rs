@@ -24,8 +24,7 @@ const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
 
 /// How a round compares the root digests before it opens a stream.
 enum Probe {
-    None,
-    /// In an exchange, which soon falls back to a stream.
+    /// In an exchange, or on a stream if the messages are too large.
     Exchange,
     /// In datagrams only.
     Datagrams,
