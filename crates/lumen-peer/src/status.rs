@@ -1,8 +1,10 @@
 //! A peer's account of itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, Problem, PublicKey};
+use lumen_net::WIRE_VERSION;
 use lumen_store::StoreStatistics;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,7 @@ use crate::writes::QUORUM_MACHINE_COUNT;
 pub const REQUIRED_MACHINE_COUNT: usize = QUORUM_MACHINE_COUNT + 1;
 /// A clock offset beyond this is reported as a problem.
 const MAX_UNREPORTED_CLOCK_OFFSET_SECONDS: i64 = 60;
+const MIN_REPORTED_QUEUING_DELAY: Duration = Duration::from_secs(1);
 
 /// The state of a peer. It serializes to the body of `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,11 +97,30 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
         sync: node.replication.get_status(),
         problems: Vec::new(),
     };
-    status.problems = find_problems(node, &status);
+    // A conflict of versions comes first, because it also causes the lack of neighbors.
+    let remote_version = node.network.transport().get_incompatible_version();
+    status
+        .problems
+        .extend(remote_version.map(describe_version_conflict));
+    status.problems.extend(find_problems(node, &status));
     status.problems.extend(reachability_problems);
     status.problems.extend(node.ingest.disk.find_problem());
     status.problems.extend(node.writes.find_problems());
     status
+}
+
+fn describe_version_conflict(remote_version: u8) -> Problem {
+    let remedy = if remote_version > WIRE_VERSION {
+        "Upgrade lumen on this machine."
+    } else {
+        "Their operators must upgrade lumen."
+    };
+    let message = format!(
+        "Some members use wire version {remote_version}, and this peer uses {WIRE_VERSION}, so they \
+        exchange no records. A missing record is reported as unavailable, and exports are \
+        incomplete. {remedy}"
+    );
+    Problem::new("incompatible_version", message)
 }
 
 fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
@@ -122,7 +144,8 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
         report(
             "not_joined",
             "This peer has not reached a member of the network yet, so writes stay pending. Check the \
-            network connection, or restart with `--join` and a new ticket from a member. Only if every \
+            network connection and that `lumen --version` matches the members', or restart with `--join` \
+            and a new ticket from a member. Only if every \
             member is gone for good, restart one new peer with `--new-network` instead of `--join`, and \
             give its ticket to the peers that still report this problem."
                 .into(),
@@ -130,8 +153,9 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
     } else if status.neighbor_count == 0 && !neighborhood.is_known {
         report(
             "no_contacts",
-            "No other member is reachable, so writes stay pending. Check the network connection, or \
-            restart with `--join` and a new ticket from a member. Only if every other member is gone \
+            "No other member is reachable, so writes stay pending. Check the network connection and \
+            that `lumen --version` matches the members', or restart with `--join` and a new ticket \
+            from a member. Only if every other member is gone \
             for good, restart with `--new-network` and give the ticket from `lumen invite` to others."
                 .into(),
         );
@@ -144,6 +168,17 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             format!(
                 "Saving a write needs {REQUIRED_MACHINE_COUNT} machines, but the online \
             peers run on {machine_count}. Writes stay pending until more machines join: run `lumen invite`."
+            ),
+        );
+    }
+    let queuing_delay = node.network.get_queuing_delay();
+    if queuing_delay >= MIN_REPORTED_QUEUING_DELAY {
+        report(
+            "congested",
+            format!(
+                "Other peers' responses take {queuing_delay:.1?} longer than usual, so requests are slow \
+                and writes may be refused as overloaded. If this lasts, write less, or check the load \
+                on this machine and its link."
             ),
         );
     }
@@ -192,4 +227,11 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
     }
     problems.extend(crate::slice::find_problems(&node.slice));
     problems
+}
+
+#[test]
+fn version_conflict_names_the_side_that_must_upgrade() {
+    let get_message = |version| describe_version_conflict(version).message;
+    assert!(get_message(WIRE_VERSION + 1).ends_with("Upgrade lumen on this machine."));
+    assert!(get_message(WIRE_VERSION - 1).ends_with("Their operators must upgrade lumen."));
 }

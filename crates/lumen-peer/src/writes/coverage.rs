@@ -43,15 +43,11 @@ pub(super) fn find_obstacle(
     if count_machines(services, holders, |peer| can_acknowledge(peer, id)) >= QUORUM_MACHINE_COUNT {
         return None;
     }
-    let would_acknowledge_with_room = |peer: &PeerRecord| {
-        can_acknowledge(peer, id) || peer.is_full && peer.slice.range().contains(id.address())
-    };
-    Some(
-        match count_machines(services, holders, would_acknowledge_with_room) {
-            QUORUM_MACHINE_COUNT.. => Obstacle::FullHolders,
-            _ => Obstacle::UnavailableHolders,
-        },
-    )
+    // Full peers also shorten their slices, so those nearby count too.
+    if count_machines(services, holders, |peer| peer.is_full) > 0 {
+        return Some(Obstacle::FullHolders);
+    }
+    Some(Obstacle::UnavailableHolders)
 }
 
 fn count_machines(

@@ -13,7 +13,7 @@ use super::timing::ATTEMPT_TIMEOUT;
 /// Why the latest try did not save a record.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Obstacle {
-    /// Enough machines hold the address, but too few of them have room.
+    /// Too few holders have room.
     FullHolders,
     /// The look-up failed, or too few holders are online, caught up and responding.
     UnavailableHolders,

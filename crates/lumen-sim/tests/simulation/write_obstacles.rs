@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
-use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{LinkProfile, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -168,5 +168,27 @@ fn full_holders_get_no_body_and_are_reported_until_others_have_room() {
             holder.start().await;
         }
         wait_until_saved(&simulation, &author, 2 * MINUTE).await;
+    });
+}
+
+#[test]
+fn congestion_is_reported_while_it_lasts() {
+    run_simulation(6, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        for (latency_ms, is_congested) in [(1500, true), (20, false)] {
+            let latency = Duration::from_millis(latency_ms);
+            let profile = LinkProfile {
+                latency,
+                ..LinkProfile::HOME
+            };
+            simulation
+                .network()
+                .set_link_profile(peers[0].machine(), profile);
+            let is_status_current =
+                || list_problem_codes(&peers[0]).contains(&"congested".into()) == is_congested;
+            simulation
+                .wait_until("the status is current", 2 * MINUTE, is_status_current)
+                .await;
+        }
     });
 }

@@ -27,9 +27,11 @@ mod sync;
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Context as _;
 use clap::{Args, Parser, Subcommand};
+use lumen_net::{WIRE_REVISION, WIRE_VERSION};
 use serde::Serialize;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
@@ -45,9 +47,14 @@ const DEFAULT_LOG_FILTER: &str = "error,lumen=info";
 /// Further lines are dropped while stderr blocks.
 const MAX_BUFFERED_LOG_LINES: usize = 4096;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (wire version {WIRE_VERSION}, revision {WIRE_REVISION})")
+});
+
 /// A peer-to-peer store for signed field observations.
 #[derive(Parser)]
-#[command(name = "lumen", version, args_override_self = true)]
+#[command(name = "lumen", version = VERSION.as_str(), args_override_self = true)]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,

@@ -77,6 +77,12 @@ async fn flag_overrides_variable_which_overrides_config_file() -> Result<()> {
 }
 
 #[test]
+fn version_option_shows_the_wire_version() {
+    let version = get_stdout(assert_cmd::Command::new(BINARY).arg("--version"));
+    assert!(version.contains(&format!("wire version {}", lumen_net::WIRE_VERSION)));
+}
+
+#[test]
 fn invalid_options_are_named_in_the_error() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let cases: [(&[&str], _, _); 7] = [
