@@ -14,6 +14,7 @@ mod peer;
 pub mod placement;
 mod reachability;
 pub mod reads;
+pub mod repair;
 pub mod replication;
 mod services;
 pub mod slice;

@@ -6,6 +6,7 @@ use lumen_net::{Service, Stream};
 
 use crate::ingest::Ingest;
 use crate::reads::Reads;
+use crate::repair::Repair;
 use crate::replication::Replication;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
@@ -17,6 +18,7 @@ pub(crate) struct Node {
     pub slice: Arc<SliceManager>,
     pub ingest: Arc<Ingest>,
     pub replication: Arc<Replication>,
+    pub repair: Arc<Repair>,
     pub writes: Arc<Writes>,
     pub reads: Reads,
 }

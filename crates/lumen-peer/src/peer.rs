@@ -14,9 +14,10 @@ use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
 use crate::node::{self, Node};
 use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
+use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
 use crate::services::Services;
-use crate::slice::{self, LeaveProgress, PersistedState, SliceManager};
+use crate::slice::{self, PersistedState, SliceManager};
 use crate::writes::{self, WriteError, WriteResult};
 use crate::{
     Environment, Identity, NetworkChoice, PeerConfig, PeerStatus, status, store_maintenance,
@@ -138,20 +139,30 @@ impl Peer {
         }
         let reads = reads::Reads::new(services.clone(), slice.clone());
         let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
-        let replication = Replication::new(services.clone(), slice.clone(), ingest.clone());
-        let writes = writes::Writes::new(services.clone(), slice.clone(), ingest.clone());
+        let replication = Arc::new(Replication::new(
+            services.clone(),
+            slice.clone(),
+            ingest.clone(),
+        ));
+        let repair = Repair::start(services.clone(), slice.clone(), replication.clone());
+        let writes = writes::Writes::new(
+            services.clone(),
+            slice.clone(),
+            ingest.clone(),
+            repair.clone(),
+        );
         let node = Arc::new(Node {
             services,
             slice,
             ingest,
-            replication: Arc::new(replication),
+            replication,
+            repair,
             writes: Arc::new(writes),
             reads,
         });
         slice::start_tasks(&node.slice);
-        executor.spawn_detached(slice::run_handoff_loop(node.clone()));
         replication::start_tasks(&node.replication);
-        writes::start_tasks(&node);
+        writes::start_tasks(&node.writes);
         executor.spawn_detached(store_maintenance::run_maintenance_loop(node.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(node.clone()));
         executor.spawn_detached(node::serve_streams(node.clone()));
@@ -277,10 +288,10 @@ impl Peer {
         slice::accept_missing_holders(&self.node.slice).await
     }
 
-    /// Withdraws the whole slice and waits up to `timeout` until every write is saved and every
-    /// replica is handed off. If that does not finish, the peer takes its slice again.
+    /// Withdraws the whole slice and waits up to `timeout` until every write is saved and 4 other
+    /// machines have confirmed every record. If that does not finish, the peer takes its slice again.
     pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
-        slice::leave_network(&self.node, timeout).await
+        self.node.repair.leave_network(timeout).await
     }
 
     /// Tells the neighbors, closes the network and writes an index snapshot. Skipping this call

@@ -9,6 +9,7 @@ use lumen_store::StoreStatistics;
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
+use crate::repair::RepairStatus;
 use crate::replication::ReplicationStatus;
 use crate::writes::QUORUM_MACHINE_COUNT;
 
@@ -59,6 +60,9 @@ pub struct PeerStatus {
     pub store: StoreStatistics,
     /// Progress and cost of catch-up and gossip.
     pub sync: ReplicationStatus,
+    /// The state of gossip, handoff and the checks of own saves.
+    #[serde(default)]
+    pub repair: RepairStatus,
     /// What the operator should know or correct.
     pub problems: Vec<Problem>,
 }
@@ -95,6 +99,7 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
         disk_quota_bytes: node.config.store.quota_bytes,
         store,
         sync: node.replication.get_status(),
+        repair: node.repair.get_status(),
         problems: Vec::new(),
     };
     // A conflict of versions comes first, because it also causes the lack of neighbors.
@@ -226,6 +231,7 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
         );
     }
     problems.extend(crate::slice::find_problems(&node.slice));
+    problems.extend(status.repair.find_problem());
     problems
 }
 

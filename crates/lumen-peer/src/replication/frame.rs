@@ -23,7 +23,7 @@ pub struct Request {
     pub range: AddressRange,
     /// The first reconciliation message. In a handoff it is empty, or the [`Offer`] of a probe.
     pub message: Bytes,
-    /// Whether the initiator has so little room that it selects from offers also in a catch-up.
+    /// Whether a side has so little room that every kind of round uses offers.
     pub is_low_on_space: bool,
 }
 
@@ -60,7 +60,7 @@ impl Purpose {
 impl Request {
     /// Whether both sides offer IDs and send only the records that are then requested.
     pub fn uses_offers(&self) -> bool {
-        !self.is_fallback && (self.purpose != Purpose::CatchUp || self.is_low_on_space)
+        self.is_low_on_space || !self.is_fallback && self.purpose != Purpose::CatchUp
     }
 }
 
@@ -76,6 +76,8 @@ pub struct Acceptance {
     pub claims: Vec<(AddressRange, Claim)>,
     /// The reply to [`Request::message`]. In a handoff it is empty, or the [`Selection`] of a probe.
     pub message: Bytes,
+    /// Replaces [`Request::is_low_on_space`] for the rest of the round.
+    pub is_low_on_space: bool,
 }
 
 /// Why a responder declines a round.

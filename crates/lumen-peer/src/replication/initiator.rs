@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::frame::{Acceptance, Frame, Purpose, Request, Response, Selection};
 use super::monitor::RoundMonitor;
-use super::session::{Entries, MAX_INGEST_BYTES, Role, Session, create_offer, create_round_input};
+use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
@@ -275,7 +275,7 @@ impl Initiator<'_> {
             is_probe: false,
             range: self.range,
             message,
-            is_low_on_space: self.replication.store.get_room_bytes() < MAX_INGEST_BYTES as u64,
+            is_low_on_space: is_low_on_space(self.replication),
         }
     }
 
@@ -298,12 +298,14 @@ impl Initiator<'_> {
         is_fallback: bool,
         message: Bytes,
     ) -> Result<(Request, Acceptance), SyncError> {
-        let request = self.create_request(is_fallback, message);
+        let mut request = self.create_request(is_fallback, message);
         self.monitor.start_waiting();
         stream.sender.send_message(&request).await?;
         let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
         self.monitor.stop_waiting();
-        Ok((request, response?))
+        let acceptance = response?;
+        request.is_low_on_space = acceptance.is_low_on_space;
+        Ok((request, acceptance))
     }
 
     /// Returns the remote chunks and the time bound within which both sides hold the same records.

@@ -1,12 +1,11 @@
-//! Sync rounds over the network, catch-up and background gossip.
+//! Sync rounds over the network, and catch-up.
 //!
 //! `initiator` and `responder` open a round, and `session` runs the rest of it for both roles.
-//! `catch_up` and `gossip` decide which rounds to run. docs/protocol/sync-stream.md describes the
-//! frames and both schedules.
+//! `catch_up` decides which of its rounds to run. docs/protocol/sync-stream.md describes the frames
+//! and that schedule.
 
 mod catch_up;
 pub mod frame;
-mod gossip;
 mod initiator;
 mod monitor;
 mod responder;
@@ -18,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use frame::Refusal;
+pub(crate) use initiator::MAX_PROBE_RECORD_COUNT;
 use lumen_completeness::{Claim, Event, MergeLevel, Round};
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, PeerId, RecordError, Timestamp};
 use lumen_net::NetError;
@@ -125,7 +125,6 @@ pub(crate) struct Replication {
     resources: session::SharedResources,
     served_rounds: responder::ServedRounds,
     is_catching_up: AtomicBool,
-    /// Signals that a gossip round, in either role, received a record.
     repair_signal: Notify,
 }
 
@@ -175,8 +174,13 @@ impl Replication {
         }));
     }
 
+    /// Waits until a gossip round, in either role, has received a record since the previous call.
+    pub async fn wait_for_gossip_repair(&self) {
+        self.repair_signal.notified().await
+    }
+
     /// Whether gossip, in either role, may cover an own chunk without repeating catch-up's work.
-    fn allows_gossip(&self, chunk: &Chunk) -> bool {
+    pub fn allows_gossip(&self, chunk: &Chunk) -> bool {
         match chunk.state {
             ChunkState::Syncing => false,
             ChunkState::Partial => !self.is_catching_up.load(Ordering::Relaxed),
@@ -186,15 +190,9 @@ impl Replication {
 }
 
 /// Starts catch-up, which reconciles every chunk below `Complete` with holders that advertise it
-/// as complete, and gossip, which compares every chunk with a random holder at least once a minute.
+/// as complete.
 pub(crate) fn start_tasks(replication: &Arc<Replication>) {
     replication
         .executor()
         .spawn_detached(catch_up::run_catch_up_loop(replication.clone()));
-    replication
-        .executor()
-        .spawn_detached(catch_up::run_merge_round_loop(replication.clone()));
-    replication
-        .executor()
-        .spawn_detached(gossip::run_gossip_loop(replication.clone()));
 }

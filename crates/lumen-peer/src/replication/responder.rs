@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::SyncError;
 use super::frame::{Acceptance, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response};
 use super::monitor::RoundMonitor;
-use super::session::{Role, Session, answer_probe, create_round_input};
+use super::session::{Role, Session, answer_probe, create_round_input, is_low_on_space};
 use crate::replication::Replication;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,11 +74,12 @@ fn check_request(
 async fn serve_round(
     replication: &Arc<Replication>,
     stream: &mut Stream,
-    request: Request,
+    mut request: Request,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
+    request.is_low_on_space |= is_low_on_space(replication);
     let is_handoff = request.purpose == Purpose::Handoff;
     let round = (!is_handoff).then(|| {
         let mut input = create_round_input(replication, slice_range, request.purpose);
@@ -119,6 +120,7 @@ async fn serve_round(
             _ => Vec::new(),
         },
         message: message.unwrap_or_default().into(),
+        is_low_on_space: request.is_low_on_space,
     };
     stream
         .sender

@@ -16,11 +16,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::SliceManager;
+use super::handoff::is_deliverable_replica;
 use super::protocol::{request_handoff_state, send_announcement};
 use crate::membership::{Freshness, PeerRecord};
 use lumen_completeness::{ANNOUNCEMENT_LIFETIME, Announcement, Event};
 use lumen_core::RingMap;
-use lumen_store::{Origin, Store};
 use rand::RngExt;
 
 /// How often the holders are looked up again and every announcement is repeated.
@@ -164,9 +164,7 @@ fn iter_replica_addresses(
 ) -> impl Iterator<Item = Address> {
     (ranges.iter_range(bounds))
         .flat_map(|(range, ())| index.iter_range(range))
-        .filter(move |entry| {
-            Store::get_origin(entry) == Origin::Replica && entry.timestamp <= admission_limit
-        })
+        .filter(move |entry| is_deliverable_replica(entry, admission_limit))
         .map(|entry| entry.id.address())
 }
 

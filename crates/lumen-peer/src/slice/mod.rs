@@ -11,8 +11,7 @@ mod resizing;
 
 use std::sync::Arc;
 
-pub use handoff::LeaveProgress;
-pub(crate) use handoff::{leave_network, run_handoff_loop};
+pub(crate) use handoff::is_deliverable_replica;
 pub(crate) use manager::{SliceManager, SliceVersion};
 pub(crate) use persistence::PersistedState;
 pub(crate) use problems::find_problems;

@@ -1,13 +1,11 @@
 //! Sends the requests of the write service, as exchanges or on a stream.
 
-use lumen_core::IdPrefix;
 use lumen_net::{NetError, Service, Stream};
-use rand::RngExt;
 
 use super::TARGET_MACHINE_COUNT;
 use super::message::{
-    Acknowledgement, Batch, Body, MAX_COLLECTED_COUNT, MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT,
-    Nonce, RequestHeader, RequestKind, Response, Targets,
+    Acknowledgement, Body, MAX_COLLECTED_COUNT, MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce,
+    RequestHeader, RequestKind, Response, Targets,
 };
 use super::timing::SHORT_REQUEST_TIMEOUT;
 use crate::membership::PeerRecord;
@@ -41,29 +39,6 @@ pub(super) async fn request_acknowledgement(
             "a single-frame request was answered with Accepted".into(),
         )),
     }
-}
-
-/// The `ids`, at most 2,000, that `holder` declines to acknowledge.
-pub(crate) async fn list_absent_records(
-    services: &Services,
-    holder: &PeerRecord,
-    ids: &[IdPrefix],
-) -> Result<Vec<IdPrefix>, NetError> {
-    let mut indices = Vec::from_iter(0..ids.len());
-    let body = Batch::from_ids(ids.to_vec())
-        .encode_body(services, &indices)
-        .await;
-    let nonce = services.environment.with_rng(|rng| rng.random());
-    match request_acknowledgement(services, holder, nonce, body).await {
-        // The transport authenticates `holder`, so its signature would prove nothing more.
-        Ok(acknowledgement) => {
-            let stored_indices = acknowledgement.select_indices(&indices);
-            indices.retain(|index| stored_indices.binary_search(index).is_err());
-        }
-        Err(NetError::Closed) => {}
-        Err(error) => return Err(error),
-    }
-    Ok(indices.into_iter().map(|index| ids[index]).collect())
 }
 
 /// Sends `body` to `coordinator` in a single frame, and returns the unverified acknowledgements.

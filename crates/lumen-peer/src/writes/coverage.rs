@@ -22,18 +22,6 @@ pub(super) fn select_covered_indices(peer: &PeerRecord, ids: &[IdPrefix]) -> Vec
         .collect()
 }
 
-/// Counts the other machines that advertise at least `state` for `id`, up to
-/// [`TARGET_MACHINE_COUNT`].
-pub(super) fn count_holder_machines(
-    services: &Services,
-    holders: &Holders,
-    id: &IdPrefix,
-    state: ChunkState,
-) -> usize {
-    let is_holder = |peer: &PeerRecord| peer.slice.get_state_at(id.address()) >= Some(state);
-    count_machines(services, holders, is_holder)
-}
-
 /// Why too few of `holders` can acknowledge `id`; `None` if they can form a quorum.
 pub(super) fn find_obstacle(
     services: &Services,

@@ -17,10 +17,12 @@ use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
 use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
-use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT, recheck};
+use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders};
 
+/// How long the author waits for acknowledgements beyond the quorum.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PAGE_COUNT: usize = 256;
 /// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a
 /// busy one collects concurrent writes into one request.
@@ -157,8 +159,16 @@ async fn run_attempt(
     }
     writes
         .executor()
-        .spawn_detached(recheck::schedule_rechecks(writes.clone(), holders, attempt));
+        .spawn_detached(report_saves(writes.clone(), attempt));
     Ok(())
+}
+
+/// Collects the late acknowledgements of a save, which normally make a recheck unnecessary.
+async fn report_saves(writes: Arc<Writes>, attempt: Attempt) {
+    let max_wait = ACKNOWLEDGEMENT_TIMEOUT + get_saturation_margin(&writes);
+    let mut counts = attempt.collect_machine_counts(max_wait).await;
+    counts.retain(|(_, count)| *count >= QUORUM_MACHINE_COUNT);
+    writes.repair.report_saves(counts);
 }
 
 /// Returns once a peer can acknowledge `id` that could not according to `holders`. An attempt that

@@ -1,4 +1,4 @@
-//! Writes: the outbox, replication to 3 other machines, push and the author's recheck.
+//! Writes: the outbox, replication to 3 other machines, and push.
 //!
 //! At the author, a record passes through `submission`, `admission`, `queue`, `dispatch`, `grouping`
 //! and `attempt`, which sends it to all holders (`direct`) or to one (`coordinated`). There `replica`
@@ -7,8 +7,6 @@
 
 mod admission;
 mod attempt;
-mod audit;
-mod checkpoint;
 mod client;
 mod collection;
 mod coordinated;
@@ -24,10 +22,8 @@ pub mod message;
 mod obstacles;
 mod push_buffer;
 mod queue;
-mod recheck;
 mod replica;
 mod service_time;
-mod slice_copies;
 mod submission;
 mod tally;
 mod timing;
@@ -45,18 +41,17 @@ use self::late_coordinators::LateCoordinators;
 use self::obstacles::Obstacles;
 use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
-use self::recheck::RecheckSchedule;
 pub(crate) use self::replica::handle_stream;
 pub(crate) use self::submission::{get_write_result, write_payload, write_records};
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
-use crate::node::Node;
+use crate::repair::Repair;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 
 /// The machines, other than the author's, that must acknowledge a record before it is saved.
 pub(crate) const QUORUM_MACHINE_COUNT: usize = 3;
-/// The machines, other than the author's, that must acknowledge a record to end its rechecks.
+/// The machines, other than the author's, that are asked to acknowledge a record.
 const TARGET_MACHINE_COUNT: usize = 7;
 /// The memory of all client requests in progress; further ones are refused as overloaded.
 const MAX_SUBMITTED_BYTES: usize = 128 << 20;
@@ -116,6 +111,7 @@ pub(crate) struct Writes {
     services: Arc<Services>,
     slice: Arc<SliceManager>,
     ingest: Arc<Ingest>,
+    repair: Arc<Repair>,
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     admission: Admission,
@@ -126,9 +122,6 @@ pub(crate) struct Writes {
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
-    recheck_schedule: Mutex<RecheckSchedule>,
-    /// Signals that the ring lacks a saved record, so that all saves of the last day need a recheck.
-    renewal_needed: Notify,
     push_buffer: PushBuffer,
     /// Uncompressed records from other peers, until they are stored.
     incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
@@ -139,11 +132,17 @@ pub(crate) struct Writes {
 deref_to_services!(Writes);
 
 impl Writes {
-    pub fn new(services: Arc<Services>, slice: Arc<SliceManager>, ingest: Arc<Ingest>) -> Self {
+    pub fn new(
+        services: Arc<Services>,
+        slice: Arc<SliceManager>,
+        ingest: Arc<Ingest>,
+        repair: Arc<Repair>,
+    ) -> Self {
         Self {
             services,
             slice,
             ingest,
+            repair,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             admission: Admission::default(),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
@@ -152,8 +151,6 @@ impl Writes {
             queue: Mutex::default(),
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
-            recheck_schedule: Mutex::default(),
-            renewal_needed: Notify::new(),
             push_buffer: PushBuffer::default(),
             incoming_budget: ByteBudget::default(),
             forwarding_budget: ByteBudget::default(),
@@ -192,11 +189,9 @@ impl Writes {
     }
 }
 
-pub(crate) fn start_tasks(node: &Arc<Node>) {
-    let executor = node.executor();
-    executor.spawn_detached(dispatch::run_dispatch_loop(node.writes.clone()));
-    executor.spawn_detached(dispatch::run_retry_loop(node.writes.clone()));
-    executor.spawn_detached(replica::run_push_loop(node.writes.clone()));
-    executor.spawn_detached(recheck::run_recheck_loop(node.clone()));
-    executor.spawn_detached(audit::run_audit_loop(node.clone()));
+pub(crate) fn start_tasks(writes: &Arc<Writes>) {
+    let executor = writes.executor();
+    executor.spawn_detached(dispatch::run_dispatch_loop(writes.clone()));
+    executor.spawn_detached(dispatch::run_retry_loop(writes.clone()));
+    executor.spawn_detached(replica::run_push_loop(writes.clone()));
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_peer::slice::LeaveProgress;
+use lumen_peer::repair::LeaveProgress;
 use lumen_store::StoreOptions;
 use rand::RngExt;
 use rand::distr::uniform::{SampleRange, SampleUniform};

@@ -28,6 +28,7 @@ pub async fn accept_round(
     let step = Round::respond(input).handle_message(&request.message);
     let acceptance = Acceptance {
         claims: Vec::new(),
+        is_low_on_space: false,
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),
     };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lumen_core::VerifiedRecord;
-use lumen_peer::slice::LeaveProgress;
+use lumen_peer::repair::LeaveProgress;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::{CrashKind, SimulatedPeer, Simulation, WRITE_TIMEOUT, run_simulation};
 use tokio::time::sleep;

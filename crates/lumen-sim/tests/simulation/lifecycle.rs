@@ -5,7 +5,7 @@ use std::time::Duration;
 use lumen_core::{AddressRange, ChunkState, RecordId, Timestamp};
 use lumen_peer::NetworkChoice;
 use lumen_peer::reads::ReadError;
-use lumen_peer::slice::LeaveProgress;
+use lumen_peer::repair::LeaveProgress;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::checker::Observation;
 use lumen_sim::disk::CrashKind;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{ChunkState, RecordId, VerifiedRecord};
 use lumen_peer::reads::ReadError;
-use lumen_peer::slice::LeaveProgress;
+use lumen_peer::repair::LeaveProgress;
 use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 

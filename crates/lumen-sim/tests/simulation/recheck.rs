@@ -45,22 +45,39 @@ async fn wait_for_delivery(
 }
 
 #[test]
-fn restart_omits_old_records_that_reached_eight_machines() {
+fn restart_verifies_recent_saves_without_a_burst_and_defers_older_ones() {
     run_simulation(1, async |simulation| {
-        let author = &simulation.add_peers(9).await[8];
-        let records = simulation.create_records(2000, 20);
+        simulation.set_replication(5);
+        let author = &simulation.add_peers(24).await[23];
+        sleep(Duration::from_secs(60)).await;
+        let records = create_records_outside_slice(&simulation, author, 8000);
         author.save_records(&records).await;
         let measure_recheck_bytes = async || {
             let peer = author.start().await;
-            sleep(Duration::from_secs(15)).await;
-            let initial_bytes = peer.get_status().bytes_sent;
-            sleep(Duration::from_secs(10)).await;
-            peer.get_status().bytes_sent - initial_bytes
+            let get_sent_bytes = || peer.get_status().bytes_sent;
+            sleep(Duration::from_secs(5)).await;
+            let mut total_bytes = 0;
+            for _ in 0..16 {
+                let initial_bytes = get_sent_bytes();
+                sleep(Duration::from_secs(4)).await;
+                let sent_bytes = get_sent_bytes() - initial_bytes;
+                assert!(sent_bytes < 40_000, "sent_bytes is {sent_bytes}");
+                total_bytes += sent_bytes;
+            }
+            total_bytes
         };
         let id_bytes = 16 * records.len() as u64;
-        assert!(measure_recheck_bytes().await > id_bytes);
+        let recent_bytes = measure_recheck_bytes().await;
+        assert!(
+            (id_bytes..2 * id_bytes).contains(&recent_bytes),
+            "{recent_bytes} for {id_bytes}"
+        );
         sleep(CHECKPOINT_DELAY).await;
-        assert!(measure_recheck_bytes().await < id_bytes / 2);
+        let older_bytes = measure_recheck_bytes().await;
+        assert!(
+            older_bytes < recent_bytes / 2,
+            "{older_bytes} after {recent_bytes}"
+        );
     });
 }
 

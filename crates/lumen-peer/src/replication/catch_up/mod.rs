@@ -2,10 +2,9 @@
 //!
 //! A pass has two phases. `transfer` fetches each address from one complete source. That source can
 //! lack a write that was saved on 3 other holders moments ago, and after an outage there is none, so
-//! `checks` then compares the result with the other holders. `merge_rounds` follows a ring merge.
+//! `checks` then compares the result with the other holders.
 
 mod checks;
-mod merge_rounds;
 mod sources;
 mod transfer;
 mod work_units;
@@ -20,7 +19,6 @@ use lumen_store::StoreError;
 use tokio::time::{sleep, sleep_until};
 
 use self::checks::Checks;
-pub(super) use self::merge_rounds::run_merge_round_loop;
 use self::sources::{Backoff, Sources};
 use crate::replication::Replication;
 

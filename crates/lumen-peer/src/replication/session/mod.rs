@@ -10,6 +10,7 @@ mod send_queue;
 mod sender;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use futures::future::try_join3;
@@ -30,7 +31,7 @@ use crate::slice::SliceVersion;
 use lumen_core::ranges::clip_chunks;
 
 /// The uncompressed size of the batches that all rounds together verify and append at once.
-pub(super) const MAX_INGEST_BYTES: usize = 8 << 20;
+const MAX_INGEST_BYTES: usize = 8 << 20;
 /// Jobs run in order of submission, so these two limits bound how many jobs of rounds can be ahead
 /// of a write or a read.
 const MAX_ENCODE_JOBS: usize = 4;
@@ -45,6 +46,7 @@ pub(super) struct SharedResources {
     encode_jobs: Semaphore,
     discovery_jobs: Semaphore,
     claims: offers::Claims,
+    reserved_bytes: Arc<AtomicU64>,
 }
 
 impl Default for SharedResources {
@@ -54,8 +56,14 @@ impl Default for SharedResources {
             encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
             claims: offers::Claims::default(),
+            reserved_bytes: Arc::default(),
         }
     }
+}
+
+/// Whether the store may lack the room for the batches that a round without offers has in flight.
+pub(super) fn is_low_on_space(replication: &Replication) -> bool {
+    replication.store.get_room_bytes() < MAX_INGEST_BYTES as u64
 }
 
 /// Takes the snapshot on which a round runs.
@@ -108,6 +116,7 @@ pub(super) struct Session {
     send_queue_changed: Notify,
     /// Signals that this side's `EndOfRecords` is sent, so all of its offers are answered.
     records_ended: Notify,
+    reservation: Mutex<offers::Reservation>,
     /// The first failure among the batches, which are ingested by separate tasks.
     ingest_error: Mutex<Option<SyncError>>,
 }
@@ -151,6 +160,8 @@ impl Session {
             monitor: monitor.clone(),
             send_queue_changed: Notify::new(),
             records_ended: Notify::new(),
+            reservation: offers::Reservation::new(replication.resources.reserved_bytes.clone())
+                .into(),
             ingest_error: Mutex::default(),
         })
     }

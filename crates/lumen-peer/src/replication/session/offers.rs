@@ -2,6 +2,7 @@
 //! about to deliver.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -80,21 +81,60 @@ impl Drop for ClaimOwner<'_> {
     }
 }
 
-/// Takes the records of `missing_ids` from `room_bytes`, and removes and returns those that do not fit.
+/// The room that the records of one session have reserved between their selection and their ingest.
+pub(super) struct Reservation {
+    /// The sum over all sessions.
+    total_bytes: Arc<AtomicU64>,
+    own_bytes: u64,
+}
+
+impl Reservation {
+    pub fn new(total_bytes: Arc<AtomicU64>) -> Self {
+        Self {
+            total_bytes,
+            own_bytes: 0,
+        }
+    }
+
+    fn add_bytes(&mut self, byte_count: u64) {
+        self.own_bytes += byte_count;
+        self.total_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub fn release_bytes(&mut self, max_byte_count: u64) {
+        let byte_count = self.own_bytes.min(max_byte_count);
+        self.own_bytes -= byte_count;
+        self.total_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release_bytes(u64::MAX);
+    }
+}
+
+/// The room that `record_count` replicas of `byte_count` in all take.
+pub(super) fn compute_cost(record_count: u32, byte_count: u32) -> u64 {
+    u64::from(byte_count) + u64::from(record_count) * REPLICA_OVERHEAD_BYTES
+}
+
+/// Removes from `missing_ids`, and returns, the records that do not fit the store.
 fn decline_records(
     replication: &Replication,
     offer: &Offer,
     missing_ids: &mut BTreeSet<IdPrefix>,
-    room_bytes: &mut u64,
 ) -> Bitmap {
+    let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
+    let mut room_bytes = (replication.store.get_room_bytes()).saturating_sub(reserved_bytes);
     let mut declined = Bitmap::default();
     let mut addresses = Vec::new();
     for (index, (id, byte_count)) in offer.iter().enumerate() {
         if !missing_ids.contains(id) {
             continue;
         }
-        match room_bytes.checked_sub(u64::from(*byte_count) + REPLICA_OVERHEAD_BYTES) {
-            Some(remaining_bytes) => *room_bytes = remaining_bytes,
+        match room_bytes.checked_sub(compute_cost(1, *byte_count)) {
+            Some(remaining_bytes) => room_bytes = remaining_bytes,
             None => {
                 declined.insert(index);
                 addresses.push(id.address());
@@ -128,8 +168,7 @@ pub(in crate::replication) fn answer_probe(replication: &Replication, offer: &Of
     let index = replication.store.get_index();
     let ids = offer.iter().map(|(id, _)| *id);
     let mut missing_ids = ids.filter(|id| index.get(id).is_none()).collect();
-    let room_bytes = &mut replication.store.get_room_bytes();
-    let declined = decline_records(replication, offer, &mut missing_ids, room_bytes);
+    let declined = decline_records(replication, offer, &mut missing_ids);
     create_selection(offer, &missing_ids, declined)
 }
 
@@ -137,7 +176,6 @@ pub(in crate::replication) fn answer_probe(replication: &Replication, offer: &Of
 /// to other sessions, are durable. If one of the latter never arrives, the final digests differ.
 /// Returns whether a record was declined.
 pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<Offer>) -> bool {
-    let mut room_bytes = session.replication.store.get_room_bytes();
     let mut has_declined = false;
     let grace_end = Instant::now() + PUSH_GRACE_PERIOD;
     let claims = &session.resources().claims;
@@ -156,12 +194,7 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
         if deferred_ids.len() >= MAX_CLAIM_COUNT {
             remove_stored_ids(session, &mut deferred_ids).await;
         }
-        let declined = decline_records(
-            &session.replication,
-            &offer,
-            &mut missing_ids,
-            &mut room_bytes,
-        );
+        let declined = decline_records(&session.replication, &offer, &mut missing_ids);
         has_declined |= declined.select_items(&offer).next().is_some();
         // A handoff has no digest that would reveal a record that another session failed to fetch.
         if session.purpose != Purpose::Handoff && deferred_ids.len() < MAX_CLAIM_COUNT {
@@ -172,6 +205,11 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
             deferred_ids.extend(foreign_ids);
         }
         let selection = create_selection(&offer, &missing_ids, declined);
+        let requested = selection.requested.select_items(&offer);
+        let cost = requested
+            .map(|(_, byte_count)| compute_cost(1, byte_count))
+            .sum();
+        session.reservation.lock().add_bytes(cost);
         session.update_send_queue(|queue| queue.add_selection(&offer, selection));
     }
     session.monitor.wait_for_ingest().await;

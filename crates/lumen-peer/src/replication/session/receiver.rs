@@ -9,6 +9,7 @@ use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::Session;
+use super::offers::compute_cost;
 use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::{IngestSource, IngestedRecord};
 use crate::replication::SyncError;
@@ -119,9 +120,11 @@ async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
     let ingest_guard = session.monitor.start_ingest().await;
     let task_session = session.clone();
     session.replication.executor().spawn_detached(async move {
+        let cost = compute_cost(batch.record_count, batch.record_bytes);
         if let Err(error) = ingest_batch(&task_session, batch, permit).await {
             task_session.ingest_error.lock().get_or_insert(error);
         }
+        task_session.reservation.lock().release_bytes(cost);
         drop(ingest_guard);
     });
     Ok(())

@@ -1,0 +1,124 @@
+//! Counts the machines that have confirmed each record of a batch. It performs no I/O.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix};
+use lumen_sync::IndexEntry;
+
+pub(super) struct Confirmations {
+    own_machine_id: Arc<str>,
+    /// The lowest chunk state in which a confirmation counts.
+    min_state: ChunkState,
+    /// The number of other machines that must confirm a record.
+    pub required_count: usize,
+    /// In ID order.
+    records: Vec<(IndexEntry, BTreeSet<Arc<str>>)>,
+}
+
+impl Confirmations {
+    pub fn new(
+        entries: Vec<IndexEntry>,
+        own_machine_id: Arc<str>,
+        min_state: ChunkState,
+        required_count: usize,
+    ) -> Self {
+        Self {
+            own_machine_id,
+            min_state,
+            required_count,
+            records: (entries.into_iter().map(|entry| (entry, BTreeSet::new()))).collect(),
+        }
+    }
+
+    /// The records in `range` that need further confirmations.
+    pub fn list_unconfirmed(&self, range: AddressRange) -> Vec<IndexEntry> {
+        let unconfirmed = self.records.iter().filter(|(entry, machine_ids)| {
+            machine_ids.len() < self.required_count && range.contains(entry.id.address())
+        });
+        unconfirmed.map(|(entry, _)| *entry).collect()
+    }
+
+    pub fn iter_confirmed(&self) -> impl Iterator<Item = &IndexEntry> {
+        (self.records.iter())
+            .filter(|(_, machine_ids)| machine_ids.len() >= self.required_count)
+            .map(|(entry, _)| entry)
+    }
+
+    /// Counts a successful round in which a holder on `machine_id` had the states of `chunks`, and was
+    /// offered the `offered` entries, which are in ID order.
+    pub fn add_round(
+        &mut self,
+        machine_id: &Arc<str>,
+        offered: &[IndexEntry],
+        chunks: &[Chunk],
+        declined_ids: &[IdPrefix],
+    ) {
+        if *machine_id == self.own_machine_id {
+            return;
+        }
+        let declined_ids = BTreeSet::from_iter(declined_ids);
+        for (entry, machine_ids) in &mut self.records {
+            let is_counted = |chunk: &Chunk| {
+                chunk.state >= self.min_state && chunk.range.contains(entry.id.address())
+            };
+            if chunks.iter().any(is_counted)
+                && (offered.binary_search_by_key(&entry.id, |other| other.id)).is_ok()
+                && !declined_ids.contains(&entry.id)
+            {
+                machine_ids.insert(machine_id.clone());
+            }
+        }
+    }
+
+    /// The parts of `range` in which every record has a confirmation.
+    pub fn list_delivered_ranges(&self, range: AddressRange) -> Vec<AddressRange> {
+        let mut delivered = lumen_core::RingMap::from_iter([(range, ())]);
+        for run in
+            (self.records).chunk_by(|first, second| first.1.is_empty() == second.1.is_empty())
+        {
+            if run[0].1.is_empty() {
+                let (first, last) = (run[0].0.id.address(), run[run.len() - 1].0.id.address());
+                delivered.remove(AddressRange::new(first, u64::from(last - first) + 1));
+            }
+        }
+        delivered.iter_range(range).map(|(part, ())| part).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn only_offered_and_accepted_records_count_once_per_other_complete_machine() {
+        let entries = [10u128, 20, 30, 40].map(|address| IndexEntry {
+            id: IdPrefix::from_u128(address << 96),
+            timestamp: Timestamp(0),
+            location: 0,
+        });
+        let range = AddressRange::new(0, 50);
+        let mut confirmations =
+            Confirmations::new(entries.to_vec(), "own".into(), ChunkState::Complete, 2);
+        let mut add_round = |machine_id: &str, state, offered_count, declined_ids: &[IdPrefix]| {
+            let (offered, chunks) = (&entries[..offered_count], [Chunk { range, state }]);
+            confirmations.add_round(&machine_id.into(), offered, &chunks, declined_ids);
+        };
+        add_round("own", ChunkState::Complete, 4, &[]);
+        add_round("a", ChunkState::Partial, 4, &[]);
+        add_round("b", ChunkState::Complete, 3, &[entries[1].id]);
+        add_round("b", ChunkState::Complete, 3, &[entries[1].id]);
+        add_round("c", ChunkState::Complete, 1, &[]);
+        assert_eq!(
+            Vec::from_iter(confirmations.iter_confirmed()),
+            [&entries[0]]
+        );
+        assert_eq!(confirmations.list_unconfirmed(range), entries[1..]);
+        assert_eq!(
+            confirmations.list_delivered_ranges(range),
+            [(0, 20), (21, 19), (41, 9)].map(|(start, length)| AddressRange::new(start, length))
+        );
+    }
+}

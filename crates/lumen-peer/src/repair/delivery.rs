@@ -1,0 +1,238 @@
+//! The job of every task outside the slice: look up the holders of the first records of a range, and
+//! offer those records to one holder after another until enough machines confirm them.
+
+use lumen_completeness::Version;
+use lumen_core::{AddressRange, ChunkState, IdPrefix, Timestamp};
+use lumen_store::{Origin, Store};
+use lumen_sync::{IndexEntry, RegionIndex};
+
+use super::Repair;
+use super::confirmations::Confirmations;
+use super::queue::{Job, Progress, Task};
+use super::saves::get_first_id;
+use crate::holder_selection::rank_holders;
+use crate::membership::{Freshness, Holders};
+use crate::placement::HANDOFF_MACHINE_COUNT;
+use crate::replication::{MAX_PROBE_RECORD_COUNT, RoundKind, run_round};
+use crate::slice::is_deliverable_replica;
+
+/// The records of a handoff's first attempt. All other jobs fit in a probe.
+const MAX_HANDOFF_RECORD_COUNT: usize = 16_384;
+
+pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
+    let mut progress = Progress::default();
+    let Some((_, version)) =
+        (repair.slice.get_sized_range()).filter(|(range, _)| !range.overlaps(job.range))
+    else {
+        // The slice has grown, which the queue is about to learn.
+        progress.remaining_length = job.range.length();
+        return progress;
+    };
+    let (mut entries, mut has_more) = list_entries(repair, job).await;
+    let Some(first_address) = entries.first().map(|entry| entry.id.address()) else {
+        return progress;
+    };
+    let freshness = if job.task == Task::Handoff || job.is_retry() {
+        Freshness::Fresh
+    } else {
+        Freshness::Cached
+    };
+    let holders = (repair.membership.find_holders(first_address, freshness)).await;
+    let is_covered = |entry: &&IndexEntry| {
+        let address = entry.id.address();
+        address == first_address
+            || (holders.as_ref()).is_ok_and(|holders| holders.range.contains(address))
+    };
+    let covered_count = entries.iter().take_while(is_covered).count();
+    has_more |= covered_count < entries.len();
+    entries.truncate(covered_count);
+    let last_address = entries[covered_count - 1].id.address();
+    if has_more {
+        let passed_length = u64::from(last_address - job.range.start()) + 1;
+        progress.remaining_length = job.range.length() - passed_length;
+    }
+    let Ok(holders) = holders else {
+        // The look-up is paced like an offer.
+        (progress.has_failed, progress.offered_count) = (true, 1);
+        return progress;
+    };
+    let range = AddressRange::new(first_address, u64::from(last_address - first_address) + 1);
+    let (min_state, required_count) = match job.task {
+        Task::Handoff => (ChunkState::Complete, HANDOFF_MACHINE_COUNT),
+        Task::Recheck => (ChunkState::Partial, HANDOFF_MACHINE_COUNT),
+        // Gossip spreads a record from one holder.
+        _ => (ChunkState::Partial, 1),
+    };
+    let machine_id = repair.config.machine_id.clone();
+    let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
+    let lacking_count =
+        offer_records(repair, range, &holders, &mut confirmations, &mut progress).await;
+    progress.has_failed = !confirmations.list_unconfirmed(range).is_empty();
+    if job.task == Task::Handoff {
+        (repair.slice).record_delivery(&confirmations.list_delivered_ranges(range));
+        progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
+    } else {
+        finish_check(repair, &confirmations, lacking_count);
+    }
+    progress
+}
+
+/// The first records of `job`, in ID order, and whether its range may have more.
+async fn list_entries(repair: &Repair, job: Job) -> (Vec<IndexEntry>, bool) {
+    let max_count = if job.task == Task::Handoff && !job.is_retry() {
+        MAX_HANDOFF_RECORD_COUNT
+    } else {
+        MAX_PROBE_RECORD_COUNT
+    };
+    let mut entries = match job.task {
+        Task::Handoff => list_handoff_entries(repair, job.range, max_count).await,
+        _ => list_save_entries(repair, job, max_count).await,
+    };
+    let has_more = entries.len() == max_count;
+    // The next job starts at an address, so it takes all records of the last one.
+    if has_more {
+        let last_address = entries[max_count - 1].id.address();
+        entries
+            .truncate((entries.partition_point(|entry| entry.id.address() < last_address)).max(1));
+    }
+    (entries, has_more)
+}
+
+/// The replicas in `range` and, while the peer is leaving, its saves that are not handed off.
+async fn list_handoff_entries(
+    repair: &Repair,
+    range: AddressRange,
+    max_count: usize,
+) -> Vec<IndexEntry> {
+    let index = repair.store.get_index();
+    if index.count_range(range) == 0 {
+        return Vec::new();
+    }
+    let admission_limit = repair.membership.get_admission_limit();
+    let (store, departure) = (repair.store.clone(), repair.get_departure());
+    let list_entries = move || {
+        let is_pending = |entry: &IndexEntry| match (Store::get_origin(entry), &departure) {
+            (Origin::Own, Some(departure)) => {
+                !store.is_write_pending(&entry.id) && !departure.is_handed_off(&entry.id)
+            }
+            _ => is_deliverable_replica(entry, admission_limit),
+        };
+        (index.iter_range(range).filter(is_pending).take(max_count)).collect()
+    };
+    repair.executor().run_compute_job(list_entries).await
+}
+
+/// The saves that `job` covers, without those that the store has lost.
+async fn list_save_entries(repair: &Repair, job: Job, max_count: usize) -> Vec<IndexEntry> {
+    let index = repair.store.get_index();
+    if job.task == Task::Recheck {
+        let saves = &mut repair.state.lock().saves;
+        let mut entries = Vec::new();
+        let mut lost_ids = Vec::new();
+        for id in saves.iter_unconfirmed_ids(job.range) {
+            match index.get(&id) {
+                Some(_) if entries.len() == max_count => break,
+                Some(entry) => entries.push(entry),
+                None => lost_ids.push(id),
+            }
+        }
+        lost_ids.iter().for_each(|id| saves.remove_id(id));
+        return entries;
+    }
+    let mut period = repair.state.lock().saves.audit_period.clone();
+    if job.task == Task::RecentAudit {
+        period = period.end..Timestamp::MAX;
+    }
+    let list_entries = move |store: &Store| {
+        let mut cursor = (get_first_id(job.range).checked_sub(1)).map(IdPrefix::from_u128);
+        let mut entries = Vec::new();
+        loop {
+            let mut ids =
+                store.list_saved_writes(period.clone(), cursor, max_count - entries.len());
+            ids.retain(|id| job.range.contains(id.address()));
+            let Some(last_id) = ids.last() else {
+                return entries;
+            };
+            cursor = Some(*last_id);
+            entries.extend(ids.iter().filter_map(|id| index.get(id)));
+        }
+    };
+    repair.run_store_job(list_entries).await
+}
+
+/// Returns the number of holders to which a record was sent. Holders whose confirmations do not
+/// count receive the records too, so that the records are on some holder.
+async fn offer_records(
+    repair: &Repair,
+    range: AddressRange,
+    holders: &Holders,
+    confirmations: &mut Confirmations,
+    progress: &mut Progress,
+) -> usize {
+    let mut peers = rank_holders(repair, holders);
+    let neighborhood = repair.membership.get_neighborhood();
+    peers.sort_by_key(|peer| neighborhood.suspected_ids.contains(&peer.peer_id()));
+    let mut lacking_count = 0;
+    for peer in peers {
+        let offered = confirmations.list_unconfirmed(peer.slice.range());
+        if offered.is_empty() {
+            continue;
+        }
+        progress.offered_count += offered.len();
+        let mut snapshot = RegionIndex::default();
+        snapshot.insert_batch(&offered);
+        let kind = RoundKind::Handoff(snapshot);
+        let Ok(outcome) = run_round(&repair.replication, &peer, range, kind).await else {
+            continue;
+        };
+        if outcome.report.records_sent > 0 {
+            lacking_count += 1;
+            progress.has_repaired = true;
+            // This holder may now have the only other copy.
+            confirmations.required_count = HANDOFF_MACHINE_COUNT;
+        }
+        let (chunks, declined_ids) = (&outcome.remote_chunks, &outcome.declined_ids);
+        confirmations.add_round(&peer.machine_id, &offered, chunks, declined_ids);
+    }
+    lacking_count
+}
+
+/// Deletes the confirmed replicas. Returns whether any record was confirmed.
+async fn finish_handoff(repair: &Repair, confirmations: &Confirmations, version: Version) -> bool {
+    let list_ids = |origin: Origin| {
+        let entries = confirmations.iter_confirmed();
+        Vec::from_iter(
+            entries.filter_map(|entry| (Store::get_origin(entry) == origin).then_some(entry.id)),
+        )
+    };
+    let (own_ids, replica_ids) = (list_ids(Origin::Own), list_ids(Origin::Replica));
+    if let Some(departure) = repair.get_departure() {
+        departure.add_handed_off_ids(&own_ids);
+    }
+    if replica_ids.is_empty() {
+        return !own_ids.is_empty();
+    }
+    let result = (repair.slice.delete_replicas(replica_ids, version)).await;
+    match &result {
+        Ok(deleted_count) => tracing::debug!(deleted_count, "handed off"),
+        Err(error) => tracing::warn!(%error, "handed-off records were not deleted"),
+    }
+    result.is_ok()
+}
+
+/// Ends the rechecks of the confirmed saves. `lacking_count` holders lacked one of the job's saves.
+fn finish_check(repair: &Repair, confirmations: &Confirmations, lacking_count: usize) {
+    let mut state = repair.state.lock();
+    if confirmations.required_count == HANDOFF_MACHINE_COUNT {
+        (confirmations.iter_confirmed()).for_each(|entry| state.saves.remove_id(&entry.id));
+    }
+    // The ring may lack many more, so the whole day is audited at the faster pace.
+    if lacking_count >= HANDOFF_MACHINE_COUNT
+        && state.queue.has_work(Task::FullAudit)
+        && state.saves.reset_checkpoint()
+    {
+        tracing::debug!("the ring lacks a saved record");
+        drop(state);
+        repair.request_task(Task::RecentAudit);
+    }
+}

@@ -1,0 +1,132 @@
+//! Keeps records on their holders: gossip, handoff, the author's checks of its saves, and `leave`.
+//!
+//! `queue` decides which range is repaired when, and `driver` runs its jobs: `merge` and `gossip`
+//! inside the slice, and `delivery` outside it. docs/repair.md states the invariants.
+
+mod confirmations;
+mod delivery;
+mod driver;
+mod gossip;
+mod leave;
+mod merge;
+mod queue;
+mod saves;
+
+use std::sync::{Arc, Weak};
+
+pub use leave::LeaveProgress;
+use lumen_core::{IdPrefix, Problem};
+use parking_lot::Mutex;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use self::leave::Departure;
+use self::queue::{RepairQueue, Task};
+use self::saves::Saves;
+use crate::placement::HANDOFF_MACHINE_COUNT;
+use crate::replication::Replication;
+use crate::services::{Services, deref_to_services};
+use crate::slice::SliceManager;
+
+/// The state of the repair queue.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RepairStatus {
+    /// The jobs in progress.
+    pub running_job_count: u64,
+    /// The saved own records outside the slice that 4 other machines have yet to confirm.
+    pub unconfirmed_write_count: u64,
+    /// Whether the peer is verifying that the network has its saves of the last day.
+    pub is_auditing: bool,
+    /// Whether records outside the slice have lacked confirmations in several attempts.
+    pub is_handoff_stalled: bool,
+}
+
+impl RepairStatus {
+    pub(crate) fn find_problem(&self) -> Option<Problem> {
+        let message = format!(
+            "Records outside the slice keep their disk space, because fewer than \
+            {HANDOFF_MACHINE_COUNT} other machines are complete there and have room for them. Bring \
+            more machines online, or ask their operators to raise `--disk-quota`."
+        );
+        (self.is_handoff_stalled).then(|| Problem::new("handoff_stalled", message))
+    }
+}
+
+/// The handle of a peer's repair queue.
+pub(crate) struct Repair {
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
+    replication: Arc<Replication>,
+    state: Mutex<State>,
+    /// Wakes the driver after a change of `state`.
+    state_changed: Notify,
+}
+
+deref_to_services!(Repair);
+
+struct State {
+    queue: RepairQueue,
+    saves: Saves,
+    /// Alive while the peer is leaving.
+    departure: Weak<Departure>,
+}
+
+impl Repair {
+    /// Starts the driver.
+    pub fn start(
+        services: Arc<Services>,
+        slice: Arc<SliceManager>,
+        replication: Arc<Replication>,
+    ) -> Arc<Self> {
+        let random_offset = services.environment.with_rng(|rng| rng.random());
+        let state = State {
+            queue: RepairQueue::new(Instant::now(), random_offset),
+            saves: Saves::default(),
+            departure: Weak::new(),
+        };
+        let repair = Arc::new(Self {
+            services,
+            slice,
+            replication,
+            state: Mutex::new(state),
+            state_changed: Notify::new(),
+        });
+        (repair.executor()).spawn_detached(driver::run_driver(repair.clone()));
+        repair
+    }
+
+    /// Takes saved own records, each with the number of other machines that acknowledged it.
+    pub fn report_saves(&self, machine_counts: impl IntoIterator<Item = (IdPrefix, usize)>) {
+        let ids = (machine_counts.into_iter())
+            .filter_map(|(id, count)| (count < HANDOFF_MACHINE_COUNT).then_some(id));
+        self.add_unconfirmed_saves(ids.collect());
+    }
+
+    pub fn get_status(&self) -> RepairStatus {
+        let State { queue, saves, .. } = &*self.state.lock();
+        RepairStatus {
+            running_job_count: queue.get_running_job_count() as u64,
+            unconfirmed_write_count: saves.get_unconfirmed_count() as u64,
+            is_auditing: queue.has_work(Task::RecentAudit) || queue.has_work(Task::FullAudit),
+            is_handoff_stalled: queue.is_stalled(Task::Handoff),
+        }
+    }
+
+    fn add_unconfirmed_saves(&self, ids: Vec<IdPrefix>) {
+        if ids.is_empty() {
+            return;
+        }
+        let network_time = self.membership.get_network_time();
+        if !self.state.lock().saves.try_add_ids(ids, network_time) {
+            self.request_task(Task::RecentAudit);
+        }
+    }
+
+    fn request_task(&self, task: Task) {
+        self.state.lock().queue.handle_request(Instant::now(), task);
+        self.state_changed.notify_one();
+    }
+}

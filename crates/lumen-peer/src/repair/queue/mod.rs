@@ -1,0 +1,340 @@
+//! The scheduler of all repair work. It performs no I/O and reads no clock.
+//!
+//! Each [`Task`] has a scope, which follows from the slice. Each address of the scope is in a running
+//! [`Job`] or waits until a due time, unless its task is not periodic and has passed it.
+
+use std::time::Duration;
+
+use lumen_core::ranges::subtract_ranges;
+use lumen_core::{Address, AddressRange, RING_LENGTH, RingMap};
+use tokio::time::Instant;
+
+use crate::replication::MAX_PROBE_RECORD_COUNT;
+
+/// The backoff: a range is due after `MIN_INTERVAL` if its job repaired something or newly failed,
+/// and otherwise after `BACKOFF_FACTOR` times its previous interval, up to `MAX_INTERVAL`.
+///
+/// The pacing: a job that repaired nothing pauses its task for `MIN_INTERVAL` per
+/// [`MAX_PROBE_RECORD_COUNT`] offered IDs, up to `MAX_INTERVAL`. Verification thus sends under 4 kB/s.
+pub(super) const MIN_INTERVAL: Duration = Duration::from_secs(4);
+pub(super) const MAX_INTERVAL: Duration = Duration::from_secs(40);
+const BACKOFF_FACTOR: u32 = 3;
+/// The parts of the ring that are handed off side by side. A peer of a small isolated group holds
+/// replicas for the whole ring, which nobody else can read until they are delivered.
+const MAX_HANDOFF_JOB_COUNT: usize = 8;
+
+/// A kind of repair, in order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Task {
+    /// Reconciles the slice with the other ring of a merge.
+    Merge,
+    /// Compares the slice with other holders.
+    Gossip,
+    /// Delivers and deletes the replicas outside the slice.
+    Handoff,
+    /// Delivers the saves that too few machines have acknowledged.
+    Recheck,
+    /// Verifies the saves since the checkpoint.
+    RecentAudit,
+    /// Verifies the earlier saves of the last day.
+    FullAudit,
+}
+
+impl Task {
+    const ALL: [Self; 6] = [
+        Self::Merge,
+        Self::Gossip,
+        Self::Handoff,
+        Self::Recheck,
+        Self::RecentAudit,
+        Self::FullAudit,
+    ];
+
+    /// Gossip spreads every record of the slice, own ones included.
+    fn get_scope(self, slice_range: AddressRange) -> AddressRange {
+        match self {
+            Self::Merge | Self::Gossip => slice_range,
+            _ => slice_range.complement(),
+        }
+    }
+
+    /// The interval after a request.
+    fn get_first_interval(self) -> Duration {
+        match self {
+            Self::Merge | Self::Gossip => MIN_INTERVAL,
+            // A withdrawal reaches the neighbors meanwhile.
+            Self::Handoff => MIN_INTERVAL / 4,
+            // A catch-up usually ends meanwhile.
+            _ => MAX_INTERVAL / 2,
+        }
+    }
+
+    /// The pause for each [`MAX_PROBE_RECORD_COUNT`] offered IDs. In a large ring, a full audit takes
+    /// hours, so most peers are running one.
+    fn get_pause(self) -> Duration {
+        match self {
+            Self::FullAudit => MAX_INTERVAL,
+            _ => MIN_INTERVAL,
+        }
+    }
+
+    /// Whether a job of this task may start beside `running_jobs`. Gossip would repeat the rounds of
+    /// a merge, and the tasks on saves share one slot.
+    fn has_free_slot(self, running_jobs: &[Job]) -> bool {
+        let mut tasks = running_jobs.iter().map(|job| job.task);
+        match self {
+            Self::Merge | Self::Gossip => tasks.all(|task| task > self),
+            Self::Handoff => tasks.filter(|task| *task == self).count() < MAX_HANDOFF_JOB_COUNT,
+            _ => tasks.all(|task| task < Self::Recheck),
+        }
+    }
+
+    fn is_periodic(self) -> bool {
+        matches!(self, Self::Gossip | Self::Handoff | Self::Recheck)
+    }
+}
+
+/// The state of a range between its jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Entry {
+    due_at: Instant,
+    interval: Duration,
+    has_failed: bool,
+}
+
+/// One step of a task.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Job {
+    pub id: u64,
+    pub task: Task,
+    /// The whole slice for a merge or gossip. Otherwise it does not cross address 0.
+    pub range: AddressRange,
+    entry: Entry,
+}
+
+impl Job {
+    /// Whether the previous job on the range failed.
+    pub fn is_retry(&self) -> bool {
+        self.entry.has_failed
+    }
+}
+
+/// What a job achieved.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Progress {
+    /// The number of addresses at the end of the job's range that it left to the next job.
+    pub remaining_length: u64,
+    /// Whether a record before them lacks a confirmation.
+    pub has_failed: bool,
+    /// Whether a record was sent or handed off.
+    pub has_repaired: bool,
+    /// The number of offered IDs, summed over the holders.
+    pub offered_count: usize,
+}
+
+pub(super) struct RepairQueue {
+    slice_range: Option<AddressRange>,
+    /// Indexed by task.
+    waiting_ranges: [RingMap<Entry>; Task::ALL.len()],
+    paused_until: [Instant; Task::ALL.len()],
+    running_jobs: Vec<Job>,
+    next_id: u64,
+    started_at: Instant,
+    /// Shifts this peer's due times, and is the address at which its passes start. Otherwise all
+    /// peers would ask the same holders at once, and short uptimes would never reach the last addresses.
+    random_offset: u32,
+}
+
+impl RepairQueue {
+    pub fn new(now: Instant, random_offset: u32) -> Self {
+        Self {
+            slice_range: None,
+            waiting_ranges: Default::default(),
+            paused_until: [now; Task::ALL.len()],
+            running_jobs: Vec::new(),
+            next_id: 0,
+            started_at: now,
+            random_offset,
+        }
+    }
+
+    /// Cancels the work for addresses that left a task's scope, and requests those that entered it.
+    pub fn handle_slice(&mut self, now: Instant, slice_range: AddressRange) {
+        let previous_range = self.slice_range.replace(slice_range);
+        if previous_range == Some(slice_range) {
+            return;
+        }
+        let is_dropped = |job: &mut Job| !job.task.get_scope(slice_range).contains_range(job.range);
+        for job in Vec::from_iter(self.running_jobs.extract_if(.., is_dropped)) {
+            self.schedule_range(job.task, job.range, job.entry);
+        }
+        for task in Task::ALL {
+            let scope = task.get_scope(slice_range);
+            self.waiting_ranges[task as usize].remove(scope.complement());
+            let previous_scope = previous_range.map(|range| task.get_scope(range));
+            for range in scope.subtract(previous_scope.unwrap_or(AddressRange::EMPTY)) {
+                self.request_range(now, task, range);
+            }
+        }
+    }
+
+    /// Makes the whole scope of `task` due soon, also what a job is working on.
+    pub fn handle_request(&mut self, now: Instant, task: Task) {
+        self.request_range(now, task, AddressRange::FULL);
+    }
+
+    /// Requests every task, because other holders may have become reachable.
+    pub fn handle_reconnection(&mut self, now: Instant) {
+        (Task::ALL.into_iter()).for_each(|task| self.handle_request(now, task));
+    }
+
+    /// Ignores the result of a canceled job.
+    pub fn handle_progress(&mut self, now: Instant, job_id: u64, progress: Progress) {
+        let Some(index) = self.running_jobs.iter().position(|job| job.id == job_id) else {
+            return;
+        };
+        let Job {
+            task, range, entry, ..
+        } = self.running_jobs.remove(index);
+        let passed_length = range.length() - progress.remaining_length;
+        let passed_range = AddressRange::new(range.start(), passed_length);
+        for remaining_range in range.subtract(passed_range) {
+            self.schedule_range(task, remaining_range, entry);
+        }
+        if progress.has_failed || task.is_periodic() {
+            let interval = if progress.has_repaired || progress.has_failed && !entry.has_failed {
+                MIN_INTERVAL
+            } else {
+                MAX_INTERVAL.min(BACKOFF_FACTOR * entry.interval)
+            };
+            let entry = self.create_entry(now, interval, progress.has_failed);
+            self.schedule_range(task, passed_range, entry);
+        }
+        if !progress.has_repaired {
+            let probe_count = progress.offered_count.div_ceil(MAX_PROBE_RECORD_COUNT);
+            let pause = MAX_INTERVAL.min(task.get_pause() * probe_count as u32);
+            let paused_until = &mut self.paused_until[task as usize];
+            *paused_until = (*paused_until).max(now + pause);
+        }
+    }
+
+    /// The next job to start, whose result goes to [`Self::handle_progress`].
+    /// Call it after each `handle_*` method and at [`Self::poll_timeout`], until it returns `None`.
+    pub fn poll_job(&mut self, now: Instant) -> Option<Job> {
+        let (task, range, entry) = (self.iter_candidates())
+            .find(|(task, _, entry)| self.get_start_time(*task, entry) <= now)?;
+        let range = match task {
+            // A round costs no more for a whole overlap than for a part of it.
+            Task::Merge | Task::Gossip => self.slice_range?,
+            Task::Handoff => {
+                let max_length = RING_LENGTH / MAX_HANDOFF_JOB_COUNT as u64;
+                AddressRange::new(range.start(), range.length().min(max_length))
+            }
+            _ => range,
+        };
+        self.waiting_ranges[task as usize].remove(range);
+        self.next_id += 1;
+        let job = Job {
+            id: self.next_id,
+            task,
+            range,
+            entry,
+        };
+        self.running_jobs.push(job);
+        Some(job)
+    }
+
+    /// When the next job can start, unless a running one ends first.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (self.iter_candidates())
+            .map(|(task, _, entry)| self.get_start_time(task, &entry))
+            .min()
+    }
+
+    /// Whether an address is waiting for `task` or in one of its jobs.
+    pub fn has_work(&self, task: Task) -> bool {
+        self.iter_entries(task).next().is_some()
+    }
+
+    /// Whether `task` has failed on some address so often that its backoff is at the maximum.
+    pub fn is_stalled(&self, task: Task) -> bool {
+        (self.iter_entries(task)).any(|entry| entry.has_failed && entry.interval == MAX_INTERVAL)
+    }
+
+    /// False once the job has ended or must be canceled.
+    pub fn is_running(&self, job_id: u64) -> bool {
+        self.running_jobs.iter().any(|job| job.id == job_id)
+    }
+
+    pub fn get_running_job_count(&self) -> usize {
+        self.running_jobs.len()
+    }
+
+    fn iter_entries(&self, task: Task) -> impl Iterator<Item = &Entry> {
+        let waiting = self.waiting_ranges[task as usize].iter_range(AddressRange::FULL);
+        let running = self.running_jobs.iter().filter(move |job| job.task == task);
+        (waiting.map(|(_, entry)| entry)).chain(running.map(|job| &job.entry))
+    }
+
+    /// For each task with a free slot, its range that has been due longest, outside its running jobs.
+    fn iter_candidates(&self) -> impl Iterator<Item = (Task, AddressRange, Entry)> {
+        let tasks = Task::ALL.into_iter();
+        (tasks.filter(|task| task.has_free_slot(&self.running_jobs))).filter_map(|task| {
+            let start: Address = self.random_offset;
+            let first_half = AddressRange::new(start, RING_LENGTH - u64::from(start));
+            let running = self.running_jobs.iter().filter(|job| job.task == task);
+            let idle_ranges = subtract_ranges(
+                vec![first_half, first_half.complement()],
+                running.map(|job| job.range),
+            );
+            (idle_ranges.into_iter())
+                .flat_map(|range| self.waiting_ranges[task as usize].iter_range(range))
+                .min_by_key(|(_, entry)| entry.due_at)
+                .map(|(range, entry)| (task, range, *entry))
+        })
+    }
+
+    fn get_start_time(&self, task: Task, entry: &Entry) -> Instant {
+        entry.due_at.max(self.paused_until[task as usize])
+    }
+
+    fn request_range(&mut self, now: Instant, task: Task, range: AddressRange) {
+        let entry = self.create_entry(now, task.get_first_interval(), false);
+        self.schedule_range(task, range, entry);
+    }
+
+    /// An entry that is due after 0.5 to 1.5 times `interval`, at a multiple of it. Adjacent ranges
+    /// with one interval thus merge again.
+    fn create_entry(&self, now: Instant, interval: Duration, has_failed: bool) -> Entry {
+        let phase = Duration::from_millis(self.random_offset.into());
+        let earliest_time = now + interval / 2;
+        let elapsed = earliest_time - self.started_at + phase;
+        let remainder = Duration::from_nanos_u128(elapsed.as_nanos() % interval.as_nanos());
+        Entry {
+            due_at: earliest_time + interval - remainder,
+            interval,
+            has_failed,
+        }
+    }
+
+    /// Schedules the part of `range` in the scope of `task`. It never postpones an address.
+    fn schedule_range(&mut self, task: Task, range: AddressRange, entry: Entry) {
+        let Some(slice_range) = self.slice_range else {
+            return;
+        };
+        let waiting_ranges = &mut self.waiting_ranges[task as usize];
+        for part in range.intersect(task.get_scope(slice_range)) {
+            waiting_ranges.update_range(part, |waiting| {
+                if entry.due_at < waiting.due_at {
+                    *waiting = entry;
+                }
+            });
+            for gap in Vec::from_iter(waiting_ranges.iter_gaps(part)) {
+                waiting_ranges.insert(gap, entry);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

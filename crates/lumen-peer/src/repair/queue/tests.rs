@@ -1,0 +1,161 @@
+use super::*;
+
+const SLICE: AddressRange = AddressRange::new(u32::MAX - 99, 200);
+const OFFSET: u32 = 3 << 30;
+
+/// A queue and its clock.
+struct Harness {
+    queue: RepairQueue,
+    now: Instant,
+}
+
+impl Harness {
+    fn new(slice_range: AddressRange) -> Self {
+        let now = Instant::now();
+        let mut queue = RepairQueue::new(now, OFFSET);
+        queue.handle_slice(now, slice_range);
+        Self { queue, now }
+    }
+
+    /// Advances to the next job of `task`. The jobs of other tasks find nothing to do.
+    fn wait_for_job(&mut self, task: Task) -> Job {
+        loop {
+            self.now = self.now.max(self.queue.poll_timeout().unwrap());
+            let job = self.queue.poll_job(self.now).unwrap();
+            if job.task == task {
+                return job;
+            }
+            self.finish_job(job, Progress::default());
+        }
+    }
+
+    fn finish_job(&mut self, job: Job, progress: Progress) {
+        self.queue.handle_progress(self.now, job.id, progress);
+    }
+
+    /// Finishes the next job of `task` with `progress`, and returns the time until it started.
+    fn run_job(&mut self, task: Task, progress: Progress) -> Duration {
+        let started_at = self.now;
+        let job = self.wait_for_job(task);
+        self.finish_job(job, progress);
+        self.now - started_at
+    }
+}
+
+const IDLE: Progress = Progress {
+    remaining_length: 0,
+    has_failed: false,
+    has_repaired: false,
+    offered_count: 0,
+};
+const FAILED: Progress = Progress {
+    has_failed: true,
+    ..IDLE
+};
+
+#[test]
+fn gossip_backs_off_until_it_repairs_something() {
+    let mut harness = Harness::new(SLICE);
+    let delays = [(); 6].map(|()| harness.run_job(Task::Gossip, IDLE));
+    assert!(delays[0] <= MIN_INTERVAL * 3 / 2);
+    assert_eq!(delays[5], MAX_INTERVAL);
+    let repaired = Progress {
+        has_repaired: true,
+        ..IDLE
+    };
+    harness.run_job(Task::Gossip, repaired);
+    assert!(harness.run_job(Task::Gossip, IDLE) <= MIN_INTERVAL * 3 / 2);
+}
+
+#[test]
+fn failing_range_backs_off_and_is_then_reported_as_stalled() {
+    let mut harness = Harness::new(AddressRange::new(0, 100).complement());
+    for _ in 0..4 {
+        assert!(!harness.queue.is_stalled(Task::Handoff));
+        harness.run_job(Task::Handoff, FAILED);
+    }
+    assert!(harness.queue.is_stalled(Task::Handoff));
+    assert!(harness.run_job(Task::Handoff, IDLE) >= MAX_INTERVAL / 2);
+    assert!(!harness.queue.is_stalled(Task::Handoff));
+}
+
+#[test]
+fn audit_passes_each_address_once_from_the_offset_and_repeats_only_failures() {
+    let mut harness = Harness::new(SLICE);
+    let mut ranges = Vec::new();
+    while harness.queue.has_work(Task::RecentAudit) {
+        let job = harness.wait_for_job(Task::RecentAudit);
+        let passed_length = job.range.length().min(1 << 30);
+        let progress = Progress {
+            remaining_length: job.range.length() - passed_length,
+            has_failed: ranges.is_empty(),
+            ..IDLE
+        };
+        harness.finish_job(job, progress);
+        ranges.push(AddressRange::new(job.range.start(), passed_length));
+    }
+    assert_eq!(ranges[0].start(), OFFSET);
+    assert_eq!(ranges.pop(), Some(ranges[0]));
+    let total_length: u64 = ranges.iter().map(|range| range.length()).sum();
+    assert_eq!(total_length, SLICE.complement().length());
+    assert_eq!(subtract_ranges(vec![SLICE.complement()], ranges), []);
+}
+
+#[test]
+fn verification_is_paced_by_its_ids_and_repair_is_not() {
+    for (has_repaired, expected_pause) in [(false, 3 * MIN_INTERVAL), (true, Duration::ZERO)] {
+        let mut harness = Harness::new(SLICE);
+        let progress = Progress {
+            remaining_length: 1,
+            has_repaired,
+            offered_count: 2 * MAX_PROBE_RECORD_COUNT + 1,
+            ..IDLE
+        };
+        harness.run_job(Task::RecentAudit, progress);
+        assert_eq!(harness.run_job(Task::RecentAudit, IDLE), expected_pause);
+    }
+}
+
+#[test]
+fn jobs_start_by_priority_within_their_limits() {
+    let mut harness = Harness::new(SLICE);
+    let now = harness.now + MAX_INTERVAL;
+    let jobs = Vec::from_iter(std::iter::from_fn(|| harness.queue.poll_job(now)));
+    let mut expected = vec![Task::Handoff; MAX_HANDOFF_JOB_COUNT];
+    expected.insert(0, Task::Merge);
+    expected.push(Task::Recheck);
+    assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.task)), expected);
+    assert_eq!(jobs[0].range, SLICE);
+    assert_eq!(harness.queue.poll_timeout(), None);
+    harness.queue.handle_progress(now, jobs[0].id, IDLE);
+    assert_eq!(harness.queue.poll_job(now).unwrap().task, Task::Gossip);
+}
+
+#[test]
+fn work_for_a_dropped_range_is_canceled() {
+    let mut harness = Harness::new(SLICE);
+    let gossip_job = harness.wait_for_job(Task::Gossip);
+    let shorter_slice = AddressRange::new(SLICE.start(), 50);
+    harness.queue.handle_slice(harness.now, shorter_slice);
+    assert!(!harness.queue.is_running(gossip_job.id));
+    assert_eq!(harness.wait_for_job(Task::Gossip).range, shorter_slice);
+
+    let handoff_job = harness.wait_for_job(Task::Handoff);
+    harness.queue.handle_slice(harness.now, AddressRange::FULL);
+    harness.finish_job(handoff_job, FAILED);
+    assert!(!harness.queue.is_running(handoff_job.id));
+    assert!(
+        Task::ALL[2..]
+            .iter()
+            .all(|task| !harness.queue.has_work(*task))
+    );
+}
+
+#[test]
+fn request_during_a_job_repeats_its_range() {
+    let mut harness = Harness::new(AddressRange::new(0, 100).complement());
+    let job = harness.wait_for_job(Task::FullAudit);
+    harness.queue.handle_reconnection(harness.now);
+    harness.finish_job(job, IDLE);
+    assert_eq!(harness.wait_for_job(Task::FullAudit).range, job.range);
+}

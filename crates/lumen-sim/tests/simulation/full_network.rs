@@ -1,0 +1,130 @@
+//! Quotas that fill at every holder.
+
+use std::time::Duration;
+
+use lumen_core::{ChunkState, VerifiedRecord};
+use lumen_peer::PeerConfig;
+use lumen_sim::{SimulatedPeer, run_simulation};
+use lumen_store::Origin;
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+
+const QUOTA_BYTES: u64 = 1_000_000;
+const PAYLOAD_BYTES: usize = 2000;
+
+fn set_quota(config: &mut PeerConfig) {
+    config.store.quota_bytes = QUOTA_BYTES;
+}
+
+fn sum_transfer_bytes(peers: &[SimulatedPeer]) -> u64 {
+    let statuses = peers.iter().map(|peer| peer.peer().get_status());
+    statuses.map(|status| status.sync.transfer_bytes).sum()
+}
+
+/// Appends to `peer` the `records` of its slice until one does not fit.
+fn fill_store(peer: &SimulatedPeer, records: &[VerifiedRecord]) {
+    let (store, slice) = (peer.peer().store().clone(), peer.peer().get_status().slice);
+    let covered = records
+        .iter()
+        .filter(|record| slice.contains(record.address()));
+    for record in covered {
+        if (store.append_records(std::slice::from_ref(record), Origin::Replica)).is_err() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn handoff_frees_space_when_every_holder_is_full_and_lacks_a_record() {
+    for seed in 0..3 {
+        run_simulation(seed, async |simulation| {
+            let peers = simulation.add_configured_peers(20, set_quota).await;
+            sleep(Duration::from_secs(60)).await;
+            let records = simulation.create_records(900, PAYLOAD_BYTES);
+            peers.iter().for_each(|peer| fill_store(peer, &records));
+            let has_record =
+                |record: &&VerifiedRecord| peers.iter().any(|peer| peer.has_record(record.id()));
+            let stored = Vec::from_iter(records.iter().filter(has_record).cloned());
+
+            let is_repaired = || {
+                peers.iter().all(|peer| {
+                    peer.count_missing_records(&stored) == 0
+                        && peer.peer().store().get_room_bytes() > QUOTA_BYTES / 50
+                })
+            };
+            let duration = simulation
+                .wait_until("every peer has room", Duration::from_secs(600), is_repaired)
+                .await;
+            println!("{} records; repaired after {duration:?}", stored.len());
+            for peer in &peers {
+                (peer.save_records(&simulation.create_records(1, PAYLOAD_BYTES))).await;
+            }
+        });
+    }
+}
+
+/// With 4 machines, no peer can withdraw a range.
+#[test]
+fn no_record_is_sent_to_a_peer_without_room() {
+    run_simulation(1, async |simulation| {
+        let mut peers = simulation.add_configured_peers(3, set_quota).await;
+        peers.extend(simulation.add_peers(1).await);
+        append_records(&peers[3..], &simulation.create_records(1000, PAYLOAD_BYTES));
+        sleep(Duration::from_secs(300)).await;
+        let initial_bytes = sum_transfer_bytes(&peers);
+        // Both sides of a round count its bytes.
+        assert!(initial_bytes < 2 * 4 * QUOTA_BYTES, "{initial_bytes}");
+        for peer in &peers[..3] {
+            assert!(peer.peer().store().get_room_bytes() < 2 * PAYLOAD_BYTES as u64);
+        }
+        // A restart adds catch-up, which otherwise sends records without offers.
+        peers[0].start().await;
+        let initial_bytes = sum_transfer_bytes(&peers);
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(sum_transfer_bytes(&peers), initial_bytes);
+
+        // The catch-up of the peer with room uploads nothing, and finishes.
+        let peer = peers[3].start().await;
+        sleep(Duration::from_secs(60)).await;
+        let status = peer.get_status();
+        assert_eq!(status.sync.transfer_bytes, 0);
+        assert_eq!(status.state, ChunkState::Complete);
+    });
+}
+
+#[test]
+fn stalled_handoff_is_quiet_and_in_the_status() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation
+            .add_configured_peers(19, |config| config.store.quota_bytes = 60_000)
+            .await;
+        let source = simulation.add_peers(1).await.remove(0);
+        sleep(Duration::from_secs(60)).await;
+        let slice = source.peer().get_status().slice;
+        let mut records = simulation.create_records(100, 60_000);
+        records.retain(|record| !slice.contains(record.address()));
+        append_records(std::slice::from_ref(&source), &records);
+        let has_problem = || {
+            let problems = source.peer().get_status().problems;
+            (problems.iter()).any(|problem| problem.code == "handoff_stalled")
+        };
+        sleep(Duration::from_secs(600)).await;
+        assert!(has_problem());
+        let initial_bytes = source.peer().get_status().bytes_sent;
+        sleep(Duration::from_secs(120)).await;
+        let sent_bytes = source.peer().get_status().bytes_sent - initial_bytes;
+        assert!(sent_bytes < 120_000, "sent_bytes is {sent_bytes}");
+
+        for peer in &peers {
+            peer.configure(|config| config.store = Default::default());
+            peer.start().await;
+            sleep(Duration::from_secs(5)).await;
+        }
+        let is_handed_off = || !has_problem() && source.peer().get_status().record_count == 0;
+        simulation
+            .wait_until("the handoff ends", Duration::from_secs(180), is_handed_off)
+            .await;
+    });
+}

@@ -1,0 +1,100 @@
+//! `leave` succeeds only once 4 other machines have confirmed every record, own ones included.
+
+use std::time::Duration;
+
+use lumen_core::VerifiedRecord;
+use lumen_peer::repair::LeaveProgress;
+use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use tokio::time::sleep;
+
+const TIMEOUT: Duration = Duration::from_secs(600);
+
+fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
+    let has_copy = |peer: &&SimulatedPeer| peer.is_online() && peer.has_record(record.id());
+    peers.iter().filter(has_copy).count()
+}
+
+/// Returns the author of one saved record outside its slice, and the 29 other peers.
+async fn save_record_outside_slice(
+    simulation: &Simulation,
+) -> (SimulatedPeer, Vec<SimulatedPeer>, VerifiedRecord) {
+    simulation.set_replication(5);
+    let mut others = simulation.add_peers(30).await;
+    let author = others.pop().unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let mut records = simulation.create_records(100, 100);
+    records.retain(|record| !author.peer().get_status().slice.contains(record.address()));
+    author.save_records(&records[..1]).await;
+    sleep(Duration::from_secs(5)).await;
+    (author, others, records.remove(0))
+}
+
+#[test]
+fn author_with_the_last_copy_cannot_leave_a_larger_network() {
+    run_simulation(5, async |simulation| {
+        let (author, others, record) = save_record_outside_slice(&simulation).await;
+        for holder in others.iter().filter(|peer| peer.has_record(record.id())) {
+            holder.erase_disk();
+        }
+        let progress = author.peer().leave_network(TIMEOUT).await;
+        assert!(progress != LeaveProgress::default() || count_copies(&others, &record) >= 4);
+    });
+}
+
+#[test]
+fn leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age() {
+    run_simulation(5, async |simulation| {
+        let (author, others, _) = save_record_outside_slice(&simulation).await;
+        // A receipt without replicas stands for a save that no task remembers and no holder has.
+        let slice = author.peer().get_status().slice;
+        let mut records = simulation.create_records(100, 100);
+        records.retain(|record| !slice.contains(record.address()));
+        let (store, record) = (author.peer().store().clone(), &records[0]);
+        (store.append_records(&records[..1], lumen_store::Origin::Own)).unwrap();
+        let receipt = (vec![record.id().prefix()], Vec::new());
+        (store.mark_saved(&[receipt], lumen_core::Timestamp(0))).unwrap();
+        let is_holder =
+            |peer: &&SimulatedPeer| peer.peer().get_status().slice.contains(record.address());
+        let holders = Vec::from_iter(others.iter().filter(is_holder));
+        for holder in &holders[3..] {
+            holder.disk().fail_syncs(0, u64::MAX);
+        }
+
+        let progress = author.peer().leave_network(Duration::from_secs(120)).await;
+        assert_ne!(progress.pending_handoff_count, 0);
+        assert_eq!(count_copies(&others, record), 3);
+        holders[3].disk().fail_syncs(0, 0);
+        let progress = author.peer().leave_network(TIMEOUT).await;
+        assert_eq!(progress, LeaveProgress::default());
+        assert_eq!(count_copies(&others, record), 4);
+    });
+}
+
+/// No disk fails: the author saves in a partitioned group, reconnects alone, and leaves.
+#[test]
+fn author_delivers_the_saves_of_a_partition_before_leaving() {
+    run_simulation(14, async |simulation| {
+        simulation.set_replication(9);
+        let peers = simulation.add_peers(60).await;
+        let (main_ring, group, author) = (&peers[..42], &peers[42..], &peers[42]);
+        sleep(Duration::from_secs(60)).await;
+        let network = simulation.network();
+        network.partition_machines(group.iter().map(SimulatedPeer::machine), Direction::Both);
+        sleep(Duration::from_secs(700)).await;
+        let records = simulation.create_records(40, 100);
+        author.save_records(&records).await;
+        author.shut_down().await;
+        network.heal_partitions();
+        network.partition_machines(
+            group[1..].iter().map(SimulatedPeer::machine),
+            Direction::Both,
+        );
+        author.start().await;
+        sleep(Duration::from_secs(5)).await;
+        let progress = author.peer().leave_network(TIMEOUT).await;
+        assert_eq!(progress, LeaveProgress::default());
+        for record in &records {
+            assert!(count_copies(main_ring, record) >= 4);
+        }
+    });
+}
