@@ -12,10 +12,10 @@ use tokio::sync::watch;
 use crate::identity::NetworkParameters;
 use crate::ingest::Ingest;
 use crate::membership::{Membership, MembershipConfig, PeerRecord, try_write_contacts};
-use crate::node::{self, Node};
 use crate::reads::{self, CoverageRange, ListQuery, ReadError, RecordPage};
 use crate::repair::{LeaveProgress, Repair};
 use crate::replication::{self, Replication, SyncError, SyncReport};
+use crate::server::{self, Server};
 use crate::services::Services;
 use crate::slice::{self, PersistedState, SliceManager};
 use crate::writes::{self, WriteError, WriteResult};
@@ -46,7 +46,13 @@ pub enum PeerError {
 /// A running peer. Clones share it. Its tasks end when its executor stops.
 #[derive(Clone)]
 pub struct Peer {
-    node: Arc<Node>,
+    services: Arc<Services>,
+    slice: Arc<SliceManager>,
+    ingest: Arc<Ingest>,
+    replication: Arc<Replication>,
+    repair: Arc<Repair>,
+    writes: Arc<writes::Writes>,
+    reads: Arc<reads::Reads>,
 }
 
 impl Peer {
@@ -137,7 +143,7 @@ impl Peer {
             slice.found_network().await?;
             write_parameters().await?;
         }
-        let reads = reads::Reads::new(services.clone(), slice.clone());
+        let reads = Arc::new(reads::Reads::new(services.clone(), slice.clone()));
         let ingest = Arc::new(Ingest::new(services.clone(), slice.clone()));
         let replication = Arc::new(Replication::new(
             services.clone(),
@@ -145,28 +151,33 @@ impl Peer {
             ingest.clone(),
         ));
         let repair = Repair::start(services.clone(), slice.clone(), replication.clone());
-        let writes = writes::Writes::new(
+        let writes = Arc::new(writes::Writes::new(
             services.clone(),
             slice.clone(),
             ingest.clone(),
             repair.clone(),
-        );
-        let node = Arc::new(Node {
+        ));
+        slice::start_tasks(&slice);
+        replication::start_tasks(&replication);
+        writes::start_tasks(&writes);
+        executor.spawn_detached(store_maintenance::run_maintenance_loop(services.clone()));
+        executor.spawn_detached(store_maintenance::run_scrub_loop(slice.clone()));
+        executor.spawn_detached(server::serve_streams(Arc::new(Server {
+            services: services.clone(),
+            slice: slice.clone(),
+            replication: replication.clone(),
+            writes: writes.clone(),
+            reads: reads.clone(),
+        })));
+        Ok(Self {
             services,
             slice,
             ingest,
             replication,
             repair,
-            writes: Arc::new(writes),
+            writes,
             reads,
-        });
-        slice::start_tasks(&node.slice);
-        replication::start_tasks(&node.replication);
-        writes::start_tasks(&node.writes);
-        executor.spawn_detached(store_maintenance::run_maintenance_loop(node.clone()));
-        executor.spawn_detached(store_maintenance::run_scrub_loop(node.clone()));
-        executor.spawn_detached(node::serve_streams(node.clone()));
-        Ok(Self { node })
+        })
     }
 
     /// Signs `payload` with the author key and saves it. `timestamp` defaults to network time.
@@ -176,7 +187,7 @@ impl Peer {
         timestamp: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<WriteResult, WriteError> {
-        writes::write_payload(&self.node.writes, payload, timestamp, timeout).await
+        writes::write_payload(&self.writes, payload, timestamp, timeout).await
     }
 
     /// Saves signed records and returns one result for each, in order. Records that are not saved
@@ -186,120 +197,130 @@ impl Peer {
         records: Vec<Bytes>,
         timeout: Duration,
     ) -> Result<Vec<WriteResult>, WriteError> {
-        writes::write_records(&self.node.writes, records, timeout).await
+        writes::write_records(&self.writes, records, timeout).await
     }
 
     /// Waits until a write that has failed with `StoreError::Stalled` can no longer take effect.
     pub async fn wait_for_earlier_writes(&self) {
-        self.node.ingest.disk.wait_for_earlier_writes().await
+        self.ingest.disk.wait_for_earlier_writes().await
     }
 
     /// The current result of an earlier write; `None` if this peer never took the record.
     pub async fn get_write_result(&self, id: RecordId) -> Result<Option<WriteResult>, WriteError> {
-        writes::get_write_result(&self.node.writes, id).await
+        writes::get_write_result(&self.writes, id).await
     }
 
     /// Reads a record from this peer or from its holders.
     pub async fn read_record(&self, id: RecordId) -> Result<Record, ReadError> {
-        reads::read_record(&self.node.reads, id).await
+        reads::read_record(&self.reads, id).await
     }
 
     /// Reads a record from this peer's disk only.
     pub async fn read_local_record(&self, id: RecordId) -> Result<Option<Record>, StoreError> {
-        self.node
+        self.services
             .run_store_job(move |store| store.read_record(&id))
             .await
     }
 
     /// Returns one page of the network's records, in ID order.
     pub async fn list_records(&self, query: ListQuery) -> Result<RecordPage, ReadError> {
-        reads::list_records(&self.node.reads, query).await
+        reads::list_records(&self.reads, query).await
     }
 
     /// Walks the ring and counts the holders of every address.
     pub async fn measure_coverage(&self) -> Vec<CoverageRange> {
-        reads::measure_coverage(&self.node.reads).await
+        reads::measure_coverage(&self.reads).await
     }
 
     /// Runs one round that leaves nothing out, with `peer_id` or else a random neighbor.
     pub async fn sync_with_peer(&self, peer_id: Option<PeerId>) -> Result<SyncReport, SyncError> {
-        replication::sync_with_peer(&self.node.replication, peer_id).await
+        replication::sync_with_peer(&self.replication, peer_id).await
     }
 
     /// Verifies the whole store now. Damaged records are fetched again in the background.
     pub async fn scrub_store(&self) -> Result<ScrubReport, StoreError> {
-        store_maintenance::scrub_store(&self.node).await
+        store_maintenance::scrub_store(&self.slice).await
     }
 
     /// Waits until another peer has delivered a new record with this peer's author key, since the
     /// start or the previous call. The key is then used elsewhere, or the store had lost the record.
     pub async fn wait_for_author_replica(&self) {
-        self.node.ingest.author_replica_signal.notified().await
+        self.ingest.author_replica_signal.notified().await
     }
 
     /// Describes the peer without waiting for I/O.
     pub fn get_status(&self) -> PeerStatus {
-        status::get_status(&self.node)
+        let slice = self.watch_slice().borrow().clone();
+        let (sync, repair) = (self.replication.get_status(), self.repair.get_status());
+        let mut status = status::get_status(&self.services, &slice, sync, repair);
+        status.problems.extend(slice::find_problems(&self.slice));
+        status.problems.extend(self.ingest.disk.find_problem());
+        status.problems.extend(self.writes.find_problems());
+        status
     }
 
     /// The records that sync has fetched so far, counted by address and time.
     pub fn get_region_progress(&self) -> replication::RegionProgress {
-        let slice_range = self.node.slice.get_slice().range();
-        let now = self.node.membership.get_network_time();
-        self.node.replication.get_region_progress(slice_range, now)
+        let slice_range = self.slice.get_slice().range();
+        let now = self.services.membership.get_network_time();
+        self.replication.get_region_progress(slice_range, now)
     }
 
     /// Reports changes of the slice. Call no other method while holding a borrow of the receiver.
     pub fn watch_slice(&self) -> watch::Receiver<Slice> {
-        self.node.slice.watch_reported_slice()
+        self.slice.watch_reported_slice()
     }
 
     /// Reports every change of the neighborhood. Call no other method while its value is borrowed.
     pub fn watch_neighborhood(&self) -> watch::Receiver<Arc<crate::membership::Neighborhood>> {
-        self.node.membership.watch_neighborhood()
+        self.services.membership.watch_neighborhood()
     }
 
     /// The online neighbors.
     pub fn get_neighbors(&self) -> Vec<Arc<PeerRecord>> {
-        self.node.membership.get_neighborhood().neighbors.clone()
+        self.services
+            .membership
+            .get_neighborhood()
+            .neighbors
+            .clone()
     }
 
     /// A ticket with which another peer can join.
     pub fn create_ticket(&self) -> Ticket {
-        self.node.membership.create_ticket()
+        self.services.membership.create_ticket()
     }
 
     /// The store, for read-only listings of local records.
     pub fn store(&self) -> &Arc<Store> {
-        &self.node.store
+        &self.services.store
     }
 
     /// Stops or resumes all network traffic. A resumed peer catches up as after a restart.
     pub fn set_paused(&self, is_paused: bool) {
-        if self.node.network.is_paused() != is_paused {
-            self.node.network.set_paused(is_paused);
-            self.node.membership.restart_discovery();
+        if self.services.network.is_paused() != is_paused {
+            self.services.network.set_paused(is_paused);
+            self.services.membership.restart_discovery();
         }
     }
 
     /// Declares that the holders for which this peer waits, after an outage or a suspected partition,
     /// are gone for good. Records that only they have are reported as absent until one returns.
     pub async fn accept_missing_holders(&self) -> Result<slice::RecoveryReport, StoreError> {
-        slice::accept_missing_holders(&self.node.slice).await
+        slice::accept_missing_holders(&self.slice).await
     }
 
     /// Withdraws the whole slice and waits up to `timeout` until every write is saved and 4 other
     /// machines have confirmed every record. If that does not finish, the peer takes its slice again.
     pub async fn leave_network(&self, timeout: Duration) -> LeaveProgress {
-        self.node.repair.leave_network(timeout).await
+        self.repair.leave_network(timeout).await
     }
 
     /// Tells the neighbors, closes the network and writes an index snapshot. Skipping this call
     /// loses nothing.
     pub async fn shut_down(&self) {
-        self.node.membership.announce_departure().await;
-        let snapshot = self.node.run_store_job(|store| store.write_snapshot());
-        self.node.network.close().await;
+        self.services.membership.announce_departure().await;
+        let snapshot = self.services.run_store_job(|store| store.write_snapshot());
+        self.services.network.close().await;
         if let Err(error) = snapshot.await {
             tracing::warn!(%error, "the final index snapshot failed");
         }

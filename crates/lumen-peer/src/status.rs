@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, Problem, PublicKey};
+use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, Problem, PublicKey, Slice};
 use lumen_net::WIRE_VERSION;
 use lumen_store::StoreStatistics;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Node;
 use crate::repair::RepairStatus;
 use crate::replication::ReplicationStatus;
+use crate::services::Services;
 use crate::writes::QUORUM_MACHINE_COUNT;
 
 /// The machines that a saved write needs: the author's and 3 replicas.
@@ -67,16 +67,21 @@ pub struct PeerStatus {
     pub problems: Vec<Problem>,
 }
 
-pub(crate) fn get_status(node: &Node) -> PeerStatus {
-    let slice = node.slice.watch_reported_slice().borrow().clone();
-    let store = node.store.get_statistics();
-    let traffic = node.network.transport().get_traffic();
-    let network_time = node.membership.get_network_time();
-    let (reachability, reachability_problems) = crate::reachability::inspect_reachability(node);
+/// The caller adds the problems that the modules report.
+pub(crate) fn get_status(
+    services: &Services,
+    slice: &Slice,
+    sync: ReplicationStatus,
+    repair: RepairStatus,
+) -> PeerStatus {
+    let store = services.store.get_statistics();
+    let traffic = services.network.transport().get_traffic();
+    let network_time = services.membership.get_network_time();
+    let (reachability, reachability_problems) = crate::reachability::inspect_reachability(services);
     let mut status = PeerStatus {
-        peer_id: node.identity.peer_key.peer_id(),
-        machine_id: node.config.machine_id.clone(),
-        author: node.identity.author_key.public_key(),
+        peer_id: services.identity.peer_key.peer_id(),
+        machine_id: services.config.machine_id.clone(),
+        author: services.identity.author_key.public_key(),
         state: slice
             .get_lowest_state(slice.range())
             .unwrap_or(ChunkState::Syncing),
@@ -84,33 +89,31 @@ pub(crate) fn get_status(node: &Node) -> PeerStatus {
         chunks: slice.chunks().to_vec(),
         record_count: store.record_count,
         pending_write_count: store.pending_write_count,
-        neighbor_count: node.membership.get_neighborhood().neighbors.len(),
+        neighbor_count: services.membership.get_neighborhood().neighbors.len(),
         reachability,
         bytes_sent: traffic.bytes_sent,
         bytes_received: traffic.bytes_received,
         network_time_us: network_time.0,
-        clock_offset_us: node
+        clock_offset_us: services
             .environment
             .clock
             .get_time()
             .0
             .saturating_sub(network_time.0),
-        is_paused: node.network.is_paused(),
-        disk_quota_bytes: node.config.store.quota_bytes,
+        is_paused: services.network.is_paused(),
+        disk_quota_bytes: services.config.store.quota_bytes,
         store,
-        sync: node.replication.get_status(),
-        repair: node.repair.get_status(),
+        sync,
+        repair,
         problems: Vec::new(),
     };
     // A conflict of versions comes first, because it also causes the lack of neighbors.
-    let remote_version = node.network.transport().get_incompatible_version();
+    let remote_version = services.network.transport().get_incompatible_version();
     status
         .problems
         .extend(remote_version.map(describe_version_conflict));
-    status.problems.extend(find_problems(node, &status));
+    status.problems.extend(find_problems(services, &status));
     status.problems.extend(reachability_problems);
-    status.problems.extend(node.ingest.disk.find_problem());
-    status.problems.extend(node.writes.find_problems());
     status
 }
 
@@ -128,10 +131,10 @@ fn describe_version_conflict(remote_version: u8) -> Problem {
     Problem::new("incompatible_version", message)
 }
 
-fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
+fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut report = |code: &str, message: String| problems.push(Problem::new(code, message));
-    let neighborhood = node.membership.get_neighborhood();
+    let neighborhood = services.membership.get_neighborhood();
     let machine_ids = neighborhood
         .neighbors
         .iter()
@@ -145,7 +148,7 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             "paused",
             "Network traffic is paused, so writes stay pending. Run `lumen resume`.".into(),
         );
-    } else if status.neighbor_count == 0 && node.membership.is_first_join_pending() {
+    } else if status.neighbor_count == 0 && services.membership.is_first_join_pending() {
         report(
             "not_joined",
             "This peer has not reached a member of the network yet, so writes stay pending. Check the \
@@ -176,7 +179,7 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             ),
         );
     }
-    let queuing_delay = node.network.get_queuing_delay();
+    let queuing_delay = services.network.get_queuing_delay();
     if queuing_delay >= MIN_REPORTED_QUEUING_DELAY {
         report(
             "congested",
@@ -230,7 +233,6 @@ fn find_problems(node: &Node, status: &PeerStatus) -> Vec<Problem> {
             ),
         );
     }
-    problems.extend(crate::slice::find_problems(&node.slice));
     problems.extend(status.repair.find_problem());
     problems
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use lumen_store::{LogCursor, ScrubReport, StateFiles, StoreError};
 use tokio::time::sleep;
 
-use crate::node::Node;
+use crate::services::Services;
+use crate::slice::SliceManager;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause before each background scrub pass, which keeps the first one out of catch-up.
@@ -17,42 +18,44 @@ const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SCRUB_FILE: &str = "scrub";
 const FORMAT_VERSION: u16 = 1;
 
-pub(crate) async fn run_maintenance_loop(node: Arc<Node>) {
+pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
     let mut is_failing = false;
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
-        let result = node.run_store_job(|store| store.run_maintenance()).await;
+        let result = services
+            .run_store_job(|store| store.run_maintenance())
+            .await;
         if let (Err(error), false) = (&result, is_failing) {
             tracing::warn!(%error, "store maintenance failed");
         }
         is_failing = result.is_err();
-        node.membership.set_full(node.store.is_full());
+        services.membership.set_full(services.store.is_full());
     }
 }
 
-pub(crate) async fn run_scrub_loop(node: Arc<Node>) {
+pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
     loop {
         sleep(SCRUB_PASS_INTERVAL).await;
-        if let Err(error) = resume_scrub_pass(&node).await {
+        if let Err(error) = resume_scrub_pass(&slice).await {
             tracing::warn!(%error, "scrub failed");
         }
     }
 }
 
 /// A pass can take longer than a process runs, so the number of its current log file is stored.
-async fn resume_scrub_pass(node: &Node) -> Result<(), StoreError> {
-    let stored = node
+async fn resume_scrub_pass(slice: &SliceManager) -> Result<(), StoreError> {
+    let stored = slice
         .environment
         .run_state_file_job(move |files| files.read_value(SCRUB_FILE, FORMAT_VERSION));
     let mut cursor = LogCursor::from_file_number(stored.await.ok().flatten().unwrap_or(0));
     loop {
-        let (_, next_cursor) = run_scrub_step(node, cursor).await?;
+        let (_, next_cursor) = run_scrub_step(slice, cursor).await?;
         let file_number = next_cursor.unwrap_or_default().file_number();
         if file_number != cursor.file_number() {
             let write_number = move |files: StateFiles| {
                 files.write_value(SCRUB_FILE, FORMAT_VERSION, &file_number)
             };
-            if let Err(error) = node.environment.run_state_file_job(write_number).await {
+            if let Err(error) = slice.environment.run_state_file_job(write_number).await {
                 tracing::warn!(%error, "the scrub position was not stored");
             }
         }
@@ -65,12 +68,12 @@ async fn resume_scrub_pass(node: &Node) -> Result<(), StoreError> {
 }
 
 /// Verifies every log file without pausing.
-pub(crate) async fn scrub_store(node: &Node) -> Result<ScrubReport, StoreError> {
+pub(crate) async fn scrub_store(slice: &SliceManager) -> Result<ScrubReport, StoreError> {
     let mut total = ScrubReport::default();
     let mut next_cursor = Some(LogCursor::default());
     while let Some(cursor) = next_cursor {
         let report;
-        (report, next_cursor) = run_scrub_step(node, cursor).await?;
+        (report, next_cursor) = run_scrub_step(slice, cursor).await?;
         total.checked_record_count += report.checked_record_count;
         total.checked_bytes += report.checked_bytes;
         total.damaged_record_count += report.damaged_record_count;
@@ -81,12 +84,12 @@ pub(crate) async fn scrub_store(node: &Node) -> Result<ScrubReport, StoreError> 
 /// Damaged records leave the index, and their chunks return to `syncing`, so that catch-up fetches
 /// them again.
 async fn run_scrub_step(
-    node: &Node,
+    slice: &SliceManager,
     cursor: LogCursor,
 ) -> Result<(ScrubReport, Option<LogCursor>), StoreError> {
-    let result = node
+    let result = slice
         .run_store_job(move |store| store.scrub_log(cursor, SCRUB_STEP_BYTES))
         .await;
-    node.slice.apply_store_damage();
+    slice.apply_store_damage();
     result
 }
