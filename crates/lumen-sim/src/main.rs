@@ -263,10 +263,11 @@ fn print_statistics(runs: &[&(Scenario, Report)]) {
         sum_counts(|report| report.incomplete_catch_up_count),
     );
     println!(
-        "listing pages: {}, of which {} named an uncovered range; {} departures",
+        "listing pages: {}, of which {} named an uncovered range; {} departures; {} runs with `lumen recover`",
         sum_counts(|report| report.listing_count),
         sum_counts(|report| report.uncovered_listing_count),
         sum_counts(|report| report.leave_count),
+        sum_counts(|report| report.has_accepted_loss.into()),
     );
     println!(
         "reads: {} found, {} unavailable, {} not_found, of which {} under the exception of P3",

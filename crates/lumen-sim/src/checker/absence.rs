@@ -216,7 +216,10 @@ impl AbsenceClaim<'_> {
         lost_machine_count: usize,
         remaining_machine_count: usize,
     ) -> Option<MassLoss> {
-        let is_seen = lost_machine_count >= remaining_machine_count
+        let is_accepted = (self.timeline.acceptance_times.iter())
+            .any(|accepted_at| (time..=self.interval.end).contains(accepted_at));
+        let is_seen = !is_accepted
+            && lost_machine_count >= remaining_machine_count
             && (self.reader).is_online_throughout(Interval::new(time, self.interval.end));
         is_seen.then(|| MassLoss {
             lost_machine_count,

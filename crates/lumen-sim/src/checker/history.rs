@@ -164,8 +164,10 @@ pub enum Observation {
     /// The peer's link or rate limit started or ceased to be so slow that writes may time out.
     LinkImpaired { peer_id: PeerId, is_impaired: bool },
     /// The only fault from now on is churn of 20% per hour, and every machine that other faults
-    /// took has returned with its disk. Optional: without it, `unavailable` has no bound.
+    /// took has returned with its disk, or an operator has accepted its loss. Optional: without it, `unavailable` has no bound.
     FaultsEnded,
+    /// An operator ran `lumen recover` at the peer, which accepts the loss of absent machines.
+    LossAccepted { peer_id: PeerId },
 }
 
 /// The records for which a response to a listing accounts.

@@ -180,6 +180,19 @@ pub(super) fn trace_lineages(
                 tracer.reconcile_stores(time);
                 tracer.partitions.push(machines);
             }
+            Observation::LossAccepted { peer_id } => {
+                tracer.lineages.entry(*peer_id).or_default();
+                for (peer_id, lineage) in &mut tracer.lineages {
+                    if tracer
+                        .online_states
+                        .get(peer_id)
+                        .is_some_and(Option::is_some)
+                    {
+                        lineage.last_holders.clear();
+                        lineage.start_unbroken_interval(time);
+                    }
+                }
+            }
             Observation::Healed => tracer.partitions.clear(),
             _ => continue,
         }

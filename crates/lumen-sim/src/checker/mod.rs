@@ -113,6 +113,8 @@ pub struct Report {
     pub listing_count: u64,
     /// Those of them that named an uncovered range.
     pub uncovered_listing_count: u64,
+    /// Whether an operator accepted the loss of machines.
+    pub has_accepted_loss: bool,
     /// Successful calls of `leave`.
     pub leave_count: u64,
     /// Inspected deletions of saved records.
@@ -144,6 +146,7 @@ pub fn check_history(events: &[Event]) -> Report {
     let timeline = Timeline::from_events(events);
     let mut report = Report {
         saved_record_count: timeline.get_saved_records().count() as u64,
+        has_accepted_loss: !timeline.acceptance_times.is_empty(),
         ..Report::default()
     };
     let predicates = [

@@ -230,6 +230,8 @@ pub(super) struct Timeline<'a> {
     pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
     pub load_ended_at: Option<Timestamp>,
     pub faults_ended_at: Option<Timestamp>,
+    /// When operators accepted the loss of machines.
+    pub acceptance_times: Vec<Timestamp>,
     pub is_truncated: bool,
     /// When each record was in which peer's index.
     indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
@@ -476,6 +478,7 @@ impl<'a> Timeline<'a> {
                 .set_value(time, *offset_us),
             Observation::LoadEnded => self.load_ended_at = Some(time),
             Observation::FaultsEnded => self.faults_ended_at = self.faults_ended_at.or(Some(time)),
+            Observation::LossAccepted { .. } => self.acceptance_times.push(time),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {
                 peer_id,

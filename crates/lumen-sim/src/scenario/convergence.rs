@@ -17,6 +17,7 @@ use crate::{MachineIndex, SimulatedPeer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FINAL_READ_COUNT: usize = 20;
+const LOSS_PROBLEM_CODES: [&str; 2] = ["possible_loss", "partition_suspected"];
 
 type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
 
@@ -46,10 +47,11 @@ pub(super) async fn inspect_until_converged(
     } else {
         Fault::SlowChurn
     };
-    let is_recovery_due = churn == Fault::SlowChurn
-        && cluster.have_all_machines_returned()
+    let is_recovery_judged = churn == Fault::SlowChurn
+        && cluster.scenario.peer_count <= super::MAX_PEER_COUNT
         && super::are_pending_checks_enabled();
-    if is_recovery_due {
+    let have_all_returned = cluster.have_all_machines_returned();
+    if is_recovery_judged && have_all_returned {
         (cluster.simulation).record_observation(Observation::FaultsEnded);
     }
     let (load_ended_at, mut missing_counts) = (Instant::now(), BTreeMap::new());
@@ -80,8 +82,12 @@ pub(super) async fn inspect_until_converged(
         inspect_all_disks(cluster);
     }
     send_final_requests(cluster).await;
-    if is_recovery_due && cluster.scenario.peer_count <= super::MAX_PEER_COUNT {
-        listings::probe_recovery(cluster, load_ended_at).await;
+    if is_recovery_judged {
+        let faults_ended_at = match have_all_returned {
+            true => load_ended_at,
+            false => accept_lost_machines(cluster).await,
+        };
+        listings::probe_recovery(cluster, faults_ended_at).await;
     }
     // Peers, ranges and saves that came after the end of the load have later deadlines.
     let _ = timeout(
@@ -90,6 +96,23 @@ pub(super) async fn inspect_until_converged(
     )
     .await;
     inspect_all_disks(cluster);
+}
+
+/// Runs `lumen recover` at each peer whose status asks for it. That ends the faults, at the
+/// returned time.
+async fn accept_lost_machines(cluster: &Cluster<'_>) -> Instant {
+    for peer in cluster.simulation.get_online_peers() {
+        let PeerStatus {
+            peer_id, problems, ..
+        } = peer.peer().get_status();
+        if (problems.iter()).any(|problem| LOSS_PROBLEM_CODES.contains(&problem.code.as_str())) {
+            (cluster.simulation).record_observation(Observation::LossAccepted { peer_id });
+            peer.call_peer(async |peer| peer.accept_missing_holders().await)
+                .await;
+        }
+    }
+    (cluster.simulation).record_observation(Observation::FaultsEnded);
+    Instant::now()
 }
 
 /// Waits until no write is pending, the ring is covered, and every online peer has reconciled its

@@ -65,6 +65,21 @@ fn majority_of_former_holders_may_not_confirm_an_absence() {
 }
 
 #[test]
+fn operator_can_accept_the_loss_of_machines() {
+    let accept_loss = |history: History| {
+        let peer_id = get_peer_id(9);
+        history.add_event(SAVE_SECONDS + 1500, Observation::LossAccepted { peer_id })
+    };
+    assert!(!is_miss_wrong(accept_loss(
+        create_history().stop_peers(SAVE_SECONDS + 1, &[4])
+    )));
+    let former_peers = &[4, 5, 6, 7, 8, 9];
+    let history = (create_history().stop_peers(500, former_peers))
+        .start_peers(SAVE_SECONDS + 1000, former_peers);
+    assert!(!is_miss_wrong(accept_loss(history)));
+}
+
+#[test]
 fn last_holders_may_confirm_an_absence_once_all_but_a_brief_minority_have_returned() {
     let restart_network = |outage_seconds: i64, returning_peers: &[u8]| {
         (create_history().stop_peers(SAVE_SECONDS + 100, &[4, 5, 6, 7, 8, 9]))
