@@ -134,16 +134,23 @@ impl AbsenceClaim<'_> {
 
     fn find_reachable_copy(&self) -> Option<&PeerId> {
         let since_save = Interval::new(self.save.time, self.interval.end);
-        let original_ids = (self.save.get_peer_ids())
-            .filter(|peer_id| !(self.timeline.get_peer(peer_id)).has_lost_data_during(since_save));
+        let is_partitioned = self.timeline.is_partitioned_during(self.interval);
+        // A replica that has handed the record off proves that it had spread before a partition.
+        let has_deleted_copy = |peer_id: &PeerId| {
+            (self.timeline.get_indexed_copies(self.id).iter())
+                .any(|(id, indexed)| id == peer_id && indexed.end <= self.interval.end)
+        };
+        let original_ids = self.save.get_peer_ids().filter(|peer_id| {
+            !(self.timeline.get_peer(peer_id)).has_lost_data_during(since_save)
+                && (is_partitioned || !has_deleted_copy(peer_id))
+        });
         // A peer that has just returned, or has just fetched its copy across a healed partition, may
         // be in a ring that has yet to find the reader's.
         let merge_interval = self.interval.extend_backward(RING_MERGE_TIME);
-        let (online_interval, copy_interval) =
-            match self.timeline.is_partitioned_during(self.interval) {
-                true => (self.interval, merge_interval),
-                false => (merge_interval, self.interval),
-            };
+        let (online_interval, copy_interval) = match is_partitioned {
+            true => (self.interval, merge_interval),
+            false => (merge_interval, self.interval),
+        };
         (original_ids.chain(self.timeline.iter_intact_copies(self.id, copy_interval))).find(
             |peer_id| {
                 **peer_id == self.reader_id
@@ -169,6 +176,7 @@ impl AbsenceClaim<'_> {
             let interval = Interval::from_end(time, CONVERGENCE_DEADLINE + SIMULTANEITY_MARGIN);
             let interval = Interval::new(interval.start, time.saturating_sub(SIMULTANEITY_MARGIN));
             holder.is_holder_throughout(address, interval)
+                && holder.is_healthy_throughout(interval)
                 && !holder.has_lost_data_during(Interval::new(interval.start, self.interval.end))
                 && !timeline.are_separated(holder, source, interval)
                 && source.is_online_throughout(interval)

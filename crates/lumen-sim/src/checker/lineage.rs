@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lumen_completeness::Outage;
+use lumen_completeness::{Outage, TIME_RESOLUTION};
 use lumen_core::{Address, ChunkState, PeerId, Timestamp};
 
 use super::timeline::{Interval, Timeline, count_distinct_machines};
@@ -231,6 +231,9 @@ impl Tracer<'_> {
                 && !self.timeline.are_separated(peer, other_peer, recent)
         };
         if lineage.is_unbroken() {
+            lineage
+                .ancestry
+                .insert((*peer_id, lineage.restore_count), time);
             let holders = self.lineages.iter().filter(is_last_holder);
             let store_ids =
                 BTreeSet::from_iter(holders.map(|(id, other)| (*id, other.restore_count)));
@@ -304,7 +307,12 @@ impl Tracer<'_> {
                         .get(id)
                         .is_some_and(|time| *time >= holders.time.saturating_sub(STORAGE_DELAY))
                 };
-                !holders.awaited_ids.is_empty() && !holders.store_ids.iter().any(is_ancestor)
+                let unresolved_times = holders.time.saturating_sub(TIME_RESOLUTION)..=holders.time;
+                !holders.awaited_ids.is_empty()
+                    && !holders.store_ids.iter().any(is_ancestor)
+                    && !ancestry
+                        .values()
+                        .any(|time| unresolved_times.contains(time))
             });
             if self.online_states[peer_id] == Some(ChunkState::Complete) {
                 lineage.start_unbroken_interval(time);
