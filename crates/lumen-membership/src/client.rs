@@ -8,9 +8,9 @@ use super::Membership;
 use super::message::{Contact, Request, Response};
 
 impl Membership {
-    /// Whether a request to `address` starts with a handshake.
-    pub(super) fn needs_dial(&self, address: &PeerAddress) -> bool {
-        !self.network.has_datagram_path(address) && !self.network.is_connected(&address.peer_id)
+    /// Whether a request to `address` needs no introducer, which would add a round trip.
+    pub(super) fn has_direct_path(&self, address: &PeerAddress) -> bool {
+        address.introducers.is_empty() || self.network.is_recent_peer(&address.peer_id)
     }
 
     /// Sends `request`. The response also yields a clock sample, a round-trip time and a route. A
@@ -21,9 +21,7 @@ impl Membership {
         request: &Request,
         time_limit: Duration,
     ) -> Result<Response, NetError> {
-        let needs_dial = self.needs_dial(address);
-        // Decided beforehand, because the fallback from a blocked port is no queuing delay.
-        let uses_open_connection = !needs_dial && !self.network.has_datagram_path(address);
+        let is_direct = self.has_direct_path(address);
         let (sent_at, known_length) =
             self.update_state(|state| (state.now, state.view.known_range().length()));
         let expected_bytes = request.estimate_response_bytes(address.peer_id, known_length);
@@ -53,11 +51,7 @@ impl Membership {
             }
             state.last_message_at = state.now;
         });
-        if uses_open_connection {
-            self.network
-                .record_response_time(&address.peer_id, sent_at.elapsed());
-        }
-        if !needs_dial {
+        if is_direct {
             let mut average = self.round_trip_time.lock();
             *average = (*average * 7 + sent_at.elapsed()) / 8;
         }

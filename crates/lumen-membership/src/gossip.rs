@@ -31,6 +31,12 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         let address = truncate_address(local_address.clone());
         let queuing_delay = membership.network.get_queuing_delay();
         let (heartbeat_ids, pushes, deselected_ids) = membership.update_state(|state| {
+            let previous = &state.own.signed.record.address;
+            if previous.socket_addresses.first() != address.socket_addresses.first() {
+                // A link's NAT drops the push from the new address. Heartbeats are retransmitted
+                // through its introducers, and the comparison that follows delivers the record.
+                state.links.request_heartbeats();
+            }
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);
             }
@@ -102,13 +108,8 @@ async fn probe_link(membership: Arc<Membership>, peer_id: PeerId) {
         membership.update_state(|state| (get_link_address(state, peer_id), state.now));
     let is_silent = |state: &mut State| !state.links.was_heard_since(peer_id, started_at);
     let was_reachable = membership.network.is_recent_peer(&peer_id);
-    let uses_connection = !membership.network.has_datagram_path(&address);
     let mut result = send_heartbeat(&membership, &address).await;
     if was_reachable && is_remote_failure(&result) && membership.update_state(is_silent) {
-        // The connection may lead to an earlier process of the peer.
-        if uses_connection && matches!(result, Err(NetError::Timeout)) {
-            membership.network.disconnect_peer(&peer_id);
-        }
         result = send_heartbeat(&membership, &address).await;
     }
     if let Ok(Some(remote_range)) = result
@@ -141,9 +142,6 @@ async fn send_heartbeat(
     let Reply::Digest(digest) = response.reply else {
         return Err(create_unexpected_reply_error());
     };
-    if !membership.network.has_datagram_path(address) {
-        membership.network.retain_connections(&address.peer_id);
-    }
     Ok(membership.update_state(|state| {
         state
             .links
@@ -194,7 +192,7 @@ async fn compare_views(
 /// If this message is lost, the subscription expires.
 async fn cancel_subscription(membership: Arc<Membership>, peer_id: PeerId) {
     let address = membership.update_state(|state| get_link_address(state, peer_id));
-    if !membership.needs_dial(&address) {
+    if membership.has_direct_path(&address) {
         let _ = (membership.network)
             .send_notification(&address, Service::Membership, &Request::Unsubscribe)
             .await;

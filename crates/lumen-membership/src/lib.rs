@@ -125,7 +125,7 @@ pub struct Membership {
     search_permits: Semaphore,
     /// Concurrent comparisons of views would fetch the same entries.
     comparison_lock: tokio::sync::Mutex<()>,
-    /// A moving average over requests on open connections, the remote processing time included.
+    /// A moving average over requests without an introducer, the remote processing time included.
     round_trip_time: Mutex<Duration>,
     /// Wakes the maintenance loop.
     maintenance_signal: Notify,
@@ -256,11 +256,12 @@ impl Membership {
     pub async fn handle_stream(self: &Arc<Self>, mut stream: Stream) -> Result<(), NetError> {
         let request = timeout(SUSPICION_TIMEOUT, stream.receive_request(MAX_REQUEST_BYTES));
         let request = request.await.map_err(|_| NetError::Timeout)??;
-        self.request_signal.notify_waiters();
-        if matches!(request, Request::Heartbeat { .. }) && stream.has_connection() {
-            self.network.retain_connections(&stream.remote_id);
+        let is_probe = matches!(request, Request::Probe);
+        if is_probe {
+            self.update_state(|state| state.prober_id = Some(stream.remote_id));
         }
-        if matches!(request, Request::Probe) {
+        self.request_signal.notify_waiters();
+        if is_probe {
             let address = create_connected_address(stream.remote_id);
             drop(stream);
             return (self.network)

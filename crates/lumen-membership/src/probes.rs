@@ -13,7 +13,7 @@ use crate::message::{Query, Reply, Request, Scope};
 use crate::probe_scheduler::{AbsentContact, Probe};
 use crate::public_contacts::{FIRST_PUBLIC_SEEDS, SHARED_CONTACT_COUNT};
 use crate::record::create_connected_address;
-use crate::routing::{MAX_SAMPLE_CONTACTS, get_ring_distance, select_nearest};
+use crate::routing::{MAX_SAMPLE_CONTACTS, select_nearest};
 use crate::search::Search;
 use crate::state::{Source, State};
 use crate::timing::{REQUEST_TIMEOUT, TICK_INTERVAL};
@@ -28,7 +28,14 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
     for probe in membership.update_state(|state| select_probes(membership, state)) {
         let membership = membership.clone();
         match probe {
-            Probe::Ping(address) => executor.spawn_detached(ping_contact(membership, address)),
+            Probe::Ping(address) => executor.spawn_detached(async move {
+                let network = &membership.network;
+                drop(
+                    network
+                        .send_notification(&address, Service::Membership, &Request::Probe)
+                        .await,
+                )
+            }),
             Probe::Lookup(address) => executor.spawn_detached(merge_view(membership, address)),
             Probe::Refresh(sectors) => executor.spawn_detached(async move {
                 for &sector in &sectors {
@@ -92,11 +99,6 @@ fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentCon
         .collect()
 }
 
-async fn ping_contact(membership: Arc<Membership>, address: PeerAddress) {
-    let network = &membership.network;
-    let _ = (network.send_notification(&address, Service::Membership, &Request::Probe)).await;
-}
-
 /// Looks up the own position through `address` alone, and merges the view that this finds.
 async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
     let query = Query {
@@ -153,17 +155,12 @@ pub(super) async fn copy_lost_contacts(
 /// Fetches contacts in `sector` from a peer near its middle, whose table is finer there.
 async fn refresh_sector(membership: &Membership, sector: AddressRange) {
     let middle = sector.start().wrapping_add((sector.length() / 2) as u32);
-    let is_central = |peer_id: &PeerId| {
-        u64::from(get_ring_distance(peer_id.position(), middle)) < sector.length() / 4
-    };
-    let connected_id = (membership.network.get_connected_peers().into_iter()).find(is_central);
     let routed_addresses: Vec<PeerAddress> = membership.update_state(|state| {
         let routes = select_nearest(state.iter_routes(), middle, SAMPLE_SOURCE_COUNT);
         let chosen = membership.environment.with_rng(|rng| routes.sample(rng, 2));
         chosen.map(|route| route.address.clone()).collect()
     });
-    for address in (connected_id.map(create_connected_address).into_iter()).chain(routed_addresses)
-    {
+    for address in routed_addresses {
         let result = membership
             .send_request(&address, &Request::Sample(sector), REQUEST_TIMEOUT)
             .await;

@@ -161,7 +161,7 @@ pub(super) fn is_public(address: &PeerAddress) -> bool {
         || (address.has_route() && address.introducers.is_empty() && address.relay_urls.is_empty())
 }
 
-/// An address that reaches `peer_id` only over an open connection.
+/// An address that reaches `peer_id` only while it is a recent peer.
 pub fn create_connected_address(peer_id: PeerId) -> PeerAddress {
     PeerAddress::new(peer_id, Vec::new())
 }

@@ -17,8 +17,8 @@ const CELLS_PER_KNOWN_RANGE: u64 = 4;
 const PUBLIC_BONUS_SECONDS: i64 = ASSUMPTION_LIFETIME.as_secs() as i64 / 4;
 /// An uptime of a day gives the whole bonus.
 const UPTIME_PER_BONUS_SECOND: u32 = 96;
-/// A hop over an open connection saves a handshake, which is worth this factor in distance.
-const CONNECTED_DISTANCE_DIVISOR: u32 = 64;
+/// A hop without an introducer saves a round trip, which is worth this factor in distance.
+const DIRECT_DISTANCE_DIVISOR: u32 = 64;
 /// The most contacts in a referral.
 pub const MAX_REFERRAL_CONTACTS: usize = 8;
 /// The most contacts in a sample of the routing table.
@@ -31,10 +31,10 @@ pub fn get_ring_distance(first: Address, second: Address) -> u32 {
 
 /// Ranks a candidate at `distance` from the target; the lowest rank is asked first. Candidates that
 /// probably know the target precede all others, judging by the own `known_length`.
-pub fn rank_candidate(distance: u32, is_connected: bool, known_length: u64) -> (bool, u32) {
+pub fn rank_candidate(distance: u32, is_direct: bool, known_length: u64) -> (bool, u32) {
     let needs_further_hop = u64::from(distance) > known_length * 2 / 5;
-    let divisor = if is_connected {
-        CONNECTED_DISTANCE_DIVISOR
+    let divisor = if is_direct {
+        DIRECT_DISTANCE_DIVISOR
     } else {
         1
     };

@@ -21,7 +21,7 @@ use super::{Membership, PeerRecord};
 const MAX_PARALLEL_QUERIES: usize = 12;
 /// The routes nearest to the target with which a search starts.
 const INITIAL_ROUTE_COUNT: usize = 16;
-/// A query on a new connection takes 2.2 round trips. After 3, a further peer is asked.
+/// A query through an introducer takes 2 round trips. After 3, a further peer is asked.
 const HEDGE_ROUND_TRIPS: u32 = 3;
 /// A hedge that saturation causes adds to the saturation.
 const HEDGE_QUEUING_DELAYS: u32 = 3;
@@ -114,7 +114,7 @@ impl<'a> Search<'a> {
             let distance = get_ring_distance(peer_id.position(), self.preferred_position);
             let rank = rank_candidate(
                 distance,
-                !self.membership.needs_dial(&address),
+                self.membership.has_direct_path(&address),
                 self.known_length,
             );
             self.candidates.insert((rank, peer_id), address);
@@ -143,9 +143,12 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Makes the unseen recent peers the next candidates, with a parallel query each. A requester
-    /// may be reachable only on its connection, which closes after 3 idle seconds.
+    /// Makes the unseen recent peers the next candidates, with a parallel query each. The sender of
+    /// a probe has a ring, so it is asked even if it had none when it was asked before.
     fn add_requesters(&mut self) {
+        if let Some(peer_id) = self.membership.update_state(|state| state.prober_id.take()) {
+            self.seen_ids.remove(&peer_id);
+        }
         for peer_id in self.membership.network.get_recent_peers() {
             if self.seen_ids.insert(peer_id) {
                 (self.candidates).insert((BEST_RANK, peer_id), create_connected_address(peer_id));

@@ -52,6 +52,8 @@ pub(super) struct State {
     pub probes: ProbeScheduler,
     /// Whether, at the last probe, a suspected partition had left less than one known range.
     pub was_in_small_group: bool,
+    /// The sender of the latest probe, until a discovery asks it.
+    pub prober_id: Option<PeerId>,
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
     pub epoch: u64,
@@ -108,6 +110,7 @@ impl State {
             merge: MergeDetector::default(),
             probes: ProbeScheduler::default(),
             was_in_small_group: false,
+            prober_id: None,
             last_message_at: now,
             epoch: 0,
             view_generation: 0,

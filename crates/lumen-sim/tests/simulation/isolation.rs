@@ -187,7 +187,6 @@ fn sole_survivor_of_a_large_network_forms_a_ring_with_a_second_member_or_on_requ
 /// Over the delays, the probe arrives both during a
 /// search of the new peer and between two searches.
 #[test]
-#[ignore = "the first request arrives before the prober has joined, and the next probe after over 8 s"]
 fn firewalled_peer_without_a_valid_contact_joins_at_the_first_probe() {
     for delay_seconds in (60..90).step_by(3) {
         run_simulation(1, async |simulation| {
