@@ -56,9 +56,6 @@ use self::message::{MAX_REQUEST_BYTES, Request, Response};
 use self::state::State;
 use self::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT, TYPICAL_ROUND_TRIP};
 
-/// The machines that a saved write needs: the author's and 3 replicas.
-pub const REQUIRED_MACHINE_COUNT: usize = 4;
-
 const MAX_CONCURRENT_SEARCHES: usize = 256;
 
 /// The peers around this one.

@@ -29,5 +29,3 @@ pub use lumen_membership::{self as membership, Clock, Environment};
 pub use peer::{Peer, PeerError};
 pub use reachability::{ReachabilityState, ReachabilityStatus};
 pub use status::{PeerStatus, REQUIRED_MACHINE_COUNT};
-
-const _: () = assert!(REQUIRED_MACHINE_COUNT == membership::REQUIRED_MACHINE_COUNT);

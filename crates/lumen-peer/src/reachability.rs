@@ -6,7 +6,8 @@ use lumen_core::Problem;
 use lumen_net::Reachability;
 use serde::{Deserialize, Serialize};
 
-use crate::membership::{PeerRecord, REQUIRED_MACHINE_COUNT};
+use crate::REQUIRED_MACHINE_COUNT;
+use crate::membership::PeerRecord;
 use crate::services::Services;
 
 /// With more peers behind NAT for each public one, a few failures or uplinks limit the network.
