@@ -42,7 +42,8 @@ impl HolderSet {
 /// A period in which no ancestor of a store was complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gap {
-    /// When the last ancestor was known to be complete.
+    /// When the last ancestor was known to be complete. [`Timestamp::MIN`] in the gap before a
+    /// lineage began, which lasts until its founder has a neighbor.
     pub start: Timestamp,
     /// When the range became complete again.
     pub end: Timestamp,
@@ -78,22 +79,31 @@ impl Lineage {
     /// Whether this lineage continues `other`. It does not if `other` was complete in one of its
     /// gaps: the holders of `other` then went on unseen, and may have saved further records.
     pub(crate) fn descends_from(&self, other: &Self) -> bool {
+        let other_gaps = other.list_gaps(Timestamp::MAX);
         let is_shared = |gap: &Gap| {
-            let overlaps = other.iter_gaps(Timestamp::MAX).map(|it| it.intersect(*gap));
+            let overlaps = other_gaps.iter().map(|it| it.intersect(*gap));
             let shared =
                 (overlaps.map(Gap::duration)).fold(Duration::ZERO, Duration::saturating_add);
-            gap.duration().saturating_sub(shared) <= TIME_RESOLUTION
+            // No clock is compared with another where there was no ancestor.
+            let tolerance = if gap.start == Timestamp::MIN {
+                Duration::ZERO
+            } else {
+                TIME_RESOLUTION
+            };
+            gap.duration().saturating_sub(shared) <= tolerance
         };
         other.end <= self.end && self.gaps.iter().take(MAX_GAP_COUNT).all(is_shared)
     }
 
     /// The gaps, and the time from `self.end` to `time`.
-    fn iter_gaps(&self, time: Timestamp) -> impl Iterator<Item = Gap> {
-        let open_gap = Gap {
-            start: self.end,
-            end: time,
-        };
-        (self.gaps.iter().copied().take(MAX_GAP_COUNT)).chain([open_gap])
+    fn list_gaps(&self, time: Timestamp) -> Vec<Gap> {
+        let mut gaps = Vec::from_iter(self.gaps.iter().copied().take(MAX_GAP_COUNT));
+        let adjacent = gaps.pop_if(|last| last.end >= self.end);
+        gaps.push(Gap {
+            start: adjacent.map_or(self.end, |last| last.start),
+            end: adjacent.map_or(time, |last| last.end.max(time)),
+        });
+        gaps
     }
 }
 
@@ -104,8 +114,8 @@ pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]
         end: Timestamp::MAX,
     }];
     for lineage in lineages {
-        let intersect =
-            |gap: &Gap| Vec::from_iter(lineage.iter_gaps(time).map(|it| it.intersect(*gap)));
+        let other_gaps = lineage.list_gaps(time);
+        let intersect = |&gap: &Gap| other_gaps.iter().map(move |it| it.intersect(gap));
         gaps = gaps.iter().flat_map(intersect).collect();
         gaps.retain(|gap| gap.duration() > TIME_RESOLUTION);
         gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));

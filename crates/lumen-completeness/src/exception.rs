@@ -59,18 +59,18 @@ pub struct Outage {
     pub last_machine_count: usize,
     /// Those of them that have not returned.
     pub missing_machine_count: usize,
+    /// Those that have returned with an empty store, or with one from before that period.
+    pub outdated_machine_count: usize,
 }
 
 impl Outage {
-    /// Whether holders that had stayed online would have seen the same, as churn.
+    /// Whether all last holders are accounted for, or holders that had stayed online would have
+    /// seen the same, as churn.
     pub fn resembles_churn(&self) -> bool {
-        let tolerated_count = if self.duration <= TIME_RESOLUTION {
-            WRITE_QUORUM - 1
-        } else {
-            0
-        };
-        self.missing_machine_count <= tolerated_count
-            && 2 * self.missing_machine_count < self.last_machine_count
+        let lost_count = self.missing_machine_count + self.outdated_machine_count;
+        let is_small_loss = lost_count < WRITE_QUORUM && 2 * lost_count < self.last_machine_count;
+        (self.missing_machine_count == 0 && lost_count < self.last_machine_count)
+            || (self.duration <= TIME_RESOLUTION && is_small_loss)
     }
 }
 

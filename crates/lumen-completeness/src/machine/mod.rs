@@ -16,7 +16,7 @@ use crate::holders::RecentHolders;
 use crate::merge::MergeProgress;
 use crate::statuses::{Status, Statuses};
 use crate::{
-    Announcement, Claim, Duties, HolderSet, MergeLevel, Neighbor, Version, View, WRITE_QUORUM,
+    Announcement, Claim, Duties, Gap, HolderSet, MergeLevel, Neighbor, Version, View, WRITE_QUORUM,
 };
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
@@ -289,10 +289,20 @@ impl Completeness {
         let claims = Vec::from_iter(ranges.flat_map(|range| self.iter_stored_claims(range)));
         if !claims.iter().all(|(_, claim)| is_recorded(claim)) {
             for (range, claim) in claims {
-                (self.claims).insert(
-                    range,
-                    Claim::from_holder_set(holder_set.clone(), claim.gaps),
-                );
+                let is_founding = self.view.neighbors.is_empty()
+                    && (claim.gaps.first()).map_or(claim == Claim::default(), |gap| {
+                        gap.start == Timestamp::MIN && gap.end >= claim.last_holders.recorded_at
+                    });
+                let founding_gap = Gap {
+                    start: Timestamp::MIN,
+                    end: holder_set.recorded_at,
+                };
+                let gaps = if is_founding {
+                    Arc::from([founding_gap])
+                } else {
+                    claim.gaps
+                };
+                (self.claims).insert(range, Claim::from_holder_set(holder_set.clone(), gaps));
             }
             self.actions.insert(Action::PersistClaims);
         }

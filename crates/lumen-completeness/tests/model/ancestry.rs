@@ -23,6 +23,17 @@ pub struct Ancestry {
     pub last_completion: Option<LastCompletion>,
     /// The store or an ancestor became complete in an outage that did not resemble churn.
     pub has_ignored_outage: bool,
+    /// The store was emptied after `last_completion`.
+    pub is_store_lost: bool,
+}
+
+impl Ancestry {
+    fn is_outdated(&self, newest: LastCompletion) -> bool {
+        self.is_store_lost
+            || self
+                .last_completion
+                .is_none_or(|last| last.period < newest.period)
+    }
 }
 
 impl World {
@@ -32,6 +43,7 @@ impl World {
             duration: Duration::MAX,
             last_machine_count: 0,
             missing_machine_count: 0,
+            outdated_machine_count: 0,
         };
         let ancestries = || {
             reachable
@@ -62,6 +74,12 @@ impl World {
                         duration: WAIT_DURATION * u32::from(self.period - last.period),
                         last_machine_count: last.holders.count(),
                         missing_machine_count: last.holders.subtract(returned).count(),
+                        outdated_machine_count: (last.holders)
+                            .filter(|it| {
+                                returned.contains(it)
+                                    && self.peers[it].disk.ancestry.is_outdated(last)
+                            })
+                            .count(),
                     },
                 );
             }
@@ -82,6 +100,7 @@ impl World {
         });
         let ancestry = &mut self.peers[index].disk.ancestry;
         ancestry.complete_periods |= periods | 1 << self.period;
+        ancestry.is_store_lost = false;
         ancestry.has_ignored_outage = has_ignored_outage;
     }
 }

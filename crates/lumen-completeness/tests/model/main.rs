@@ -1,12 +1,15 @@
 //! Checks [`Completeness`](lumen_completeness::Completeness) in every execution of a small network,
 //! for one range and one record.
 //!
-//! `LUMEN_MODEL_BOUNDS=PEERS,RECONFIGURATIONS,FAULTS` replaces the default bounds.
+//! `LUMEN_MODEL_BOUNDS` replaces the default bounds. Each of its words is `PEERS,RECONFIGURATIONS,FAULTS,WAITS`,
+//! optionally followed by the only kinds of fault to inject, as in `5,3,2,2:Partition+Slowness`.
 
 mod ancestry;
 mod rounds;
 mod steps;
 mod world;
+
+use std::collections::BTreeSet;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
@@ -16,6 +19,8 @@ use self::world::World;
 struct Network {
     peer_count: usize,
     budget: Budget,
+    /// Empty for all kinds.
+    fault_names: String,
 }
 
 impl Model for Network {
@@ -32,7 +37,12 @@ impl Model for Network {
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        steps.extend(world.list_steps());
+        steps.extend(world.list_steps().into_iter().filter(|step| match step {
+            Step::Fault(fault, _) => {
+                self.fault_names.is_empty() || self.fault_names.contains(&format!("{fault:?}"))
+            }
+            _ => true,
+        }));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -58,6 +68,9 @@ impl Model for Network {
                             .all(|reader| world.proves_absence(reader))
                 },
             ),
+            Property::always("no lagging holder confirms", |_, world: &World| {
+                !world.has_false_confirmation()
+            }),
             Property::sometimes("a miss is exempt", |_, world: &World| {
                 !world.list_misses().is_empty()
             }),
@@ -70,22 +83,26 @@ impl Model for Network {
 
 #[test]
 fn promises_hold_in_every_execution() {
-    let bounds = std::env::var("LUMEN_MODEL_BOUNDS").unwrap_or_else(|_| "5,2,1 6,3,0".into());
+    let bounds = std::env::var("LUMEN_MODEL_BOUNDS")
+        .unwrap_or_else(|_| "5,2,1,1 6,1,1,2 6,3,0,1 7,2,0,2".into());
+    let mut discoveries = BTreeSet::new();
     for bounds in bounds.split_whitespace() {
+        let (numbers, fault_names) = bounds.split_once(':').unwrap_or((bounds, ""));
         let numbers = Vec::from_iter(
-            bounds
+            numbers
                 .split(',')
                 .map(|number| number.parse::<u8>().unwrap()),
         );
-        let [peer_count, reconfiguration_count, fault_count] = numbers[..] else {
-            panic!("LUMEN_MODEL_BOUNDS is {bounds}, but must have 3 numbers");
+        let [peer_count, reconfiguration_count, fault_count, wait_count] = numbers[..] else {
+            panic!("LUMEN_MODEL_BOUNDS is {bounds}, but must have 4 numbers");
         };
         let network = Network {
             peer_count: peer_count.into(),
+            fault_names: fault_names.into(),
             budget: Budget {
                 reconfiguration_count,
                 fault_count,
-                wait_count: reconfiguration_count,
+                wait_count,
             },
         };
         let thread_count = std::thread::available_parallelism().unwrap().get();
@@ -102,6 +119,11 @@ fn promises_hold_in_every_execution() {
                 assert_eq!(steps, None, "bounds {bounds}: {}", property.name);
             }
         }
-        checker.assert_properties();
+        discoveries.extend(checker.discoveries().into_keys());
     }
+    assert_eq!(
+        discoveries.len(),
+        2,
+        "the bounds are too low to reach both kinds of state"
+    );
 }

@@ -125,7 +125,7 @@ impl World {
         }
     }
 
-    /// An earlier cancellation arrives after each announcement.
+    /// Each announcement reaches only one holder, and an earlier cancellation arrives after it.
     fn announce_handoffs(&mut self) {
         let senders = (self.get_online_peers())
             .filter(|it| self.peers[it].has_left && self.peers[it].disk.has_record);
@@ -134,7 +134,7 @@ impl World {
             let is_delivered = holders
                 .iter()
                 .any(|it| self.peers[it].was_complete && self.peers[it].disk.has_record);
-            for holder in holders.iter().filter(|_| !is_delivered) {
+            for holder in holders.iter().take(usize::from(!is_delivered)) {
                 for (delay, range) in [(0, RANGE), (1, AddressRange::EMPTY)] {
                     let sequence_number = 2 * self.now.as_secs() - delay;
                     let announcement = Announcement {

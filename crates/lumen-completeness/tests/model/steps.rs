@@ -199,6 +199,7 @@ impl World {
                     Fault::FounderImage => *disk = (*self.founder_image).clone(),
                     _ => {
                         disk.has_record = false;
+                        disk.ancestry.is_store_lost = true;
                         disk.claims
                             .update_range(RANGE, |claim| claim.stored_through = Timestamp::MIN);
                     }

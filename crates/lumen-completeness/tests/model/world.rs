@@ -290,6 +290,7 @@ impl World {
     pub fn note_reset(&mut self, index: usize) {
         self.peers[index].needs_record = self.saved_in.is_some();
         self.peers[index].contacted = PeerSet::default();
+        self.peers[index].was_complete = false;
     }
 
     /// Lets every online peer record its holder set.
@@ -353,21 +354,14 @@ impl World {
             if answering.iter().any(has_record) || !self.proves_absence(reader) {
                 continue;
             }
-            let is_confirming = |index| {
-                matches!(
-                    self.get_process(index).get_answer(self.now, RANGE).verdict,
-                    Verdict::Confirmed { .. }
-                )
-            };
             let losses = answering
                 .iter()
                 .filter_map(|index| self.peers[index].mass_loss);
             misses.push(Miss {
                 is_copy_reachable: self.get_responsive_peers(reader).iter().any(has_record)
                     || self.get_neighbors(reader).filter(has_record).count() >= 3,
-                has_due_ancestor: answering
-                    .iter()
-                    .any(|it| self.peers[it].is_lagging && is_confirming(it)),
+                // `has_false_confirmation` excludes it.
+                has_due_ancestor: false,
                 mass_losses: Vec::from_iter(losses.map(|(lost, remaining_machine_count)| {
                     MassLoss {
                         lost_machine_count: lost.count(),
@@ -379,6 +373,31 @@ impl World {
             });
         }
         misses
+    }
+
+    /// Whether a holder confirms, or shows `complete`, without an old record that it should have
+    /// fetched from its own or a merged ring. A reader could then miss a record with a due ancestor.
+    pub fn has_false_confirmation(&self) -> bool {
+        let is_old = self.saved_in.is_some_and(|period| period < self.period);
+        let lacking = self
+            .get_online_peers()
+            .filter(|it| is_old && !self.peers[it].disk.has_record);
+        lacking.iter().any(|index| {
+            let (peer, process) = (&self.peers[index], self.get_process(index));
+            let copies = (self.get_neighbors(index))
+                .filter(|it| self.peers[it].disk.has_record && self.peers[it].was_complete);
+            let is_in_merged_ring = (peer.view.merged_rings.iter())
+                .any(|ring| !ring.is_disjoint(&copies.to_peer_ids()));
+            let is_confirming = matches!(
+                process.get_answer(self.now, RANGE).verdict,
+                Verdict::Confirmed { .. }
+            );
+            let has_refused =
+                self.is_settled && peer.is_full && self.slow.count() == 0 && copies.count() > 0;
+            (is_confirming && (peer.is_lagging || is_in_merged_ring))
+                || (has_refused
+                    && process.build_reported_slice().get_state_at(0) == Some(ChunkState::Complete))
+        })
     }
 
     /// Whether every peer has been online and without a fault for a whole wait.
@@ -395,6 +414,6 @@ impl World {
         self.peers
             .iter()
             .filter_map(get_claim)
-            .any(|claim| !claim.gaps.is_empty())
+            .any(|claim| claim.gaps.len() > 1)
     }
 }

@@ -17,6 +17,7 @@ const NO_LINEAGE: Outage = Outage {
     duration: Duration::ZERO,
     last_machine_count: 0,
     missing_machine_count: 0,
+    outdated_machine_count: 0,
 };
 /// How long the news of a reconnection takes to reach the holders.
 const RECONNECTION_DELAY: Duration = Duration::from_secs(3);

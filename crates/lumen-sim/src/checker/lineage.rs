@@ -41,6 +41,7 @@ impl LastHolders {
             duration: end.saturating_duration_since(self.time),
             last_machine_count: self.machine_count,
             missing_machine_count: count_distinct_machines(awaited_peers),
+            outdated_machine_count: 0,
         }
     }
 }

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use lumen_completeness::MergeLevel;
+use lumen_completeness::{Duties, MergeLevel};
 use lumen_store::StoreError;
 use tokio::time::{sleep, sleep_until};
 
@@ -35,7 +35,9 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
         replication.is_catching_up.store(false, Ordering::Relaxed);
         match result {
             Ok(has_transferred) => {
-                store_backoff = Backoff::default();
+                if replication.slice.get_duties() == Duties::default() {
+                    store_backoff = Backoff::default();
+                }
                 if has_transferred {
                     continue;
                 }

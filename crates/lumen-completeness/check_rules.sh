@@ -1,0 +1,69 @@
+#!/usr/bin/env bash
+# Disables one safety rule at a time in a temporary copy of the source, and fails unless the model,
+# or else a test in tests/rules.rs, then fails. Arguments select rules by a part of their names.
+set -euo pipefail
+
+repository=$(cd "$(dirname "$0")/../.." && pwd)
+copy=$(mktemp -d)
+trap 'rm -rf "$copy"' EXIT
+cp -r "$repository"/{.cargo,Cargo.lock,Cargo.toml,crates} "$copy"
+cd "$copy"
+export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0
+selected_names=("${@:-}")
+exit_code=0
+
+# `bounds` is a value of LUMEN_MODEL_BOUNDS, or `rules`.
+check_rule() {
+    local name=$1 bounds=$2 file=crates/lumen-completeness/src/$3 correct_code=$4 faulty_code=$5
+    grep --quiet --fixed-strings "${selected_names[@]/#/--regexp=}" <<< "$name" || return 0
+    local original test_name=model failure='left: Some.*'
+    original=$(< "$file")
+    [[ $bounds == rules ]] && test_name=rules failure='---- .* stdout'
+    printf '%s\n' "${original/"$correct_code"/"$faulty_code"}" > "$file"
+    LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name &> output.txt || true
+    if evidence=$(grep --max-count=1 --only-matching -e "$failure" output.txt); then
+        echo "$name: caught by $test_name; $evidence"
+    else
+        echo "$name: NOT caught, or $file no longer contains: $correct_code"
+        exit_code=1
+    fi
+    printf '%s\n' "$original" > "$file"
+}
+
+check_rule "write quorum of a catch-up" 6,1,1,0:Slowness evidence.rs 'else if !has_quorum' 'else if false'
+check_rule "all holders after a long outage" 6,3,0,2 evidence.rs 'is_short && lost_count' 'lost_count'
+check_rule "at most 2 missing machines" 7,3,0,1 evidence.rs 'lost_count < WRITE_QUORUM && ' ''
+check_rule "missing machines are a minority" 5,1,1,1 evidence.rs '2 * lost_count < machine_count' 'lost_count < machine_count'
+check_rule "an old store counts as missing" 5,2,1,1:OldImage evidence.rs 'duration_since(claim.stored_through)' 'duration_since(recorded_at)'
+check_rule "one returned holder has the records" 5,1,1,1:LostStore evidence.rs '.any(|it| has_records(it))' '.any(|_| true)'
+check_rule "a source counts only while complete" 5,2,1,2:Slowness evidence.rs '!is_current(&report.claim)' 'true'
+check_rule "a gap breaks the lineage" 5,3,1,1:FounderImage claim.rs '<= tolerance' '<= Duration::MAX'
+check_rule "a reader compares lineages" 6,3,1,1:FounderImage absence.rs '.all(is_continued)' '.all(|_| true)'
+check_rule "write quorum of a read" 6,1,1,1:Slowness absence.rs 'self.iter_silent_holders()' 'self.iter_silent_holders().take(0)'
+check_rule "a veto overrides confirmations" 7,2,1,1:Departure absence.rs 'if veto.applies_to_all_holders()' 'if false'
+check_rule "announcements are ordered" 6,2,1,1:Departure announcements.rs '> latest.sequence_number' '!= latest.sequence_number'
+check_rule "pending handoff" 6,2,1,1:Departure machine/queries.rs 'announcement.range.overlaps(range)' 'false'
+check_rule "suspected partition" 7,1,0,1 machine/queries.rs 'if self.view.is_partition_suspected' 'if false'
+check_rule "unstored record" 6,0,1,1:FullDisk machine/mod.rs 'has_unstored_record = true' 'has_unstored_record = false'
+check_rule "merge rounds" 6,1,1,1:Partition machine/queries.rs 'Some(Veto::Merge)
+        } else if !self.is_reconciled' 'None
+        } else if !self.is_reconciled'
+check_rule "recent round" 6,0,1,1:Slowness machine/queries.rs '!self.is_reconciled(now, range)' 'false'
+check_rule "rounds from before a reset" 6,0,1,0:DelayedRounds machine/mod.rs 'status.reset_at <= round.version' 'true'
+check_rule "new epoch" 6,0,1,0:DelayedRounds machine/mod.rs 'view.epoch != self.view.epoch' 'false'
+check_rule "damage" 6,0,1,1:Damage machine/mod.rs 'self.reset_range(range, return_to_syncing),' '(),'
+check_rule "departed holders stay in the set" 6,3,0,1 holders.rs 'now - time < DEPARTED_HOLDER_RETENTION' 'false'
+
+check_rule "a transfer counts toward no quorum" rules evidence.rs '|it| it.checked_at.is_some()' '|_| true'
+check_rule "newer claims are inherited" rules evidence.rs '!open_claims.iter().any(is_own)' 'false'
+check_rule "only known ranges are judged" rules machine/judgment.rs 'self.view.known_range' 'AddressRange::FULL'
+check_rule "withdrawn ranges keep their claims" rules machine/mod.rs '.take(MAX_WITHDRAWN_CLAIM_COUNT)' '.take(0)'
+check_rule "holders beyond a partition stay in the set" rules holders.rs 'view.is_partition_suspected' 'false'
+check_rule "one clock cannot date a claim" rules machine/mod.rs 'if is_reliable' 'if true'
+check_rule "the founding gap is exact" rules claim.rs 'gap.start == Timestamp::MIN' 'false'
+check_rule "answers are revised" rules machine/queries.rs 'if !is_intact' 'if false'
+check_rule "version conflict" rules machine/queries.rs 'if self.view.has_version_conflict' 'if false'
+check_rule "a reader needs an intact view" rules machine/queries.rs 'self.disrupted_at <= version' 'true'
+check_rule "upload before withdrawal" rules merge.rs 'MERGED_HOLDER_COUNT: usize = 2' 'MERGED_HOLDER_COUNT: usize = 0'
+check_rule "three confirmations" rules absence.rs '>= required_count' '>= 1'
+exit $exit_code

@@ -1,0 +1,347 @@
+//! The rules that need more than the model has: several ranges, wrong clocks, a stale view, or an
+//! event between an answer and its look-up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_completeness::{
+    Announcement, Answer, Claim, Completeness, Event, Holder, HolderSet, MergeLevel, Neighbor,
+    Obstacle, Round, Tally, Verdict, Veto, View,
+};
+use lumen_core::{AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
+
+const FULL: AddressRange = AddressRange::FULL;
+const FIRST_HALF: AddressRange = AddressRange::new(0, 1 << 31);
+const HOUR: Duration = Duration::from_hours(1);
+
+fn get_id(number: u8) -> PeerId {
+    PeerId([number; 32])
+}
+
+fn get_machine_id(number: u8) -> Arc<str> {
+    number.to_string().into()
+}
+
+fn create_view(numbers: &[u8], state: ChunkState) -> View {
+    let neighbors = numbers.iter().map(|&number| Neighbor {
+        peer_id: get_id(number),
+        machine_id: get_machine_id(number),
+        slice: Slice::with_state(FULL, state),
+    });
+    View {
+        known_range: FULL,
+        neighbors: neighbors.collect(),
+        ..View::default()
+    }
+}
+
+fn create_claim(recorded_at: Timestamp, numbers: &[u8]) -> Claim {
+    let holders = numbers.iter().map(|&number| Holder {
+        peer_id: get_id(number),
+        machine_id: get_machine_id(number),
+        range: FULL,
+    });
+    Claim::from_holder_set(
+        Arc::new(HolderSet {
+            recorded_at,
+            holders: holders.collect(),
+        }),
+        Arc::default(),
+    )
+}
+
+/// Peer 0, whose network time equals its monotonic time.
+struct Peer {
+    machine: Completeness,
+    now: Duration,
+}
+
+impl Peer {
+    fn start(claims: RingMap<Claim>, now: Duration, view: View) -> Self {
+        let mut peer = Self {
+            machine: Completeness::new(get_id(0), get_machine_id(0), claims),
+            now,
+        };
+        peer.send_event(Event::TimeRead(Timestamp(now.as_micros() as i64)));
+        peer.send_event(Event::SliceResized(FULL));
+        peer.send_event(Event::ViewChanged(view));
+        peer
+    }
+
+    fn found_network() -> Self {
+        let mut peer = Self::start(
+            RingMap::default(),
+            HOUR,
+            create_view(&[], ChunkState::Complete),
+        );
+        peer.send_event(Event::NetworkFounded);
+        peer
+    }
+
+    fn send_event(&mut self, event: Event) {
+        self.machine.handle_event(self.now, event);
+    }
+
+    fn finish_round(&mut self, number: u8, claim: Claim, level: Option<MergeLevel>) {
+        self.send_event(Event::RoundFinished(Round {
+            peer_id: get_id(number),
+            version: self.machine.get_version(),
+            started_at: self.now,
+            remote_chunks: Slice::with_state(FULL, ChunkState::Complete)
+                .chunks()
+                .to_vec(),
+            remote_claims: vec![(FULL, claim)],
+            level,
+        }));
+    }
+
+    fn get_state(&self, address: u32) -> Option<ChunkState> {
+        self.machine.build_slice().get_state_at(address)
+    }
+
+    fn get_claim(&self, address: u32) -> &Claim {
+        self.machine.claims().get(address).unwrap()
+    }
+
+    fn list_holders(&self, address: u32) -> Vec<u8> {
+        let holders = self.get_claim(address).last_holders.holders.iter();
+        holders.map(|holder| holder.peer_id.0[0]).collect()
+    }
+
+    fn get_answer(&self) -> Answer {
+        self.machine.get_answer(self.now, FULL)
+    }
+}
+
+fn is_proven(answers: &[Answer]) -> bool {
+    let mut tally = Tally::default();
+    for (number, answer) in (0..).zip(answers) {
+        tally.add_holder(get_id(number), &get_machine_id(number));
+        tally.set_answer(get_id(number), answer.clone());
+    }
+    tally.is_proven()
+}
+
+#[test]
+fn transfer_counts_toward_no_quorum() {
+    let mut peer = Peer::start(
+        RingMap::default(),
+        HOUR,
+        create_view(&[1], ChunkState::Complete),
+    );
+    assert_eq!(peer.machine.duties().transfers, [FULL]);
+    peer.finish_round(
+        1,
+        create_claim(Timestamp::MAX, &[]),
+        Some(MergeLevel::Reconciled),
+    );
+    assert_eq!(peer.get_state(0), Some(ChunkState::Syncing));
+    assert_eq!(peer.machine.duties().checks[&get_id(1)], [FULL]);
+    peer.finish_round(1, create_claim(Timestamp::MAX, &[]), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn address_outside_the_known_range_does_not_become_complete() {
+    let view = View {
+        known_range: FIRST_HALF,
+        ..create_view(&[1], ChunkState::Complete)
+    };
+    let mut peer = Peer::start(RingMap::default(), HOUR, view);
+    peer.finish_round(1, create_claim(Timestamp::MAX, &[]), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+    assert_eq!(peer.get_state(u32::MAX), Some(ChunkState::Syncing));
+}
+
+#[test]
+fn newer_claim_is_inherited_and_outlasts_its_peer() {
+    let claims = RingMap::from_iter([(FULL, create_claim(Timestamp(0), &[0, 1]))]);
+    let mut peer = Peer::start(claims, 3 * HOUR, create_view(&[1], ChunkState::Syncing));
+    peer.finish_round(1, create_claim(Timestamp(3_600_000_000), &[1, 2]), None);
+    assert_eq!(peer.list_holders(0), [1, 2]);
+    assert_eq!(peer.get_claim(0).stored_through, Timestamp(0));
+    let expected = Obstacle::MissingHolders([get_machine_id(2)].into());
+    assert_eq!(peer.machine.duties().obstacles, [(FULL, expected)]);
+}
+
+#[test]
+fn withdrawn_range_keeps_its_holders_and_not_its_records() {
+    let mut peer = Peer::found_network();
+    peer.send_event(Event::ViewChanged(create_view(
+        &[1, 2],
+        ChunkState::Complete,
+    )));
+    peer.send_event(Event::SliceResized(FIRST_HALF));
+    assert_eq!(peer.list_holders(u32::MAX), [0, 1, 2]);
+    assert_eq!(
+        Vec::from_iter(peer.machine.iter_stored_ranges(FULL)),
+        [FIRST_HALF]
+    );
+}
+
+#[test]
+fn holders_beyond_a_suspected_partition_stay_in_the_holder_set() {
+    let mut peer = Peer::found_network();
+    peer.send_event(Event::ViewChanged(create_view(
+        &[1, 2],
+        ChunkState::Complete,
+    )));
+    peer.send_event(Event::Tick);
+    for (is_partition_suspected, expected) in [(true, &[0, 1, 2][..]), (false, &[0, 1])] {
+        peer.send_event(Event::ViewChanged(View {
+            is_partition_suspected,
+            ..create_view(&[1], ChunkState::Complete)
+        }));
+        peer.send_event(Event::Tick);
+        peer.now += HOUR;
+        peer.send_event(Event::Tick);
+        assert_eq!(peer.list_holders(0), expected);
+    }
+}
+
+#[test]
+fn last_holder_ignores_a_network_time_that_one_clock_can_determine() {
+    let mut peer = Peer::found_network();
+    peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Complete)));
+    peer.send_event(Event::TimeRead(Timestamp(0)));
+    peer.send_event(Event::Tick);
+    assert_eq!(
+        peer.get_claim(0).last_holders.recorded_at,
+        Timestamp(3_600_000_000)
+    );
+}
+
+#[test]
+fn founder_image_continues_no_store_of_its_earlier_network() {
+    let mut founder = Peer::found_network();
+    let image = founder.machine.claims().clone();
+    founder.now += Duration::from_secs(60);
+    founder.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Complete)));
+    founder.send_event(Event::Tick);
+    let member = Peer::start(founder.machine.claims().clone(), 2 * HOUR, View::default());
+    for (claims, expected) in [(founder.machine.claims().clone(), true), (image, false)] {
+        let mut restarted = Peer::start(
+            claims,
+            HOUR + Duration::from_secs(120),
+            create_view(&[], ChunkState::Complete),
+        );
+        restarted.send_event(Event::LossAccepted);
+        restarted.now += Duration::from_secs(180);
+        restarted.send_event(Event::Tick);
+        assert!(is_proven(&[restarted.get_answer()]));
+        assert_eq!(
+            is_proven(&[restarted.get_answer(), member.get_answer()]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn damage_or_withdrawal_during_a_look_up_revokes_the_confirmation() {
+    for event in [
+        Event::RecordsDamaged(FIRST_HALF),
+        Event::SliceResized(FIRST_HALF),
+    ] {
+        let mut peer = Peer::found_network();
+        let (mut answer, version) = (peer.get_answer(), peer.machine.get_version());
+        peer.machine.revise_answer(&mut answer, FULL, version);
+        assert!(matches!(answer.verdict, Verdict::Confirmed { .. }));
+        peer.send_event(event);
+        peer.machine.revise_answer(&mut answer, FULL, version);
+        assert_eq!(answer.verdict, Verdict::Vetoed(Veto::Incomplete));
+    }
+}
+
+#[test]
+fn look_up_that_overlaps_a_merge_or_a_version_conflict_proves_nothing() {
+    let view = create_view(&[], ChunkState::Complete);
+    for disrupted in [
+        View {
+            has_version_conflict: true,
+            ..view.clone()
+        },
+        View {
+            is_merging: true,
+            ..view.clone()
+        },
+    ] {
+        let mut peer = Peer::found_network();
+        let version = peer.machine.get_version();
+        assert!(peer.machine.is_view_intact_since(version));
+        peer.send_event(Event::ViewChanged(disrupted));
+        assert!(!is_proven(&[peer.get_answer()]));
+        peer.send_event(Event::ViewChanged(view.clone()));
+        assert!(!peer.machine.is_view_intact_since(version));
+        assert!(
+            peer.machine
+                .is_view_intact_since(peer.machine.get_version())
+        );
+    }
+}
+
+#[test]
+fn range_is_withdrawn_only_after_an_upload_to_two_holders_of_a_merged_ring() {
+    let mut peer = Peer::found_network();
+    let merged_rings = vec![[1, 2, 3].map(get_id).into()];
+    peer.send_event(Event::ViewChanged(View {
+        merge_count: 1,
+        merged_rings,
+        ..create_view(&[1, 2, 3], ChunkState::Complete)
+    }));
+    for (number, expected) in [(1, false), (1, false), (2, true)] {
+        peer.finish_round(number, Claim::default(), Some(MergeLevel::Uploaded));
+        assert_eq!(peer.machine.is_uploaded(FULL), expected);
+    }
+    assert_eq!(peer.get_answer().verdict, Verdict::Vetoed(Veto::Merge));
+}
+
+#[test]
+fn absence_needs_three_machines_unless_the_holder_set_is_smaller() {
+    let confirm = |recorded_machine_count| Answer {
+        verdict: Verdict::Confirmed {
+            recorded_machine_count,
+        },
+        lineages: Vec::new(),
+    };
+    assert!(is_proven(&[confirm(12), confirm(12), confirm(12)]));
+    assert!(is_proven(&[confirm(2), confirm(1)]));
+    assert!(!is_proven(&[confirm(1), confirm(3)]));
+    assert!(!is_proven(&[]));
+}
+
+#[test]
+fn announcement_applies_until_it_expires_or_its_own_process_cancels_it() {
+    let announce = |process_id, sequence_number, range| Announcement {
+        process_id,
+        sequence_number,
+        range,
+    };
+    let mut peer = Peer::found_network();
+    let is_vetoed =
+        |peer: &Peer| peer.get_answer().verdict == Verdict::Vetoed(Veto::PendingHandoff);
+    peer.send_event(Event::HandoffAnnounced(
+        get_id(1),
+        announce(1, 5, FIRST_HALF),
+    ));
+    peer.send_event(Event::HandoffAnnounced(
+        get_id(1),
+        announce(2, 9, AddressRange::EMPTY),
+    ));
+    peer.send_event(Event::HandoffFinished(
+        get_id(1),
+        announce(1, 4, FIRST_HALF),
+    ));
+    assert!(is_vetoed(&peer));
+    peer.send_event(Event::HandoffFinished(
+        get_id(1),
+        announce(1, 5, FIRST_HALF),
+    ));
+    assert!(!is_vetoed(&peer));
+    peer.send_event(Event::HandoffAnnounced(
+        get_id(1),
+        announce(1, 6, FIRST_HALF),
+    ));
+    assert!(is_vetoed(&peer));
+    peer.now += lumen_completeness::ANNOUNCEMENT_LIFETIME;
+    assert!(!is_vetoed(&peer));
+}
