@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use lumen_core::IdPrefix;
 use lumen_peer::reads::ScanResponse;
-use lumen_peer::writes::message::{RequestHeader, RequestKind, Targets};
+use lumen_peer::writes::message::{RequestHeader, Targets};
 
 /// The first frame of a request to store `content_bytes` of records.
 pub fn create_store_request(content_bytes: usize, targets: Targets) -> RequestHeader {
     RequestHeader {
-        kind: RequestKind::Store,
         nonce: [0; 16],
         content_bytes,
         targets,

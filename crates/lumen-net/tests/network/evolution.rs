@@ -140,3 +140,20 @@ fn encoding_is_stable() {
         [0, 2, 2, 4, 1, b'a', 0xac, 2, 2, 4, 1, b'b', 0xac, 2, 7]
     );
 }
+
+#[test]
+fn no_change_of_one_byte_makes_decoding_panic() {
+    let original = (
+        create_later_items(300),
+        Encoded::new(create_later_items(5)).unwrap(),
+    );
+    let bytes = encode_message(&original).unwrap();
+    for (index, value) in
+        (0..bytes.len()).flat_map(|index| (0..=255).map(move |value| (index, value)))
+    {
+        let mut changed = bytes.clone();
+        changed[index] = value;
+        let result = decode_message::<(LaterMessage, Encoded<LaterMessage>)>(&changed);
+        assert!(changed != bytes || result.as_ref() == Ok(&original));
+    }
+}

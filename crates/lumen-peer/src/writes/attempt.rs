@@ -16,15 +16,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::TARGET_MACHINE_COUNT;
 use super::Writes;
-use super::coverage::select_covered_indices;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
 use super::timing::ATTEMPT_TIMEOUT;
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
 
-/// With more holders that need a connection, a coordinator's open ones are cheaper.
-const MAX_STREAM_HOLDER_COUNT: usize = 2;
 /// An author with more records in progress leaves the copy per holder to coordinators.
 const MAX_DIRECT_BACKLOG_COUNT: usize = 3;
 
@@ -56,8 +53,7 @@ impl Attempt {
         };
         let task = writes.executor().spawn_task(async move {
             let backlog_count = sender.writes.queue.lock().get_record_count();
-            let sending = if sender.can_use_datagrams() && backlog_count <= MAX_DIRECT_BACKLOG_COUNT
-            {
+            let sending = if sender.batch.is_short() && backlog_count <= MAX_DIRECT_BACKLOG_COUNT {
                 sender.send_directly().boxed()
             } else {
                 sender.rank_coordinators();
@@ -105,15 +101,6 @@ pub(super) struct BatchSender {
 }
 
 impl BatchSender {
-    pub fn can_use_datagrams(&self) -> bool {
-        let needs_stream = |holder: &&Arc<PeerRecord>| {
-            !self.writes.network.has_datagram_path(&holder.address)
-                && !select_covered_indices(holder, &self.batch.ids).is_empty()
-        };
-        self.batch.is_short()
-            && self.ranked_holders.iter().filter(needs_stream).count() <= MAX_STREAM_HOLDER_COUNT
-    }
-
     /// Only holders from the author's own look-up count, so a coordinator cannot invent replicas.
     pub fn count_acknowledgement(
         &self,

@@ -5,7 +5,7 @@ use lumen_net::{NetError, Service, Stream};
 use super::TARGET_MACHINE_COUNT;
 use super::message::{
     Acknowledgement, Body, MAX_COLLECTED_COUNT, MAX_REQUEST_RECORD_COUNT, MAX_TARGET_COUNT, Nonce,
-    RequestHeader, RequestKind, Response, Targets,
+    RequestHeader, Response, Targets,
 };
 use super::timing::SHORT_REQUEST_TIMEOUT;
 use crate::membership::PeerRecord;
@@ -64,15 +64,12 @@ pub(super) async fn request_all_acknowledgements(
     Ok(acknowledgements)
 }
 
-/// Sends `body` to `peer` alone, without a response or a retransmission. A check is not sent.
+/// Sends `body` to `peer` alone, without a response or a retransmission.
 pub(super) async fn push_body(
     services: &Services,
     peer: &PeerRecord,
     body: Body,
 ) -> Result<(), NetError> {
-    if body.kind == RequestKind::Check {
-        return Ok(());
-    }
     let request = body.into_single_frame(Nonce::default(), |body| Targets::ReceiverOnly {
         needs_acknowledgement: false,
         body,
@@ -100,12 +97,10 @@ pub(super) async fn send_request(
     };
     let waits_for_acceptance = body.is_large() && matches!(targets, Targets::All { .. });
     let Body {
-        kind,
         content_bytes,
         frame,
     } = body;
     let header = RequestHeader {
-        kind,
         nonce,
         content_bytes,
         targets,

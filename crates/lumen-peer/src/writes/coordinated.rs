@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, abortable, join_all, join3};
-use lumen_net::{NetError, Network};
+use lumen_net::NetError;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -24,25 +24,20 @@ const MAX_REPLACED_COORDINATOR_COUNT: usize = 10;
 impl BatchSender {
     /// Reorders the holders so that a failed or slow one delays few short batches.
     pub(super) fn rank_coordinators(&mut self) {
-        let (writes, uses_datagrams) = (&*self.writes, self.can_use_datagrams());
+        let writes = &*self.writes;
         // Under saturation any holder can be late.
         if !self.batch.is_short() || writes.network.is_saturated() {
             return;
         }
         let holders = &mut self.ranked_holders;
         // An exchange gains nothing from a connection, so the few connected holders are not preferred.
-        let is_preferred = if uses_datagrams {
-            writes.environment.with_rng(|rng| holders.shuffle(rng));
-            Network::is_recent_peer
-        } else {
-            Network::is_connected
-        };
+        writes.environment.with_rng(|rng| holders.shuffle(rng));
         holders.sort_by_cached_key(|peer| {
             let peer_id = &peer.peer_id();
             let timeliness = writes.late_coordinators.lock().get_timeliness(peer_id);
             (
                 timeliness == Timeliness::Silent,
-                !is_preferred(&writes.network, peer_id),
+                !writes.network.is_recent_peer(peer_id),
                 timeliness,
             )
         });
@@ -84,7 +79,7 @@ impl BatchSender {
     ) {
         let (writes, coordinator) = (&*self.writes, &self.ranked_holders[rank]);
         let body = self.batch.encode_body(writes, &indices).await;
-        let (is_large, is_single_frame) = (body.is_large(), self.can_use_datagrams());
+        let (is_large, is_single_frame) = (body.is_large(), self.batch.is_short());
         // Hedging because of the own backlog would add to it.
         let queuing_delay = writes.queue.lock().estimate_queuing_delay();
         let accept_delay = get_hedge_delay(writes, coordinator.peer_id());
@@ -104,12 +99,12 @@ impl BatchSender {
             let tally = self.tally.lock();
             indices.iter().all(|&index| tally.has_quorum(index))
         };
-        let (started_at, is_timed) = (Instant::now(), self.batch.is_short());
+        let started_at = Instant::now();
         let mut request_end = is_accepted.clone();
         let lateness_check = async {
             let limit = writes.late_coordinators.lock().get_latency_limit();
             let _ = timeout(limit, request_end.wait_for(|_| false)).await;
-            if is_timed && !has_quorum() {
+            if is_single_frame && !has_quorum() {
                 (writes.late_coordinators.lock()).mark_silent(coordinator.peer_id());
             }
         };
@@ -117,7 +112,7 @@ impl BatchSender {
             let handle_response = |response| match response {
                 Response::Accepted => drop(accepted_sender.send(true)),
                 Response::Acknowledged(acknowledgement) => {
-                    let awaits_quorum = is_timed && !has_quorum();
+                    let awaits_quorum = is_single_frame && !has_quorum();
                     self.count_acknowledgement(acknowledgement, indices);
                     let has_reached_quorum = awaits_quorum && has_quorum();
                     let mut late_coordinators = writes.late_coordinators.lock();

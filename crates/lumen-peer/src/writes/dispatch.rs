@@ -16,13 +16,13 @@ use super::coverage::{can_acknowledge, find_obstacle};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
-use super::timing::{HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, TARGET_SAVE_LATENCY};
+use super::timing::{
+    HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY,
+};
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT};
 use crate::holder_selection::get_saturation_margin;
 use crate::membership::{Freshness, Holders};
 
-/// How long the author waits for acknowledgements beyond the quorum.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PAGE_COUNT: usize = 256;
 /// The pause after a page, for each earlier page still in flight. An idle peer sends at once; a
 /// busy one collects concurrent writes into one request.
@@ -165,7 +165,7 @@ async fn run_attempt(
 
 /// Collects the late acknowledgements of a save, which normally make a recheck unnecessary.
 async fn report_saves(writes: Arc<Writes>, attempt: Attempt) {
-    let max_wait = ACKNOWLEDGEMENT_TIMEOUT + get_saturation_margin(&writes);
+    let max_wait = SLOW_SAVE_LATENCY + get_saturation_margin(&writes);
     let mut counts = attempt.collect_machine_counts(max_wait).await;
     counts.retain(|(_, count)| *count >= QUORUM_MACHINE_COUNT);
     writes.repair.report_saves(counts);

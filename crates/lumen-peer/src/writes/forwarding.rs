@@ -15,9 +15,7 @@ use tokio::time::timeout;
 use super::Writes;
 use super::client::{push_body, request_acknowledgement, send_request};
 use super::forwarding_plan::{Forward, ForwardingInput, Substitutes, plan_forwards};
-use super::message::{
-    Acknowledgement, Batch, Body, MAX_TARGET_COUNT, Nonce, RequestKind, Response, Targets,
-};
+use super::message::{Acknowledgement, Batch, Body, MAX_TARGET_COUNT, Nonce, Response, Targets};
 use super::timing::ATTEMPT_TIMEOUT;
 use crate::holder_selection::report_failure;
 
@@ -128,7 +126,7 @@ async fn forward_with_hedge(
                 acknowledgements.unbounded_send(acknowledgement.renumber_bitmap(&forward.indices));
         }
     };
-    if forward.delegated.is_empty() || body.kind == RequestKind::Check {
+    if forward.delegated.is_empty() {
         return forward_body(writes, nonce, forward, body, is_short, relay_response).await;
     }
     // The channel closes when the request ends, which ends the wait of the hedge.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::services::Services;
 
-/// The most records or IDs in one request.
+/// The most records in one request.
 pub(super) const MAX_REQUEST_RECORD_COUNT: usize = 4096;
 /// The most holders that one request reaches besides its receiver.
 pub(super) const MAX_TARGET_COUNT: usize = 1024;
@@ -33,23 +33,12 @@ pub type Nonce = [u8; 16];
 /// The first frame of a stream. The second is the body, unless `targets` contains it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestHeader {
-    /// What the body is.
-    pub kind: RequestKind,
     /// The acknowledgements sign it.
     pub nonce: Nonce,
-    /// The size of the body's records or IDs, before compression.
+    /// The size of the body's records, before compression.
     pub content_bytes: usize,
     /// Where the request goes next.
     pub targets: Targets,
-}
-
-/// What a request asks of its holders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RequestKind {
-    /// The body is a record batch to store and acknowledge.
-    Store,
-    /// The body is a sequence of ID prefixes to acknowledge if already stored.
-    Check,
 }
 
 /// The holders to which the receiver forwards the request.
@@ -66,14 +55,14 @@ pub enum Targets {
     ReceiverOnly {
         /// False for a push.
         needs_acknowledgement: bool,
-        /// The records or IDs.
+        /// The record batch.
         body: Bytes,
     },
     /// Like `All` in a single frame. The only response is a list of acknowledgements.
     AllCollected {
         /// Its peers do not count as replicas.
         author_machine_id: Arc<str>,
-        /// The records or IDs.
+        /// The record batch.
         body: Bytes,
     },
 }
@@ -165,16 +154,15 @@ fn compute_digest(
     blake3::hash(&message)
 }
 
-/// The records of a request, or for a check only their IDs.
+/// The records of a request.
 pub(super) struct Batch {
     pub ids: Vec<IdPrefix>,
-    records: Option<Vec<Record>>,
+    records: Vec<Record>,
 }
 
 /// An encoded part of a [`Batch`].
 #[derive(Clone)]
 pub(super) struct Body {
-    pub kind: RequestKind,
     pub content_bytes: usize,
     pub frame: Bytes,
 }
@@ -192,7 +180,6 @@ impl Body {
         create_targets: impl FnOnce(Bytes) -> Targets,
     ) -> RequestHeader {
         RequestHeader {
-            kind: self.kind,
             nonce,
             content_bytes: self.content_bytes,
             targets: create_targets(self.frame),
@@ -204,21 +191,14 @@ impl Batch {
     pub fn from_records(records: Vec<Record>) -> Self {
         Self {
             ids: records.iter().map(|record| record.id().prefix()).collect(),
-            records: Some(records),
+            records,
         }
-    }
-
-    pub fn from_ids(ids: Vec<IdPrefix>) -> Self {
-        Self { ids, records: None }
     }
 
     /// Whether the batch is small enough to be sent without congestion control.
     pub fn is_short(&self) -> bool {
-        let content_bytes = match &self.records {
-            Some(records) => records.iter().map(|record| record.bytes().len()).sum(),
-            None => size_of_val(&*self.ids),
-        };
-        content_bytes <= MAX_SHORT_BATCH_BYTES
+        let sizes = self.records.iter().map(|record| record.bytes().len());
+        sizes.sum::<usize>() <= MAX_SHORT_BATCH_BYTES
     }
 
     /// Encodes each selection of indices. Most holders cover the same records and share one.
@@ -232,22 +212,11 @@ impl Batch {
         selections.into_iter().zip(bodies).collect()
     }
 
-    /// Encodes the records or IDs at `indices`.
+    /// Encodes the records at `indices`.
     pub async fn encode_body(&self, services: &Services, indices: &[usize]) -> Body {
-        let Some(records) = &self.records else {
-            let frame: Bytes = indices
-                .iter()
-                .flat_map(|&index| self.ids[index].0)
-                .collect();
-            return Body {
-                kind: RequestKind::Check,
-                content_bytes: frame.len(),
-                frame,
-            };
-        };
         let selected: Vec<Record> = indices
             .iter()
-            .map(|&index| records[index].clone())
+            .map(|&index| self.records[index].clone())
             .collect();
         let content_bytes = selected.iter().map(|record| record.bytes().len()).sum();
         let frame = if content_bytes <= MAX_INLINE_BODY_BYTES {
@@ -259,7 +228,6 @@ impl Batch {
                 .await
         };
         Body {
-            kind: RequestKind::Store,
             content_bytes,
             frame,
         }

@@ -16,7 +16,7 @@ use super::collection::collect_acknowledgements;
 use super::forwarding::{forward_batch, select_forwards};
 use super::message::{
     Acknowledgement, Batch, MAX_HEADER_BYTES, MAX_INLINE_BODY_BYTES, MAX_REQUEST_RECORD_COUNT,
-    Nonce, RequestHeader, RequestKind, Response, Targets,
+    Nonce, RequestHeader, Response, Targets,
 };
 use super::timing::ATTEMPT_TIMEOUT;
 use crate::ingest::{IngestSource, verify_records};
@@ -63,28 +63,18 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
     };
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let received_at = Instant::now();
-    let (batch, records) = match header.kind {
-        RequestKind::Check => (Batch::from_ids(decode_ids(&frame)?), Vec::new()),
-        RequestKind::Store => {
-            let encoded = decode_records(writes, header.content_bytes, frame).await?;
-            if !needs_acknowledgement && writes.push_buffer.try_add_records(&encoded) {
-                return Ok(());
-            }
-            verify_all_records(writes, encoded).await?
-        }
-    };
+    let encoded = decode_records(writes, header.content_bytes, frame).await?;
+    if !needs_acknowledgement && writes.push_buffer.try_add_records(&encoded) {
+        return Ok(());
+    }
+    let (batch, records) = verify_all_records(writes, encoded).await?;
     let ids = &batch.ids.clone();
     let forwards = select_forwards(writes, remote_id, &header.targets, &batch);
 
     let (own_sender, mut acknowledgements) = mpsc::unbounded();
     let forwarding = forward_batch(writes, header.nonce, batch, forwards, own_sender.clone());
     let storing = async move {
-        let stored_indices = match header.kind {
-            RequestKind::Store => store_records(writes, records).await,
-            RequestKind::Check => (0..ids.len())
-                .filter(|&index| writes.store.contains_record(&ids[index]))
-                .collect(),
-        };
+        let stored_indices = store_records(writes, records).await;
         drop(reservation);
         (writes.admission).add_service_time(received_at.elapsed(), header.content_bytes);
         if needs_acknowledgement
@@ -122,13 +112,6 @@ fn check_limit(name: &str, value: usize, maximum: usize) -> Result<(), NetError>
         )));
     }
     Ok(())
-}
-
-fn decode_ids(frame: &[u8]) -> Result<Vec<IdPrefix>, NetError> {
-    let (ids, remainder) = frame.as_chunks();
-    check_limit("the number of trailing bytes", remainder.len(), 0)?;
-    check_limit("the ID count", ids.len(), MAX_REQUEST_RECORD_COUNT)?;
-    Ok(ids.iter().copied().map(IdPrefix).collect())
 }
 
 async fn decode_records(
