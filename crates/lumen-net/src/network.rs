@@ -103,7 +103,7 @@ impl Network {
     /// it, and otherwise on a stream. The handler may run more than once.
     ///
     /// The request is padded to a third of `expected_response_bytes`. A response that is larger than
-    /// expected, or than 6,768 bytes, takes one more round trip.
+    /// expected, or than 6.6 kB, takes one more round trip at the first contact.
     pub async fn send_short_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
         address: &PeerAddress,
@@ -164,7 +164,7 @@ impl Network {
     }
 
     /// Sends a message that has no response and may be lost. Without a datagram path, or beyond
-    /// 9 kB, it uses a stream and waits up to 10 s for the handler to end.
+    /// 8.8 kB, it uses a stream and waits up to 10 s for the handler to end.
     pub async fn send_notification<Message: Serialize + Sync>(
         &self,
         address: &PeerAddress,

@@ -22,6 +22,7 @@ pub async fn start_peer(
         peer_key: SecretKey::from_bytes(rand::random()),
         listen_address: (ip_address, 0).into(),
         relay_urls,
+        public_ip: None,
         limits: Default::default(),
     };
     let transport = bind_socket_transport(options).await?;

@@ -58,6 +58,8 @@ impl Link {
 /// Whether `address` is meaningful only within one machine or site.
 pub(super) fn is_local_address(address: SocketAddr) -> bool {
     match address.ip() {
+        // Carrier-grade NAT and VPNs use 100.64.0.0/10.
+        IpAddr::V4(ip) if ip.to_bits() >> 22 == 0x6440_0000 >> 22 => true,
         IpAddr::V4(ip) => ip.is_loopback() || ip.is_private() || ip.is_link_local(),
         IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local(),
     }
@@ -127,7 +129,8 @@ impl Links {
     pub fn insert_link(&mut self, now: Instant, link: Link, peer_id: PeerId, byte_count: usize) {
         let create_state = || LinkState {
             peer_id,
-            is_validated: !link.is_udp(),
+            // Anyone can replay a packet over a new incoming connection.
+            is_validated: matches!(link, Link::TcpOutgoing(_)),
             allowance_bytes: 0,
             next_challenge_at: now,
         };
@@ -221,7 +224,7 @@ impl Router {
         let Some(state) = self.links.states.get_mut(&link) else {
             return;
         };
-        if state.is_validated || byte_count <= state.allowance_bytes {
+        if state.is_validated || !link.is_udp() || byte_count <= state.allowance_bytes {
             state.allowance_bytes -= byte_count;
             return self.queue_transmit(transmit);
         }
@@ -234,8 +237,9 @@ impl Router {
     /// Whether `link` needs a ping for its validation now. If so, the caller sends one.
     pub(super) fn start_challenge(&mut self, now: Instant, link: Link) -> bool {
         self.links.states.get_mut(&link).is_some_and(|state| {
-            let is_due =
-                !state.is_validated && state.allowance_bytes >= 0 && now >= state.next_challenge_at;
+            let is_due = !state.is_validated
+                && (state.allowance_bytes >= 0 || !link.is_udp())
+                && now >= state.next_challenge_at;
             if is_due {
                 state.next_challenge_at = now + RESPONSE_TIMEOUT / 2;
             }

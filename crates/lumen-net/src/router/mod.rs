@@ -1,6 +1,6 @@
 //! The layer beneath QUIC and exchanges, which delivers packets to a peer ID across NAT. No I/O.
 //!
-//! The protocol is specified in `docs/protocol/transport.md`.
+//! The protocol is specified in `docs/protocol/reachability.md`.
 
 mod forwarding;
 mod introducers;

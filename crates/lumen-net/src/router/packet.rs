@@ -1,4 +1,4 @@
-//! The wire format of packets, as specified in `docs/protocol/transport.md`.
+//! The wire format of packets, as specified in `docs/protocol/reachability.md`.
 
 use std::net::SocketAddr;
 

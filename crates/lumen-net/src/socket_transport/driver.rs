@@ -1,7 +1,7 @@
 //! Runs a [`Router`] on real sockets and timers.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -53,10 +53,10 @@ impl Sockets {
     }
 
     /// Binds a UDP and a TCP port with the same number. Port 0 picks one that is free for both.
-    pub async fn bind(address: SocketAddr) -> io::Result<Self> {
+    pub async fn bind(address: SocketAddr, public_ip: Option<IpAddr>) -> io::Result<Self> {
         let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
         loop {
-            let result = UdpPort::bind(address).map(|udp| Self {
+            let result = UdpPort::bind(address, public_ip).map(|udp| Self {
                 listener: bind_listener(udp.bound_address),
                 udp,
             });

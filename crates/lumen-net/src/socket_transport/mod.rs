@@ -14,7 +14,7 @@ mod tcp;
 mod tls;
 mod udp;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +50,9 @@ pub struct SocketOptions {
     pub peer_key: SecretKey,
     /// The UDP and TCP address to bind. Port 0 picks a free port.
     pub listen_address: SocketAddr,
+    /// An address at which the same port is reachable. It is advertised like a local one, and so
+    /// before any peer has observed it.
+    pub public_ip: Option<IpAddr>,
     /// Relay URLs as printed by [`RelayServer::url`]. An invalid one is an error.
     pub relay_urls: Vec<String>,
     /// The network's limits, which scale down forwarding and the flow-control window of each stream.
@@ -61,7 +64,7 @@ pub struct SocketOptions {
 pub async fn bind_socket_transport(options: SocketOptions) -> Result<Arc<dyn Transport>, NetError> {
     let relay_urls = options.relay_urls.iter().map(|text| text.parse());
     let relay_urls = relay_urls.collect::<Result<Vec<RelayUrl>, _>>()?;
-    let sockets = Sockets::bind(options.listen_address).await;
+    let sockets = Sockets::bind(options.listen_address, options.public_ip).await;
     let sockets = sockets.map_err(|error| NetError::Setup(error.to_string()))?;
     if let Err(error) = &sockets.listener {
         tracing::warn!(port = sockets.get_port(), %error, "cannot bind the TCP port: peers without UDP will reach this one through others");

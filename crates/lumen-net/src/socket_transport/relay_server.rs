@@ -36,7 +36,8 @@ impl RelayServer {
         let describe_failure = |error: &std::io::Error| {
             NetError::Setup(format!("cannot start the relay on {address}: {error}"))
         };
-        let sockets = (Sockets::bind(address).await).map_err(|error| describe_failure(&error))?;
+        let sockets =
+            (Sockets::bind(address, None).await).map_err(|error| describe_failure(&error))?;
         sockets.listener.as_ref().map_err(describe_failure)?;
         let key =
             SecretKey::from_bytes(blake3::derive_key("lumen-relay-tls-key-v1", &options.seed));

@@ -24,9 +24,9 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Exceeds the lifetime of a route.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The bound on each of: outgoing links, and incoming links without an accepted packet. At the
-/// bound, the oldest one without an accepted packet is closed.
-const MAX_LINKS_PER_KIND: usize = 128;
+const MAX_OUTGOING_LINKS: usize = 256;
+/// The bound on the links of each direction that have not delivered an accepted packet.
+const MAX_PENDING_LINKS: usize = 128;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -38,8 +38,10 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 struct Entry {
     /// Dropping it closes the link.
     sender: mpsc::Sender<Vec<u8>>,
-    /// `None` once the router has accepted a packet.
-    pending_since: Option<Instant>,
+    /// Whether the router has accepted a packet.
+    is_established: bool,
+    /// When an established link last carried an outgoing packet, or else when it was created.
+    used_at: Instant,
 }
 
 #[derive(Default)]
@@ -50,23 +52,26 @@ impl TcpLinks {
         self.0.drain().map(|(link, _)| link).collect()
     }
 
-    /// `None` if there is no room. `max_count` bounds the links of the direction of `link`.
-    fn insert_link(&mut self, link: Link, max_count: usize) -> Option<mpsc::Receiver<Vec<u8>>> {
+    /// `max_count` bounds the links of the direction of `link`. At a bound, the oldest pending link is
+    /// closed, or else the least recently used one.
+    fn insert_link(&mut self, link: Link, max_count: usize) -> mpsc::Receiver<Vec<u8>> {
         let kind = std::mem::discriminant(&link);
         let similar = (self.0.iter()).filter(|(other, _)| std::mem::discriminant(*other) == kind);
-        let pending =
-            (similar.clone()).filter_map(|(link, entry)| Some((entry.pending_since?, *link)));
-        if similar.count() >= max_count || pending.clone().count() >= MAX_LINKS_PER_KIND {
-            let (_, oldest) = pending.min_by_key(|(time, _)| *time)?;
-            self.0.remove(&oldest);
+        let pending = similar.clone().filter(|(_, entry)| !entry.is_established);
+        if (similar.clone().count() >= max_count || pending.count() >= MAX_PENDING_LINKS)
+            && let Some((&evicted, _)) =
+                similar.min_by_key(|(_, entry)| (entry.is_established, entry.used_at))
+        {
+            self.0.remove(&evicted);
         }
         let (sender, receiver) = mpsc::channel(SEND_QUEUE_LENGTH);
         let entry = Entry {
             sender,
-            pending_since: Some(Instant::now()),
+            is_established: false,
+            used_at: Instant::now(),
         };
         self.0.insert(link, entry);
-        Some(receiver)
+        receiver
     }
 }
 
@@ -74,13 +79,15 @@ impl Driver {
     /// Queues `packet`, and dials an outgoing link if needed.
     pub(super) fn send_over_tcp(self: &Arc<Self>, link: Link, packet: Vec<u8>) {
         let mut links = self.tcp_links.lock();
-        if let (Link::TcpOutgoing(address), false) = (link, links.0.contains_key(&link))
-            && let Some(receiver) = links.insert_link(link, MAX_LINKS_PER_KIND)
-        {
+        if let (Link::TcpOutgoing(address), false) = (link, links.0.contains_key(&link)) {
+            let receiver = links.insert_link(link, MAX_OUTGOING_LINKS);
             let connecting = connect_stream(self.bound_address, address);
             self.spawn_task(self.clone().run_link(link, connecting, receiver));
         }
-        if let Some(entry) = links.0.get(&link) {
+        if let Some(entry) = links.0.get_mut(&link) {
+            if entry.is_established {
+                entry.used_at = Instant::now();
+            }
             entry.sender.try_send(packet).ok();
         }
     }
@@ -93,9 +100,8 @@ impl Driver {
                 continue;
             };
             let link = Link::TcpIncoming(canonicalize_address(source));
-            if !self.is_paused()
-                && let Some(receiver) = self.tcp_links.lock().insert_link(link, max_count)
-            {
+            if !self.is_paused() {
+                let receiver = self.tcp_links.lock().insert_link(link, max_count);
                 self.spawn_task(self.clone().run_link(link, async { Ok(stream) }, receiver));
             }
         }
@@ -115,9 +121,11 @@ impl Driver {
                 _ = self.send_packets(&mut receiver, writer) => {}
             }
         }
-        // Otherwise the entry is gone, or belongs to a newer link.
-        if !receiver.is_closed() {
-            self.tcp_links.lock().0.remove(&link);
+        let mut links = self.tcp_links.lock();
+        // Otherwise the link was evicted, and its entry belongs to a newer connection.
+        if !receiver.is_closed() || !links.0.contains_key(&link) {
+            links.0.remove(&link);
+            drop(links);
             self.with_router(|router, _| router.handle_link_closed(link));
         }
     }
@@ -142,7 +150,7 @@ impl Driver {
                 if std::mem::take(&mut is_pending)
                     && let Some(entry) = self.tcp_links.lock().0.get_mut(&link)
                 {
-                    entry.pending_since = None;
+                    entry.is_established = true;
                 }
             }
             tokio::task::coop::consume_budget().await;

@@ -51,13 +51,14 @@ pub(super) struct UdpPort {
     socket: UdpSocket,
     state: UdpSocketState,
     pub bound_address: SocketAddr,
+    public_ip: Option<IpAddr>,
     /// The own IP address that each remote socket has contacted. On a machine with several, an
     /// answer from another one would not pass the remote NAT.
     contacted_ips: Mutex<LruCache<SocketAddr, IpAddr>>,
 }
 
 impl UdpPort {
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, public_ip: Option<IpAddr>) -> io::Result<Self> {
         let socket = bind_socket(address, Type::DGRAM)?;
         socket.set_recv_buffer_size(BUFFER_BYTES).ok();
         socket.set_send_buffer_size(BUFFER_BYTES).ok();
@@ -67,15 +68,26 @@ impl UdpPort {
             bound_address: socket.local_addr()?,
             socket,
             state,
+            public_ip,
             contacted_ips: Mutex::new(LruCache::sparse(MAX_REMEMBERED_REMOTES)),
         })
     }
 
-    /// The addresses at which the socket receives: IPv4 first, and loopback only if there is no other.
+    /// The addresses at which the socket receives.
     pub fn list_local_addresses(&self) -> Vec<SocketAddr> {
-        if !self.bound_address.ip().is_unspecified() {
-            return vec![self.bound_address];
+        let mut addresses = match self.bound_address.ip().is_unspecified() {
+            true => self.list_interface_addresses(),
+            false => vec![self.bound_address],
+        };
+        if let Some(ip) = self.public_ip {
+            addresses.retain(|address| address.ip() != ip);
+            addresses.insert(0, (ip, self.bound_address.port()).into());
         }
+        addresses
+    }
+
+    /// Has the loopback address only if there is no other IPv4 address.
+    fn list_interface_addresses(&self) -> Vec<SocketAddr> {
         let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
         let mut ips = Vec::from_iter(
             interfaces

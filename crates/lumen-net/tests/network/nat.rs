@@ -524,7 +524,12 @@ async fn replay_from_another_source_diverts_no_packet() {
     );
     for sent in fixture.switch.packets.list_packets() {
         if sent.sender_id == client.host.peer_id {
-            replayer.host.send_packet(sent.transmit);
+            let link = Link::TcpOutgoing(sent.transmit.link.remote_address());
+            replayer.host.send_packet(sent.transmit.clone());
+            replayer.host.send_packet(Transmit {
+                link,
+                ..sent.transmit
+            });
         }
     }
     sleep(Duration::from_secs(1)).await;

@@ -20,6 +20,7 @@ pub fn create_options(key_byte: u8) -> SocketOptions {
         peer_key: SecretKey::from_bytes([key_byte; 32]),
         listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
         relay_urls: Vec::new(),
+        public_ip: None,
         limits: Default::default(),
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::PeerProcess;
+use lumen_peer::ReachabilityState;
 
 use crate::peers::{TIMEOUT, save_records, start_network, wait_for_records};
 use crate::topology::{Home, RelayProcess, RouterKind, Topology};
@@ -82,6 +83,76 @@ async fn peer_catches_up_through_the_relay_behind_symmetric_nat() -> Result<()> 
 #[tokio::test]
 async fn peer_catches_up_through_the_relay_without_udp() -> Result<()> {
     check_catch_up(RouterKind::UdpBlocking).await
+}
+
+#[tokio::test]
+async fn network_without_a_relay_serves_every_kind_of_peer() -> Result<()> {
+    use RouterKind::{PortForwarding, PortPreserving, Symmetric, UdpBlocking};
+    let Some(topology) = Topology::create()? else {
+        return Ok(());
+    };
+    let kinds = [
+        PortForwarding,
+        PortForwarding,
+        PortForwarding,
+        PortPreserving,
+        PortPreserving,
+        Symmetric,
+        UdpBlocking,
+    ];
+    let homes = (10..)
+        .zip(kinds)
+        .map(|(number, kind)| topology.add_home(number, kind));
+    let mut homes = homes.collect::<Result<Vec<_>>>()?;
+    homes[0].spec.extra_arguments = vec!["--public-ip=198.51.100.10".into()];
+    let mut peers = start_network(homes.iter().map(|home| home.spec.clone())).await?;
+    let mut peer_ids = Vec::new();
+    for (peer, kind) in peers.iter().zip(kinds) {
+        let expected = match kind {
+            PortForwarding => ReachabilityState::Public,
+            UdpBlocking => ReachabilityState::TcpOnly,
+            _ => ReachabilityState::BehindNat,
+        };
+        let status = peer.wait_for_status(TIMEOUT, |status| status.reachability.state == expected);
+        peer_ids.push(status.await?.peer_id);
+    }
+
+    for (index, first_record) in (4..peers.len()).zip((0..).step_by(2000)) {
+        peers[index].kill();
+        let expected = save_records(&peers[3], first_record..first_record + 2000).await?;
+        peers[index].spec.ticket = None;
+        peers[index].restart().await?;
+        wait_for_records(&peers[index], &expected).await?;
+    }
+    for peer in &peers {
+        peer.wait_for_status(TIMEOUT, |status| status.record_count == 6000)
+            .await?;
+    }
+    for (first, second) in
+        (2..peers.len()).flat_map(|first| (2..peers.len()).map(move |second| (first, second)))
+    {
+        // A busy machine causes retransmissions, so the cheapest of several rounds counts.
+        let mut byte_counts = Vec::new();
+        while first != second && byte_counts.last().is_none_or(|count| *count >= 2000) {
+            assert!(
+                byte_counts.len() < 5,
+                "{first} to {second}: {byte_counts:?}"
+            );
+            let report = peers[first]
+                .client()
+                .sync_with_peer(Some(peer_ids[second]))
+                .await?;
+            byte_counts.push(report.bytes_sent + report.bytes_received);
+            println!(
+                "{:?} to {:?}: {byte_counts:?} B",
+                kinds[first], kinds[second]
+            );
+        }
+    }
+
+    // The write needs 3 of the other 4 peers.
+    peers[..2].iter_mut().for_each(PeerProcess::kill);
+    check_recovery(&peers[5], 6000, "two of three public peers lost").await
 }
 
 /// Only a lower bound on the time, which a slow machine cannot violate.

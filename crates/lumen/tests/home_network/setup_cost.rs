@@ -1,19 +1,20 @@
-//! Measures the UDP payload of one connection between two homes in its first 2 s.
+//! Measures one connection between two homes: its setup, its idle cost and its throughput.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lumen_core::SecretKey;
-use lumen_net::{SocketOptions, Transport, bind_socket_transport};
-use tokio::io::AsyncWriteExt;
+use lumen_net::{NetworkSecret, SocketOptions, Transport, bind_socket_transport};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
 
 use crate::topology::{Home, RouterKind, Topology};
 
-const MEASURED_PERIOD: Duration = Duration::from_secs(2);
-const PROBE_BYTES: usize = 60_000;
-const SAMPLE_COUNT: u8 = 5;
+const SETUP_PERIOD: Duration = Duration::from_secs(2);
+const IDLE_SECONDS: u64 = 20;
+const TRANSFER_BYTES: u64 = 100_000_000;
+const SAMPLE_COUNT: u8 = 3;
 
 /// Runs a transport on a thread inside `home`, until the process ends.
 async fn start_transport(home: Home, relay_url: &str) -> Result<Arc<dyn Transport>> {
@@ -21,6 +22,7 @@ async fn start_transport(home: Home, relay_url: &str) -> Result<Arc<dyn Transpor
         peer_key: SecretKey::from_bytes(rand::random()),
         listen_address: home.spec.listen_address,
         relay_urls: vec![relay_url.into()],
+        public_ip: None,
         limits: Default::default(),
     };
     let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -31,44 +33,65 @@ async fn start_transport(home: Home, relay_url: &str) -> Result<Arc<dyn Transpor
             .enable_all()
             .build()?
             .block_on(async {
-                sender.send(bind_socket_transport(options).await).ok();
-                std::future::pending().await
+                let transport = bind_socket_transport(options).await?;
+                (transport.get_datagram_socket()).set_network_secret(NetworkSecret([1; 32]));
+                sender.send(transport.clone()).ok();
+                serve_downloads(&*transport).await
             })
     });
-    Ok(receiver.await??)
+    Ok(receiver.await?)
+}
+
+/// Answers each stream with as many bytes as it asks for.
+async fn serve_downloads(transport: &dyn Transport) -> Result<()> {
+    let connection = transport
+        .accept()
+        .await
+        .context("the transport is closed")?;
+    loop {
+        let (mut writer, mut reader) = connection.accept_stream().await?;
+        let mut bytes = tokio::io::repeat(0).take(reader.read_u64().await?);
+        tokio::io::copy(&mut bytes, &mut writer).await?;
+    }
 }
 
 #[tokio::test]
 #[ignore = "a measurement"]
-async fn measure_connection_setup() -> Result<()> {
+async fn measure_connection() -> Result<()> {
     let topology = Topology::create()?.context("network namespaces are unavailable")?;
     let relay = topology.start_relay(7843)?;
-    for (first_number, kind) in [
-        (10, RouterKind::PortPreserving),
-        (30, RouterKind::Symmetric),
-    ] {
-        let mut transports = Vec::new();
-        for number in first_number..=first_number + SAMPLE_COUNT {
-            transports.push(start_transport(topology.add_home(number, kind)?, &relay.url).await?);
-        }
-        sleep(MEASURED_PERIOD).await;
+    let kinds = [RouterKind::PortPreserving, RouterKind::Symmetric];
+    for (index, kind) in (0..).zip(
+        kinds
+            .into_iter()
+            .flat_map(|kind| (0..SAMPLE_COUNT).map(move |_| kind)),
+    ) {
+        let client = start_transport(topology.add_home(10 + 2 * index, kind)?, &relay.url).await?;
+        let server = start_transport(topology.add_home(11 + 2 * index, kind)?, &relay.url).await?;
+        sleep(SETUP_PERIOD).await;
 
-        for pair in transports.windows(2) {
-            let connection = pair[0].connect(&pair[1].get_local_address()).await?;
-            sleep(MEASURED_PERIOD).await;
-            let traffic = connection.get_traffic();
-            let start_relay_bytes = topology.read_relay_bytes()?;
-            connection
-                .open_stream()
-                .await?
-                .0
-                .write_all(&[0; PROBE_BYTES])
-                .await?;
-            sleep(MEASURED_PERIOD / 10).await;
-            let is_direct = topology.read_relay_bytes()? - start_relay_bytes < PROBE_BYTES as u64;
-            let byte_count = traffic.bytes_sent + traffic.bytes_received;
-            println!("{kind:?}: {byte_count} B, is_direct {is_direct}");
-        }
+        let count_bytes = || client.get_traffic().get_total_bytes();
+        let (initial_bytes, started_at) = (count_bytes(), Instant::now());
+        let connection = client.connect(&server.get_local_address()).await?;
+        let download_bytes = async |byte_count| {
+            let (mut writer, mut reader) = connection.open_stream().await?;
+            writer.write_u64(byte_count).await?;
+            anyhow::Ok(tokio::io::copy(&mut reader, &mut tokio::io::sink()).await?)
+        };
+        download_bytes(1).await?;
+        let response_time = started_at.elapsed();
+        sleep(SETUP_PERIOD).await;
+        let setup_bytes = count_bytes() - initial_bytes;
+        sleep(Duration::from_secs(IDLE_SECONDS)).await;
+        let idle_rate = (count_bytes() - initial_bytes - setup_bytes) / IDLE_SECONDS;
+        connection.expand_receive_window();
+        let started_at = Instant::now();
+        let rate =
+            download_bytes(TRANSFER_BYTES).await? as f64 / started_at.elapsed().as_secs_f64();
+        println!(
+            "{kind:?}: first response after {response_time:.1?}, setup {setup_bytes} B, idle {idle_rate} B/s, {:.0} MB/s",
+            rate / 1e6
+        );
     }
     Ok(())
 }

@@ -17,6 +17,8 @@ use crate::peers::BINARY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RouterKind {
+    /// Forwards every port to the peer, which makes it public.
+    PortForwarding,
     /// Keeps source ports, which allows hole punching.
     PortPreserving,
     /// Picks a random source port for each destination.
@@ -58,7 +60,7 @@ impl Topology {
             ip address add 10.0.{number}.1/24 dev api{number}"
         ))?;
         let (port_policy, forward_rule) = match kind {
-            RouterKind::PortPreserving => ("", "accept"),
+            RouterKind::PortForwarding | RouterKind::PortPreserving => ("", "accept"),
             RouterKind::Symmetric => ("fully-random", "accept"),
             RouterKind::UdpBlocking => ("", "ip protocol udp drop"),
         };
@@ -75,6 +77,12 @@ impl Topology {
             add rule ip home input iifname wan ct state new drop
             add rule ip home forward {forward_rule}'"
         ))?;
+        if kind == RouterKind::PortForwarding {
+            router.run_script(&format!(
+                "nft 'add chain ip home pre {{ type nat hook prerouting priority -100; }}
+                add rule ip home pre iifname wan dnat to 192.168.{number}.2'"
+            ))?;
+        }
         host.run_script(&format!(
             "ip link set api up; ip address add 10.0.{number}.2/24 dev api
             ip link set lan up; ip address add 192.168.{number}.2/24 dev lan

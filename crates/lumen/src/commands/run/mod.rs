@@ -90,6 +90,7 @@ pub(super) async fn run_command(
         bind_socket_transport(SocketOptions {
             peer_key: identity.peer_key.clone(),
             listen_address,
+            public_ip: arguments.public_ip,
             relay_urls: arguments.relay.clone(),
             limits: config.limits.clone(),
         })

@@ -1,6 +1,6 @@
 //! The options of `lumen run`. A flag overrides its variable, which overrides `config.toml`.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -42,9 +42,13 @@ pub(in crate::commands) struct Arguments {
     #[arg(long)]
     #[serde(skip)]
     pub rejoin: bool,
-    /// The UDP address for other peers [default: that of the previous run, at first 0.0.0.0:0]
+    /// The UDP and TCP address for other peers [default: that of the previous run, at first 0.0.0.0:0]
     #[arg(long, env = "LUMEN_LISTEN", value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
+    /// The IP address of a router that forwards the listen port to this machine, for the first ticket
+    #[arg(long, env = "LUMEN_PUBLIC_IP", value_name = "IP")]
+    #[serde(alias = "public-ip")]
+    pub public_ip: Option<IpAddr>,
     /// The address of the HTTP API; port 0 picks a free port [default: 127.0.0.1:0]
     #[arg(long, env = "LUMEN_API", value_name = "IP:PORT")]
     pub api: Option<SocketAddr>,
@@ -149,6 +153,7 @@ impl Arguments {
             join,
             replication: self.replication.or(file.replication),
             listen: self.listen.or(file.listen),
+            public_ip: self.public_ip.or(file.public_ip),
             api: self.api.or(file.api),
             machine_id: self.machine_id.or(file.machine_id),
             disk_quota: self.disk_quota.or(file.disk_quota),
