@@ -19,8 +19,6 @@ use crate::{
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// QUIC's smoothed round-trip time is at least the latest round trip divided by this.
-const ROUND_TRIP_SMOOTHING_DIVISOR: u32 = 8;
 const ACCEPT_QUEUE_LENGTH: usize = 256;
 
 /// Limits on transport bytes. `None` is unlimited.
@@ -216,28 +214,9 @@ impl Network {
         self.state.pool.lock().get_connected_peers()
     }
 
-    /// Gives the open connections to `peer_id` the idle timeout of reused ones. It has an effect only
-    /// if both ends call it.
-    pub fn retain_connections(&self, peer_id: &PeerId) {
-        self.state.pool.lock().retain_connections(peer_id);
-    }
-
     /// `None` without an open connection.
     pub fn get_round_trip_time(&self, peer_id: &PeerId) -> Option<Duration> {
         self.state.get_round_trip_time(peer_id)
-    }
-
-    /// Reports the duration of a small request on a stream that its receiver answers from memory.
-    /// Exchanges measure their own round trips.
-    ///
-    /// A wait for a retransmission is no queuing delay. If `response_time` is too long to be one
-    /// round trip of the connection to `peer_id`, the connection's round-trip time replaces it.
-    pub fn record_response_time(&self, peer_id: &PeerId, response_time: Duration) {
-        let sample = match self.get_round_trip_time(peer_id) {
-            Some(time) if response_time > ROUND_TRIP_SMOOTHING_DIVISOR * time => time,
-            _ => response_time,
-        };
-        self.state.queuing_delay.lock().add_sample(sample);
     }
 
     /// How much longer than usual a round trip takes; zero unless [`Network::is_saturated`].
@@ -254,13 +233,6 @@ impl Network {
     /// `Overloaded`, and callers should omit optional traffic.
     pub fn is_saturated(&self) -> bool {
         !self.get_queuing_delay().is_zero()
-    }
-
-    /// Closes the connections to a peer that timed out or misbehaved, so that the next stream dials.
-    /// This fails every stream on them. A connection that has just replaced an older one stays
-    /// open, because a timeout then belongs to the peer's previous process.
-    pub fn disconnect_peer(&self, peer_id: &PeerId) {
-        self.state.pool.lock().close_peer(peer_id);
     }
 
     /// Closes the connections to `peer_id` that were open throughout a stall of `stall_duration`.

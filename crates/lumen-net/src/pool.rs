@@ -40,8 +40,6 @@ const MAX_DIALS: usize = 1024;
 const DIAL_DELAY_BUDGET: Duration = Duration::from_secs(1);
 /// An older dial has backed off its retransmissions, so a new caller starts another.
 const DIAL_SHARING_PERIOD: Duration = Duration::from_secs(3);
-/// Streams on a dead connection fail within the transport's idle timeout, which is below this.
-const REPLACEMENT_GRACE_PERIOD: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -55,8 +53,6 @@ struct Entry {
     connection: Arc<PooledConnection>,
     phase: Phase,
     phase_started_at: Instant,
-    /// Another connection to the same peer was active when this one became active.
-    is_replacement: bool,
     /// The connection is expected to be used again.
     is_retained: bool,
 }
@@ -188,7 +184,6 @@ impl Pool {
             connection: connection.clone(),
             phase: Phase::Unauthenticated,
             phase_started_at: Instant::now(),
-            is_replacement: false,
             is_retained: self.drained_peers.contains_key(&connection.remote_id),
         });
         Ok(())
@@ -220,7 +215,6 @@ impl Pool {
             Phase::Draining => {}
             Phase::Active => entries[index..].rotate_left(1),
             Phase::Unauthenticated => {
-                entries[index].is_replacement = entries.iter().any(Entry::is_active);
                 entries[index].set_phase(Phase::Active);
                 connection.transport.expand_receive_window();
                 entries[index..].rotate_left(1);
@@ -240,12 +234,6 @@ impl Pool {
             .then(|| authenticated.min_by_key(|connection| connection.get_usage().last_used_at));
         if let Some(connection) = excess.flatten().cloned() {
             self.close_connection(&connection);
-        }
-    }
-
-    pub fn retain_connections(&mut self, peer_id: &PeerId) {
-        for entry in self.connections.get_mut(peer_id).into_iter().flatten() {
-            entry.is_retained = true;
         }
     }
 
@@ -308,15 +296,6 @@ impl Pool {
                     .insert(connection.remote_id, entry.phase_started_at);
             }
         }
-    }
-
-    /// Closes the connections to `peer_id`, except a recent replacement of an older one.
-    pub fn close_peer(&mut self, peer_id: &PeerId) {
-        self.close_matching(|entry| {
-            let is_exempt =
-                entry.is_replacement && entry.phase_started_at.elapsed() < REPLACEMENT_GRACE_PERIOD;
-            entry.connection.remote_id == *peer_id && !is_exempt
-        });
     }
 
     /// Closes the connections to `peer_id` that have been in their phase for at least `min_age`.

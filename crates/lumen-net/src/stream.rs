@@ -42,9 +42,4 @@ impl Stream {
             meter,
         }
     }
-
-    /// False for the request of an exchange.
-    pub fn has_connection(&self) -> bool {
-        self.meter.has_connection()
-    }
 }

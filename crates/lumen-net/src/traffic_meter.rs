@@ -42,10 +42,6 @@ impl TrafficMeter {
         })))
     }
 
-    pub(crate) fn has_connection(&self) -> bool {
-        self.0.is_some()
-    }
-
     /// The traffic of all streams of the connection since this one started.
     pub fn get_connection_traffic(&self) -> Traffic {
         (self.0.as_ref()).map_or(Traffic::default(), |baseline| {

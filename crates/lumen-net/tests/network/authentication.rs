@@ -108,8 +108,7 @@ async fn silent_connections_are_bounded_expire_and_do_not_exclude_members() {
     assert_eq!(server.get_connected_peers(), []);
     let member = switch.start_peer(3);
     request_echo(&member, &address).await.unwrap();
-    member.retain_connections(&address.peer_id);
-    server.retain_connections(&get_address(&member).peer_id);
+    let _stream = member.open_stream(&address, Service::Read).await.unwrap();
     sleep(Duration::from_secs(15)).await;
     assert_eq!(switch.count_open_connections(), 1);
 }

@@ -72,12 +72,10 @@ async fn simultaneous_dials_converge_on_one_connection() {
         request_echo(&second, &addresses[0])
     )
     .unwrap();
-    first.retain_connections(&addresses[1].peer_id);
-    second.retain_connections(&addresses[0].peer_id);
-    for _ in 0..20 {
+    for _ in 0..50 {
         request_echo(&first, &addresses[1]).await.unwrap();
         request_echo(&second, &addresses[0]).await.unwrap();
-        sleep(Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(2)).await;
     }
     assert_eq!(
         (switch.count_handshakes(), switch.count_open_connections()),
@@ -100,15 +98,10 @@ async fn new_connection_of_a_restarted_peer_is_preferred_and_survives_old_timeou
         .await
         .unwrap();
     request_echo(&survivor, &address).await.unwrap();
-    survivor.disconnect_peer(&address.peer_id);
+    survivor.close_stalled_connections(&address.peer_id, Duration::from_secs(30));
     request_echo(&survivor, &address).await.unwrap();
     assert_eq!(switch.count_open_connections(), 1);
-
-    survivor.retain_connections(&address.peer_id);
-    restarted.retain_connections(&get_address(&survivor).peer_id);
-    sleep(Duration::from_secs(30)).await;
-    assert_eq!(switch.count_open_connections(), 1);
-    survivor.disconnect_peer(&address.peer_id);
+    survivor.close_stalled_connections(&address.peer_id, Duration::ZERO);
     assert_eq!(switch.count_open_connections(), 0);
 }
 
@@ -172,6 +165,8 @@ async fn connection_that_is_used_once_closes_before_a_reused_one() {
 
 #[tokio::test(start_paused = true)]
 async fn frame_of_a_dropped_stream_survives_a_concurrent_eviction() {
+    /// When the server drains a connection that was used only once.
+    const FIRST_EVICTION_TIME: Duration = Duration::from_secs(5);
     for offset_ms in (0..240).step_by(10) {
         let (switch, started_at) = (Switch::new(), Instant::now());
         let server = switch.start_peer(1);
@@ -188,10 +183,8 @@ async fn frame_of_a_dropped_stream_survives_a_concurrent_eviction() {
             let accepted = timeout(Duration::from_secs(5), server.accept_stream()).await;
             let received = accepted.unwrap().unwrap().receiver.receive_frame(10).await;
             assert_eq!(received.unwrap(), frame, "offset_ms {offset_ms}");
-            client.retain_connections(&get_address(&server).peer_id);
-            server.retain_connections(&get_address(&client).peer_id);
             sleep_until(
-                started_at + EVICTION_TIME - 2 * LATENCY + Duration::from_millis(offset_ms),
+                started_at + FIRST_EVICTION_TIME - 2 * LATENCY + Duration::from_millis(offset_ms),
             )
             .await;
         }
