@@ -193,8 +193,9 @@ fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
     if neighborhood.is_partition_suspected {
         report(
             "partition_suspected",
-            "Many neighbors became unreachable at once. Until they return, or for an hour, \
-            a missing record is reported as unavailable. Check the network connection."
+            "Many neighbors became unreachable at once. Until they return, a missing record is \
+            reported as unavailable; if fewer than half were lost, for at most an hour. Check the network \
+            connection. Only if they are gone for good, run `lumen recover`."
                 .into(),
         );
     }

@@ -24,6 +24,8 @@ enum Request {
     PendingHandoff(Announcement),
     /// Answered with whether the receiver may have undelivered replicas in this range.
     HandoffState(AddressRange),
+    /// The sender's operator has declared the missing peers gone for good. Answered with `true`.
+    DismissSuspicion,
 }
 
 pub(super) async fn request_density(
@@ -56,6 +58,13 @@ pub(super) async fn request_handoff_state(
     send_request(slice, peer, Request::HandoffState(range)).await
 }
 
+pub(super) async fn request_dismissal(
+    slice: &SliceManager,
+    peer: &PeerRecord,
+) -> Result<bool, NetError> {
+    send_request(slice, peer, Request::DismissSuspicion).await
+}
+
 async fn send_request<Response: DeserializeOwned>(
     slice: &SliceManager,
     peer: &PeerRecord,
@@ -84,6 +93,10 @@ pub(crate) async fn handle_stream(
         }
         Request::PendingHandoff(announcement) => {
             slice.handle_event(Event::HandoffAnnounced(stream.remote_id, announcement));
+            stream.sender.send_message(&true).await
+        }
+        Request::DismissSuspicion => {
+            slice.membership.dismiss_suspicion().await;
             stream.sender.send_message(&true).await
         }
         Request::HandoffState(range) => {

@@ -82,6 +82,21 @@ fn majority_recovers_after_a_short_outage_and_only_all_holders_after_a_long_one(
     });
 }
 
+#[test]
+fn loss_of_half_of_the_machines_prevents_not_found_until_one_operator_accepts_it() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(8).await;
+        sleep(Duration::from_mins(5)).await;
+        let (survivors, lost_peers) = peers.split_at(4);
+        lost_peers.iter().for_each(SimulatedPeer::kill);
+        sleep(SUSPICION_WAIT).await;
+        assert_read_error(survivors, RecordId([7; 32]), ReadError::Unavailable).await;
+        let report = survivors[0].peer().accept_missing_holders().await.unwrap();
+        assert!(report.was_partition_suspected);
+        assert_read_error(survivors, RecordId([7; 32]), ReadError::NotFound).await;
+    });
+}
+
 /// A network that moved from its first 3 peers to later ones, which then stopped.
 struct MovedNetwork {
     /// Restored from an image in which the first 3 peers hold the whole ring. It is stopped.

@@ -13,7 +13,7 @@ pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
             .map(|range| range.length())
             .sum();
         if length == 0 && !report.was_partition_suspected {
-            return "Nothing changed: this peer is waiting for no missing holder.".into();
+            return "This peer was waiting for no missing holder.".into();
         }
         let mut message = String::new();
         if length > 0 {
