@@ -1,4 +1,6 @@
-# Store lineage: an open false `not_found`
+# Store lineage: a false `not_found`
+
+This is the analysis at f7c349f. [The completeness state machine](completeness-state-machine.md) has since fixed the fault.
 
 ## Problem
 

@@ -9,7 +9,8 @@ use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 use crate::claim::intersect_gaps;
 use crate::quorum::count_machines;
 use crate::{
-    Claim, Gap, Holder, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM, intersects_every_quorum,
+    Claim, Gap, Holder, Lineage, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM,
+    intersects_every_quorum,
 };
 
 /// A successful round: this store has every record that the remote store had.
@@ -125,19 +126,25 @@ impl<'a> Situation<'a> {
     /// The address is complete once the rounds intersect every write quorum among its online
     /// holders, and every known lineage is continued or its last holders have returned.
     pub fn judge(&self) -> Judgment<'a> {
-        let open_claims = self.list_open_claims();
-        let is_awaited = |peer_id| {
-            (open_claims
-                .iter()
-                .flat_map(|claim| self.iter_last_holders(claim)))
-            .any(|holder| holder.peer_id == peer_id)
+        let is_holder = |peer: &Neighbor| peer.slice.get_state_at(self.address).is_some();
+        let holders = self.neighbors.iter().filter(|peer| is_holder(peer));
+        let unchecked =
+            Vec::from_iter(holders.filter(|peer| self.find_check(peer.peer_id).is_none()));
+        // Comparing the claims is costly, and most events arrive while it cannot matter yet.
+        let is_early = !has_quorum_without(&unchecked) && !self.have_failed(&unchecked);
+        let open_claims = if is_early {
+            Vec::new()
+        } else {
+            self.list_open_claims()
         };
+        let awaited = open_claims
+            .iter()
+            .flat_map(|claim| self.iter_last_holders(claim));
+        let awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
         let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
         for peer in self.neighbors {
-            if peer.slice.get_state_at(self.address).is_some() || is_awaited(peer.peer_id) {
-                let check = self
-                    .find_report(peer.peer_id)
-                    .filter(|it| it.checked_at.is_some());
+            if is_holder(peer) || awaited_ids.contains(&peer.peer_id) {
+                let check = self.find_check(peer.peer_id);
                 let is_due = check.is_none_or(|check| {
                     !open_claims.is_empty()
                         && is_complete(peer, self.address)
@@ -147,8 +154,8 @@ impl<'a> Situation<'a> {
                 unreconciled.extend(check.is_none().then_some(peer));
             }
         }
-        let has_quorum = intersects_every_quorum(unreconciled.iter().map(|it| &*it.machine_id));
-        let progress = if !(unreconciled.iter()).all(|it| self.failed_ids.contains(&it.peer_id)) {
+        let has_quorum = has_quorum_without(&unreconciled);
+        let progress = if !self.have_failed(&unreconciled) {
             Progress::Checking
         } else if !has_quorum {
             let machine_ids = unreconciled.iter().map(|peer| peer.machine_id.clone());
@@ -183,20 +190,28 @@ impl<'a> Situation<'a> {
     fn list_open_claims(&self) -> Vec<&'a Claim> {
         let mut claims = Vec::from_iter(self.iter_claims());
         claims.sort_by_key(|claim| std::cmp::Reverse(claim.last_holders.recorded_at));
-        let mut latest: Vec<&Claim> = Vec::new();
+        let mut latest: Vec<(&Claim, Lineage)> = Vec::new();
         for claim in claims {
             let lineage = claim.to_lineage();
             // Two sets with one time can differ, and neither is known to be the later one.
-            let is_continued = latest
-                .iter()
-                .map(|it| it.to_lineage())
-                .any(|other| other.end > lineage.end && other.descends_from(&lineage));
-            if !is_continued && !latest.contains(&claim) {
-                latest.push(claim);
+            let is_continued =
+                latest
+                    .iter()
+                    .any(|(other_claim, other)| match other.end == lineage.end {
+                        true => {
+                            *other == lineage
+                                && self
+                                    .iter_last_holders(claim)
+                                    .eq(self.iter_last_holders(other_claim))
+                        }
+                        false => other.descends_from(&lineage),
+                    });
+            if !is_continued {
+                latest.push((claim, lineage));
             }
         }
-        latest.retain(|claim| !is_current(claim));
-        latest
+        let claims = latest.into_iter().map(|(claim, _)| claim);
+        claims.filter(|claim| !is_current(claim)).collect()
     }
 
     /// `None` if enough of the last holders of `claim` have returned. Any one of them may have
@@ -238,10 +253,23 @@ impl<'a> Situation<'a> {
         Some(self.reports[index.ok()?].1)
     }
 
+    fn find_check(&self, peer_id: PeerId) -> Option<&'a Report> {
+        self.find_report(peer_id)
+            .filter(|it| it.checked_at.is_some())
+    }
+
+    fn have_failed(&self, peers: &[&Neighbor]) -> bool {
+        peers.iter().all(|it| self.failed_ids.contains(&it.peer_id))
+    }
+
     fn find_claim(&self, peer_id: PeerId) -> Option<&'a Claim> {
         let reported = self.find_report(peer_id).map(|report| &report.claim);
         reported.or((peer_id == self.own_id).then_some(self.own_claim))
     }
+}
+
+fn has_quorum_without(peers: &[&Neighbor]) -> bool {
+    intersects_every_quorum(peers.iter().map(|peer| &*peer.machine_id))
 }
 
 fn is_complete(peer: &Neighbor, address: Address) -> bool {

@@ -10,8 +10,15 @@ pub(crate) fn count_machines<'a>(machine_ids: impl IntoIterator<Item = &'a str>)
     BTreeSet::from_iter(machine_ids).len()
 }
 
+/// Whether `machine_ids` has as many distinct values as a write quorum.
+pub(crate) fn has_quorum<'a>(machine_ids: impl IntoIterator<Item = &'a str>) -> bool {
+    let mut distinct = BTreeSet::new();
+    (machine_ids.into_iter())
+        .any(|machine_id| distinct.insert(machine_id) && distinct.len() == WRITE_QUORUM)
+}
+
 /// Whether the holders that remain without those on `omitted_machine_ids` include a replica of
 /// every saved record.
 pub fn intersects_every_quorum<'a>(omitted_machine_ids: impl IntoIterator<Item = &'a str>) -> bool {
-    count_machines(omitted_machine_ids) < WRITE_QUORUM
+    !has_quorum(omitted_machine_ids)
 }

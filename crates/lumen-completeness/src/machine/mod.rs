@@ -14,10 +14,9 @@ use crate::announcements::Announcements;
 use crate::evidence::{Evidence, Report};
 use crate::holders::RecentHolders;
 use crate::merge::MergeProgress;
+use crate::quorum::has_quorum;
 use crate::statuses::{Status, Statuses};
-use crate::{
-    Announcement, Claim, Duties, Gap, HolderSet, MergeLevel, Neighbor, Version, View, WRITE_QUORUM,
-};
+use crate::{Announcement, Claim, Duties, Gap, HolderSet, MergeLevel, Neighbor, Version, View};
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
 /// half of the 10 minutes for which a read may miss a record.
@@ -140,7 +139,7 @@ impl Completeness {
             }
             Event::ViewChanged(view) => self.apply_view(view),
             Event::TimeRead(time) => return self.apply_time(now, time),
-            Event::Tick => self.record_holder_set(now),
+            Event::Tick => return self.record_holder_set(now),
             Event::SliceResized(range) if range == self.statuses.range => return,
             Event::SliceResized(range) => self.resize_slice(now, range),
             Event::RecordsDamaged(range) => self.reset_range(range, return_to_syncing),
@@ -196,13 +195,7 @@ impl Completeness {
     /// on from its last good reading, so that the last holder of a range records the latest time.
     fn apply_time(&mut self, now: Duration, time: Timestamp) {
         let mut statuses = self.statuses.by_address.iter_range(AddressRange::FULL);
-        let mut machine_ids = Vec::with_capacity(WRITE_QUORUM);
-        let is_reliable = self.view.neighbors.iter().any(|peer| {
-            if !machine_ids.contains(&&peer.machine_id) {
-                machine_ids.push(&peer.machine_id);
-            }
-            machine_ids.len() == WRITE_QUORUM
-        });
+        let is_reliable = has_quorum(self.view.neighbors.iter().map(|peer| &*peer.machine_id));
         if is_reliable || statuses.all(|(_, status)| status.state < ChunkState::Complete) {
             self.time_origin = time.saturating_sub(now);
         }

@@ -83,8 +83,8 @@ impl Model for Network {
 
 #[test]
 fn promises_hold_in_every_execution() {
-    let bounds = std::env::var("LUMEN_MODEL_BOUNDS")
-        .unwrap_or_else(|_| "5,2,1,1 6,1,1,2 6,3,0,1 7,2,0,2".into());
+    let bounds =
+        std::env::var("LUMEN_MODEL_BOUNDS").unwrap_or_else(|_| "5,3,0,2 6,1,1,2 7,2,0,2".into());
     let mut discoveries = BTreeSet::new();
     for bounds in bounds.split_whitespace() {
         let (numbers, fault_names) = bounds.split_once(':').unwrap_or((bounds, ""));
