@@ -1,18 +1,28 @@
 // Requests to the peer, authenticated by this tab's session.
 
 const TOKEN_KEY = "lumen-session";
+const TIMEOUT_MS = 60_000;
+/** The causes that any request can meet, each with the user's next step. */
+const ERROR_MESSAGES = {
+  unauthorized: "This tab is not logged in: a link works once, and a session ends when the peer restarts. Run `lumen open`.",
+  unreachable: "The peer does not answer. If it has restarted or stopped, run `lumen open`.",
+  overloaded: "The peer is busy. Try again in a moment.",
+};
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
-/** Returns the JSON response. A thrown error has the API's `code`, or `unreachable`. */
+/**
+ * Returns the JSON response. A thrown error has the API's `code`, or `unreachable`, and a message
+ * that names the next step. `options.messages` has the messages for this request, by code.
+ */
 export async function sendRequest(path, options = {}, token = sessionStorage.getItem(TOKEN_KEY)) {
   const headers = { Authorization: `Bearer ${token}`, Accept: "application/json" };
-  const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch((cause) => {
-    throw Object.assign(new Error("The peer does not answer.", { cause }), { code: "unreachable" });
-  });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(), body.error);
-  return body;
+  const { code, message, body } = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS), ...options, headers, cache: "no-store" })
+    .then(async (response) => (response.ok ? { body: await response.json() } : (await response.json()).error))
+    .catch(() => ({ code: "unreachable" }));
+  if (!code) return body;
+  const fallback = `The peer reports: ${message}. Run \`lumen status\` for the cause, then try again.`;
+  throw Object.assign(new Error(options.messages?.[code] ?? ERROR_MESSAGES[code] ?? fallback), { code });
 }
 
 /** Exchanges the login code in the URL, if there is one, for a session token. */

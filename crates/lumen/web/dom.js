@@ -20,8 +20,30 @@ export function createLabel(x, y, anchor, text) {
   return createShape("text", { x, y, "text-anchor": anchor }, text);
 }
 
-export function createNotice(className, text) {
-  return createElement("p", { class: `notice ${className}` }, text);
+export function createNotice(className, ...children) {
+  return createElement("p", { class: `notice ${className}` }, ...children);
+}
+
+/** Marks the commands that `message` encloses in backticks. Not for users' text, which would lose them. */
+export function markCommands(message) {
+  return message.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
+}
+
+export const createErrorNotice = (error) => createNotice("error", markCommands(error.message));
+
+export function createButton(attributes, label, handleClick) {
+  const button = createElement("button", { type: "button", ...attributes }, label);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
+/** Creates a table that scrolls within its section. */
+export function createTable(label, columns, rows) {
+  const createRow = (tag, cells) => createElement("tr", {}, columns.map((_, index) => createElement(tag, {}, cells[index] ?? "")));
+  const head = createElement("thead", {}, createRow("th", columns));
+  const body = createElement("tbody", {}, rows.map((cells) => createRow("td", cells)));
+  const attributes = { class: "scroll", tabindex: 0, role: "group", "aria-label": label };
+  return createElement("div", attributes, createElement("table", {}, head, body));
 }
 
 /** Leaves equal text alone, which keeps the selection and avoids repeated announcements. */
@@ -36,20 +58,23 @@ export function setChildren(id, ...children) {
   if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
 }
 
-/** The plot area of the traffic and coverage charts. */
-export const PLOT = { left: 64, width: 496, bottom: 108, height: 100 };
+/** Returns the plot area of the traffic or coverage chart. Its unit is a CSS pixel, so labels keep their size. */
+export function measurePlot(id) {
+  const left = 64;
+  return { left, width: Math.max(getElement(id).getBoundingClientRect().width - left, 1), bottom: 108, height: 100 };
+}
 
-/** Creates evenly spaced labels for both axes of `PLOT`, and a grid line per vertical label. */
-export function createAxes(horizontalLabels, verticalLabels) {
+/** Creates evenly spaced labels for both axes of `plot`, and a grid line per vertical label. */
+export function createAxes(plot, horizontalLabels, verticalLabels) {
   const horizontal = horizontalLabels.map((text, index) => {
     const fraction = index / (horizontalLabels.length - 1);
     const anchor = { 0: "start", 1: "end" }[fraction] ?? "middle";
-    return createLabel(PLOT.left + fraction * PLOT.width, PLOT.bottom + 14, anchor, text);
+    return createLabel(plot.left + fraction * plot.width, plot.bottom + 14, anchor, text);
   });
   const vertical = verticalLabels.flatMap((text, index) => {
-    const y = PLOT.bottom - (index / (verticalLabels.length - 1)) * PLOT.height;
-    const line = createShape("line", { x1: PLOT.left, x2: PLOT.left + PLOT.width, y1: y, y2: y });
-    return [line, createLabel(PLOT.left - 8, y, "end", text)];
+    const y = plot.bottom - (index / (verticalLabels.length - 1)) * plot.height;
+    const line = createShape("line", { x1: plot.left, x2: plot.left + plot.width, y1: y, y2: y });
+    return [line, createLabel(plot.left - 8, y, "end", text)];
   });
   return [...horizontal, ...vertical];
 }

@@ -33,3 +33,24 @@ export function formatTimestamp(microseconds) {
   const date = new Date(Math.floor(microseconds / 1000));
   return date.toJSON() ?? `about ${microseconds.toExponential(3)} µs from 1970`;
 }
+
+/** Local time, with the date unless it is today. */
+export function formatLocalTime(milliseconds) {
+  const date = new Date(milliseconds);
+  return date.toDateString() === new Date().toDateString() ? date.toLocaleTimeString() : date.toLocaleString();
+}
+
+/** Rounds to two significant digits. */
+export const formatEstimate = (count, noun) => `about ${formatQuantity(Number(count.toPrecision(2)), noun)}`;
+
+/** Returns the name and text of each field of a JSON object, or null for any other payload. */
+export function parseFields(payloadText) {
+  try {
+    // A number keeps its spelling, which a double may not hold.
+    const object = JSON.parse(payloadText, (_, value, context) => (typeof value === "number" ? JSON.rawJSON(context.source) : value));
+    if (!payloadText.trimStart().startsWith("{")) return null;
+    return Object.entries(object).map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value)]);
+  } catch {
+    return null;
+  }
+}

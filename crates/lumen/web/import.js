@@ -1,115 +1,208 @@
 // File import. Only a preview offers publication, and only of the upload and options that it shows.
+// The peer has the state of the upload, so a reload or a lost connection only interrupts its display.
 
 import { sendRequest, sleep } from "./api.js";
-import { createElement, createNotice, getElement, setChildren, setText } from "./dom.js";
+import { createButton, createElement, createErrorNotice, createNotice, createTable, getElement, setChildren, setText } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
+import { buildForm, clearFileOptions, focusOption, formatLabel, readOptions, replaceFlags, setOption, setOptions } from "./import-form.js";
+import { describeImport, formatFileName } from "./import-log.js";
 
+const UPLOAD_KEY = "lumen-upload";
 const MAX_UPLOAD_BYTES = 2 ** 30;
 const POLL_INTERVAL_MS = 200;
+const POLL_TIMEOUT_MS = 5000;
+const ERROR_MESSAGES = {
+  not_found: "The peer no longer has this upload: it was replaced, it expired, or the peer restarted. " +
+    "“Recent imports” shows whether it was published. If not, choose the file and press Preview again.",
+  overloaded: "Another file is being uploaded or imported. Wait until that ends, then try again.",
+};
 
-export function initializeImport() {
+/** The latest status of this tab's upload, or null. */
+let upload = null;
+/** The options of the chosen file's latest preview. */
+let previewedOptions = {};
+let imports = [];
+let isInitialized = false;
+
+/** Builds the form at the first call, and shows the live outcome of this tab's publication. */
+export async function updateImport(newImports) {
+  imports = newImports;
+  if (!isInitialized) await initializeImport();
+  const entry = imports.find(({ id }) => id === upload?.import_id);
+  if (entry && entry.state !== "running" && getElement("import-outcome")) setChildren("import-result", createOutcome(entry));
+}
+
+async function initializeImport() {
+  await buildForm();
+  isInitialized = true;
   const form = getElement("import-form");
   form.addEventListener("input", () => showResult([]));
   getElement("import-file").addEventListener("change", () => {
-    // A choice for one file, above all to include its private columns, does not apply to the next.
-    for (const control of form.querySelectorAll("[name]")) control.value = "";
+    const labels = clearFileOptions(previewedOptions);
+    forgetUpload();
+    if (labels.length > 0) showResult([createNotice("", `These choices were for the previous file, and are cleared: ${labels.join(", ")}.`)]);
   });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const [file] = getElement("import-file").files;
-    const options = { ...readOptions(form), file_name: file.name };
-    runStep(() => previewFile(file, options));
+    runStep(previewFile);
   });
+  form.addEventListener("continue-import", ({ detail: entry }) => {
+    if (getElement("import-fields").disabled) return getElement("import-progress").scrollIntoView({ block: "center" });
+    forgetUpload();
+    setOptions(entry.options);
+    getElement("import-file").value = "";
+    setText("import-file-help", `Choose ${formatFileName(entry)} again, then press Preview. Its options are filled in.`);
+    showResult([]);
+    getElement("import-file").focus();
+  });
+  const uploadId = sessionStorage.getItem(UPLOAD_KEY);
+  if (uploadId) runStep(() => restoreUpload(uploadId));
 }
 
-function readOptions(form) {
-  const parseLineNumbers = (text) => (text.match(/\d+/g) ?? []).map(Number);
-  const parsers = { header_line: Number, core_only: Boolean, skip_equal_rows: Boolean, skip_lines: parseLineNumbers, keep_lines: parseLineNumbers };
-  const entries = [...new FormData(form)].filter(([, text]) => text !== "");
-  return Object.fromEntries(entries.map(([name, text]) => [name, (parsers[name] ?? String)(text)]));
+function forgetUpload() {
+  [upload, previewedOptions] = [null, {}];
+  sessionStorage.removeItem(UPLOAD_KEY);
+  setText("import-file-help", "");
 }
 
 function showResult(elements) {
   getElement("import-result").replaceChildren(...elements);
 }
 
-function showProgress(phase, fraction) {
+/** Without a `fraction`, the bar is indeterminate. */
+function showProgress(text, fraction) {
   getElement("import-progress").hidden = false;
-  getElement("import-fraction").value = fraction;
-  setText("import-phase", `${phase}…`);
+  if (fraction === undefined) getElement("import-fraction").removeAttribute("value");
+  else getElement("import-fraction").value = fraction;
+  setText("import-phase", text);
 }
 
 /** Disables the form while `step` runs, then shows the elements that it returns. */
 async function runStep(step) {
   getElement("import-fields").disabled = true;
   showResult([]);
-  showResult(await step().catch((error) => [createNotice("error", describeError(error))]));
+  showResult(await step().catch((error) => {
+    if (error.code === "not_found") forgetUpload();
+    return [createErrorNotice(error)];
+  }));
   getElement("import-fields").disabled = false;
   getElement("import-progress").hidden = true;
   getElement("import-result").focus();
 }
 
-/** Replaces the command line flags in a message by the labels of their controls, and reveals those. */
-function describeError({ message }) {
-  return message.replace(/(?:([Pp])ass )?--([a-z-]+)/g, (text, initial, flag) => {
-    const control = getElement("import-form").elements.namedItem(flag.replaceAll("-", "_"));
-    if (!control) return text;
-    if (getElement("import-options").contains(control)) getElement("import-options").open = true;
-    const verb = { P: "Set ", p: "set " }[initial] ?? "";
-    return `${verb}“${control.labels[0].firstChild.textContent.trim()}”`;
-  });
+function startImport(uploadId, options) {
+  return sendRequest(`/v1/uploads/${uploadId}/import`, { method: "POST", body: JSON.stringify(options), messages: ERROR_MESSAGES });
 }
 
-async function runImport(uploadId, options) {
-  const path = `/v1/uploads/${uploadId}`;
-  let upload = await sendRequest(`${path}/import`, { method: "POST", body: JSON.stringify(options) });
-  while (upload.state === "running") {
-    showProgress(upload.phase || "Starting", upload.phase_fraction);
+/** Polls until the upload's import has ended, however long the connection is lost. */
+async function waitForImport(uploadId, handleStatus = () => {}) {
+  while (true) {
+    try {
+      upload = await sendRequest(`/v1/uploads/${uploadId}`, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS), messages: ERROR_MESSAGES });
+      showResult([]);
+      handleStatus();
+      if (upload.state !== "running") return;
+      showProgress(`${upload.phase || "Starting"}… ${Math.floor(100 * Math.min(upload.phase_fraction, 1))}%`, upload.phase_fraction);
+    } catch (error) {
+      if (error.code !== "unreachable") throw error;
+      showProgress("Waiting for the peer…");
+      const advice = "The connection is lost. A running peer continues, and the result appears here when it answers. " +
+        "If it has restarted or stopped, run `lumen open`: that page shows how far the import came.";
+      setChildren("import-result", createErrorNotice(new Error(advice)));
+    }
     await sleep(POLL_INTERVAL_MS);
-    upload = await sendRequest(path);
   }
-  if (upload.state === "failed") throw new Error(upload.message);
-  return upload;
 }
 
-async function previewFile(file, options) {
+async function restoreUpload(uploadId) {
+  await waitForImport(uploadId, () => {
+    previewedOptions = upload.options ?? {};
+    setOptions(previewedOptions);
+    if (upload.options) setText("import-file-help", `The peer has “${upload.options.file_name}”.`);
+  });
+  return describeUpload();
+}
+
+async function previewFile() {
+  const [file] = getElement("import-file").files;
+  if (!file && !upload?.options) throw new Error("Choose a file first.");
+  const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
+  const uploadId = file ? await uploadFile(file) : upload.id;
+  previewedOptions = readOptions();
+  await startImport(uploadId, { ...previewedOptions, file_name: identity.file_name, file_modified_ms: identity.file_modified_ms, dry_run: true });
+  sessionStorage.setItem(UPLOAD_KEY, uploadId);
+  await waitForImport(uploadId);
+  return describeUpload();
+}
+
+async function uploadFile(file) {
   if (file.size > MAX_UPLOAD_BYTES) throw new Error("The file exceeds 1 GiB. Split it, or use `lumen import`.");
   await file.slice(0, 1).arrayBuffer().catch(() => {
     throw new Error("The file was changed or moved. Choose it again.");
   });
-  showProgress("Uploading", 0);
-  const { id } = await sendRequest("/v1/uploads", { method: "POST", body: file });
-  const { summary, report } = await runImport(id, { ...options, dry_run: true });
+  forgetUpload();
+  showProgress("Uploading…");
+  return (await sendRequest("/v1/uploads", { method: "POST", body: file, signal: null, messages: ERROR_MESSAGES })).id;
+}
+
+async function publishUpload({ id, options }) {
+  showProgress("Starting…");
+  // The request may have arrived although its response did not, so the upload's state decides.
+  await startImport(id, { ...options, dry_run: false }).catch((error) => (error.code === "unreachable" ? null : Promise.reject(error)));
+  await waitForImport(id);
+  if (!upload.options.dry_run) return describeUpload();
+  return [...describeUpload(), createNotice("error", "The request did not reach the peer, so nothing was published. Press Publish again.")];
+}
+
+function describeUpload() {
+  if (upload.state === "uploaded") return [];
+  if (upload.state === "failed") return createQuestion(upload);
+  if (upload.options.dry_run) return createPreview(upload);
+  const { report } = upload;
+  const entry = imports.find(({ id, state }) => id === upload.import_id && state !== "running");
+  return [createOutcome(entry ?? { state: report.pending_count > 0 ? "pending" : "saved", plan: report, pending_count: report.pending_count })];
+}
+
+function createOutcome(entry) {
+  return createElement("p", { id: "import-outcome", class: `notice ${entry.state}` }, describeImport(entry));
+}
+
+/** Offers the choices that the command line prints. A choice changes the form and previews again. */
+function createQuestion({ kind, message, choices, options }) {
+  const buttons = choices.map(({ label, option, action, value }) => {
+    if (action === "enter") return createButton({}, `${label}: enter “${formatLabel(option)}”`, () => focusOption(option));
+    return createButton({}, label, () => {
+      setOption(option, value);
+      getElement("import-form").requestSubmit();
+    });
+  });
+  let nextStep = kind === "other" ? "Correct the cause, then press Preview again." : "Correct the file or the options, then press Preview again.";
+  if (!options.dry_run) nextStep = "The import is unfinished. Correct the cause, then press Preview to publish the remaining rows.";
+  const notice = createNotice("error", replaceFlags(message[0].toUpperCase() + message.slice(1)));
+  return [notice, buttons.length > 0 ? createElement("div", { class: "row choices" }, buttons) : createElement("p", {}, nextStep)];
+}
+
+function createPreview(preview) {
+  const { summary, report, options } = preview;
   setChildren("import-columns", summary.columns.map((value) => createElement("option", { value })));
-
-  const elements = [createElement("p", {}, describeCounts(summary, report))];
-  if (summary.first_rows.length > 0) elements.push(createPreviewTable(summary));
-  if (report.new_count === 0) return elements;
-  const scope = options.private_columns === "include" ? ", including the private columns," : "";
-  const warning = `Publication cannot be undone. Every member of the network can read these records${scope} and nobody can delete them.`;
-  const button = createElement("button", { class: "primary" }, `Publish ${formatQuantity(report.new_count, "record")}`);
-  button.addEventListener("click", () => runStep(() => publishUpload(id, options)));
-  return [...elements, createNotice(scope ? "error" : "", warning), button];
-}
-
-function describeCounts(summary, report) {
-  if (summary.format === "records") return `A backup of ${formatQuantity(summary.row_count, "valid record")}.`;
-  const header = summary.header_line > 1 ? ` The header is line ${summary.header_line}; the lines above it are ignored.` : "";
-  const counts = `${formatCount(report.new_count)} new, ${formatCount(report.duplicate_count)} already published`;
-  return `${formatQuantity(summary.row_count, "row")}: ${counts}.${header} The file starts with:`;
-}
-
-function createPreviewTable({ columns, first_rows: rows }) {
-  const createRow = (tag, cells) => createElement("tr", {}, columns.map((_, index) => createElement(tag, {}, cells[index] ?? "")));
-  const head = createElement("thead", {}, createRow("th", columns));
-  const body = createElement("tbody", {}, rows.map((cells) => createRow("td", cells)));
-  const attributes = { class: "scroll", tabindex: 0, role: "group", "aria-label": "The first rows" };
-  return createElement("div", attributes, createElement("table", {}, head, body));
-}
-
-async function publishUpload(uploadId, options) {
-  const { report } = await runImport(uploadId, options);
-  if (report.pending_count === 0) return [createNotice("complete", `${formatQuantity(report.new_count, "record")} saved.`)];
-  const count = formatQuantity(report.pending_count, "record");
-  return [createNotice("", `${count} pending: on this peer's disk, but not yet on 3 other machines. The peer keeps trying.`)];
+  const counts = summary.format === "records"
+    ? `A backup of ${formatQuantity(summary.row_count, "valid record")}.`
+    : `${formatQuantity(summary.row_count, "row")}: ${formatCount(report.new_count)} new, ${formatCount(report.duplicate_count)} already published.`;
+  const elements = [createElement("p", { class: "lead" }, counts), ...summary.notes.map((note) => createElement("p", {}, replaceFlags(note)))];
+  if (summary.first_rows.length > 0) {
+    const rows = summary.first_rows.map((cells, index) =>
+      [summary.first_row_locations[index], summary.first_row_timestamps[index] ?? "time of publication", ...cells]);
+    elements.push(createElement("p", {}, "The first new rows:"), createTable("The first new rows", ["In the file", "Timestamp", ...summary.columns], rows));
+  }
+  const publish = () => runStep(() => publishUpload(preview));
+  if (report.new_count > 0) {
+    const includesPrivateData = Object.entries(options).some(([name, value]) => name.startsWith("private") && value === "include");
+    const scope = includesPrivateData ? ", including the private data," : "";
+    const warning = `Publication cannot be undone. Every member of the network can read these records${scope} and nobody can delete them.`;
+    elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, `Publish ${formatQuantity(report.new_count, "record")}`, publish));
+  } else if (imports.some(({ state }) => state === "unfinished")) {
+    // An import can stop after its last row is stored. Repeating it publishes nothing, and records that.
+    elements.push(createButton({ class: "primary" }, "Record this file as fully imported", publish));
+  }
+  return elements;
 }

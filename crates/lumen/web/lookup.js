@@ -1,42 +1,81 @@
 // Reads one record from the network.
 
 import { sendRequest } from "./api.js";
-import { createElement, createNotice, getElement, setChildren } from "./dom.js";
-import { formatQuantity, formatTimestamp } from "./format.js";
+import { createElement, createErrorNotice, getElement, setChildren } from "./dom.js";
+import { formatQuantity, formatTimestamp, parseFields } from "./format.js";
 
 const ERROR_MESSAGES = {
-  not_found: "No record has this ID.",
+  not_found: "No record has this ID. Check the ID; a record from the last 10 minutes may still appear.",
   unavailable: "The record was not found, but too few holders answered to confirm that it does not exist. Try again later.",
 };
+const WRITE_DESCRIPTIONS = {
+  saved: "saved: on this peer and 3 other machines",
+  pending: "pending: on this peer, but not yet on 3 other machines",
+};
 
-let latestRequestNumber = 0;
+/** The latest look-up: `{record, write}` once it has succeeded. */
+let lookup = {};
 
 export function initializeLookup() {
   getElement("lookup-form").addEventListener("submit", async (event) => {
     event.preventDefault();
-    const requestNumber = ++latestRequestNumber;
+    const current = (lookup = {});
     setChildren("lookup-result", createElement("p", { class: "muted" }, "Searching…"));
-    const id = getElement("lookup-id").value.trim().toLowerCase();
-    const result = await describeRecord(id).catch((error) => createNotice("error", ERROR_MESSAGES[error.code] ?? error.message));
-    if (requestNumber === latestRequestNumber) setChildren("lookup-result", result);
+    try {
+      Object.assign(current, await readRecord(getElement("lookup-id").value.trim().toLowerCase()));
+      if (current === lookup) renderRecord(current);
+    } catch (error) {
+      if (current === lookup) setChildren("lookup-result", createErrorNotice(error));
+    }
   });
 }
 
-async function describeRecord(id) {
-  if (!/^[0-9a-f]{64}$/.test(id)) throw new Error("A record ID has 64 hexadecimal digits.");
-  const record = await sendRequest(`/v1/records/${id}`);
-  // Only a record that was written through this peer has a write result.
-  const write = await sendRequest(`/v1/writes/${id}`).catch(() => null);
+export function showRecord(id) {
+  getElement("lookup-id").value = id;
+  getElement("lookup-form").requestSubmit();
+  getElement("lookup-id").focus({ preventScroll: true });
+  getElement("lookup-form").scrollIntoView({ block: "center" });
+}
+
+/** Follows a pending write until it is saved. */
+export async function updateLookup() {
+  const current = lookup;
+  if (current.write?.status !== "pending" || current.isUpdating) return;
+  current.isUpdating = true;
+  // The next poll repeats a failed request, and marks the page as old if it fails too.
+  current.write = await readWriteResult(current.record.id).catch(() => current.write);
+  current.isUpdating = false;
+  if (current === lookup) renderRecord(current);
+}
+
+async function readRecord(id) {
+  if (!/^[0-9a-f]{64}$/.test(id)) throw new Error("A record ID has 64 hexadecimal digits. Paste a whole ID, or choose a record under “Your recent records”.");
+  const record = await sendRequest(`/v1/records/${id}`, { messages: ERROR_MESSAGES });
+  return { record, write: await readWriteResult(id) };
+}
+
+/** Only a record that was written through this peer has a write result. */
+function readWriteResult(id) {
+  return sendRequest(`/v1/writes/${id}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
+}
+
+function createFieldList(attributes, fields) {
+  return createElement("dl", attributes, fields.flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
+}
+
+function renderRecord({ record, write }) {
   const size = formatQuantity(atob(record.payload_base64).length, "byte");
-  const fields = {
+  const properties = {
     Author: createElement("code", {}, record.author),
     Timestamp: formatTimestamp(record.timestamp_us),
-    ...(write && { "Write status": write.status }),
+    ...(write && { "Write status": WRITE_DESCRIPTIONS[write.status] }),
     Payload: record.payload_text === undefined ? `${size}, shown as Base64` : size,
   };
-  const items = Object.entries(fields).flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]);
-  return [
-    createElement("dl", {}, items),
+  const fields = parseFields(record.payload_text);
+  setChildren(
+    "lookup-result",
+    createFieldList({}, Object.entries(properties)),
+    fields ? createFieldList({ class: "payload-fields" }, fields) : [],
     createElement("pre", { class: "scroll", tabindex: 0 }, record.payload_text ?? record.payload_base64),
-  ];
+  );
 }

@@ -2,57 +2,69 @@
 
 import { sendRequest, sleep, startSession } from "./api.js";
 import { initializeCoverage, updateCoverage } from "./coverage.js";
-import { getElement, setText } from "./dom.js";
-import { initializeImport } from "./import.js";
-import { initializeLookup } from "./lookup.js";
+import { getElement, markCommands, setChildren } from "./dom.js";
+import { formatLocalTime } from "./format.js";
+import { renderImportLog } from "./import-log.js";
+import { updateImport } from "./import.js";
+import { initializeLookup, updateLookup } from "./lookup.js";
 import { renderOverview } from "./overview.js";
+import { initializeOwnRecords, updateOwnRecords } from "./own-records.js";
 import { initializeRegions, updateRegions } from "./regions.js";
 import { renderNeighbors, renderRing } from "./ring.js";
 import { updateTraffic } from "./traffic.js";
 
 const POLL_INTERVAL_MS = 1000;
 const CATCH_UP_POLL_INTERVAL_MS = 250;
-const POLL_TIMEOUT_MS = 10_000;
-const CONNECTION_MESSAGES = {
-  unauthorized: "This tab is not logged in. A link works once, and a session ends when the peer restarts. Run `lumen open`.",
-  unreachable: "The peer does not answer. If it has stopped, run `lumen run` and then `lumen open`.",
-};
+/** The figures are marked as old when a poll has taken this long. */
+const SLOW_POLL_MS = 3000;
+const POLL_TIMEOUT_MS = 15_000;
+
+let updatedAt = null;
 
 async function updatePanels() {
   const signal = AbortSignal.timeout(POLL_TIMEOUT_MS);
-  const status = await sendRequest("/v1/status", { signal });
-  const [{ peers }] = await Promise.all([sendRequest("/v1/peers", { signal }), updateRegions(status, signal)]);
-  renderOverview(status);
+  const [status, { peers }, { imports }] = await Promise.all(["/v1/status", "/v1/peers", "/v1/imports"].map((path) => sendRequest(path, { signal })));
+  await updateImport(imports);
+  getElement("panels").hidden = false;
+  renderOverview(status, imports);
   renderRing(status, peers);
   renderNeighbors(status, peers);
+  renderImportLog(imports);
   updateTraffic(status);
-  updateCoverage(status);
+  updateRegions(status);
+  updateCoverage(status, peers);
+  updateOwnRecords(status);
+  updateLookup();
+  updatedAt = Date.now();
   return status;
 }
 
 function showConnectionError(message) {
-  setText("connection-error", message);
+  const age = message && updatedAt ? ` The figures below are old: from ${formatLocalTime(updatedAt)}.` : "";
+  setChildren("connection-error", message ? markCommands(message + age) : []);
   getElement("panels").classList.toggle("stale", message !== "");
   getElement("state").hidden = message !== "";
 }
 
 /** Returns the milliseconds until the next poll. */
 async function pollPeer() {
+  const timer = setTimeout(showConnectionError, SLOW_POLL_MS, "The peer does not answer yet. If this lasts, run `lumen status`.");
   try {
     await startSession();
     if (document.hidden) return CATCH_UP_POLL_INTERVAL_MS;
     const status = await updatePanels();
-    getElement("panels").hidden = false;
     showConnectionError("");
     if (status.sync.active_source_count > 0) return CATCH_UP_POLL_INTERVAL_MS;
   } catch (error) {
-    showConnectionError(CONNECTION_MESSAGES[error.code] ?? error.message);
+    showConnectionError(error.message);
+  } finally {
+    clearTimeout(timer);
   }
   return POLL_INTERVAL_MS;
 }
 
 initializeCoverage();
-initializeImport();
 initializeLookup();
+initializeOwnRecords();
 initializeRegions();
 while (true) await sleep(await pollPeer());

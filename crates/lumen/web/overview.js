@@ -1,7 +1,8 @@
 // The peer's state, problems and totals.
 
-import { createElement, getElement, setChildren, setText } from "./dom.js";
-import { formatBytes, formatCount, formatQuantity, formatRange, formatRingShare } from "./format.js";
+import { createElement, getElement, markCommands, setChildren, setText } from "./dom.js";
+import { formatBytes, formatCount, formatEstimate, formatQuantity, formatRange, formatRingShare } from "./format.js";
+import { createUnfinishedItems } from "./import-log.js";
 
 const STATE_DESCRIPTIONS = {
   syncing: "Syncing: looking for records that this peer missed",
@@ -10,32 +11,48 @@ const STATE_DESCRIPTIONS = {
   paused: "Paused: no network traffic",
 };
 
-export function renderOverview(status) {
-  const { store, sync } = status;
+export function renderOverview(status, imports) {
+  const { store, sync, problems } = status;
   const state = status.is_paused ? "paused" : status.state;
-  getElement("state").className = `state ${state}`;
+  const needsAttention = problems.length > 0 && state !== "paused";
+  getElement("state").className = `state ${needsAttention ? "warning" : state}`;
   const texts = {
-    state: STATE_DESCRIPTIONS[state],
+    state: describeState(state, status),
     identity: `Peer ${status.peer_id.slice(0, 8)} on ${status.machine_id}`,
     "record-count": formatCount(status.record_count),
     "record-detail": `${formatCount(store.own_record_count)} written here`,
     "slice-share": formatRingShare(status.slice.length),
     "slice-detail": formatRange(status.slice),
     "fetched-count": formatCount(sync.records_received - sync.duplicate_records_received),
-    "fetched-detail": sync.active_source_count > 0
-      ? `now from ${formatQuantity(sync.active_source_count, "source")}`
-      : "since the peer started",
+    "fetched-detail": describeCatchUp(sync),
     "pending-count": formatCount(status.pending_write_count),
-    "pending-detail": status.pending_write_count > 0 ? "not yet on 3 other machines" : "every write is saved",
+    "pending-detail": describePendingWrites(status, imports),
     "disk-bytes": formatBytes(store.directory_bytes),
     "disk-detail": `of ${formatBytes(status.disk_quota_bytes)}`,
   };
   for (const [id, text] of Object.entries(texts)) setText(id, text);
-  setChildren("problems", status.problems.map(createProblem));
+  // An unfinished import has its own item, with buttons in place of commands.
+  const otherProblems = problems.filter(({ code }) => code !== "unfinished_import");
+  const items = otherProblems.map(({ message }) => createElement("li", { class: "notice" }, markCommands(message)));
+  setChildren("problems", createUnfinishedItems(imports), items);
 }
 
-/** A message encloses commands in backticks. */
-function createProblem({ message }) {
-  const parts = message.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
-  return createElement("li", { class: "notice" }, parts);
+function describeState(state, { problems, sync }) {
+  if (state === "paused") return STATE_DESCRIPTIONS.paused;
+  const [name] = STATE_DESCRIPTIONS[state].split(":");
+  if (problems.length > 0) return `${name}, with ${formatQuantity(problems.length, "problem")}`;
+  if (sync.remaining_record_count > 0) return `${name}: ${formatEstimate(sync.remaining_record_count, "record")} left to fetch`;
+  return STATE_DESCRIPTIONS[state];
+}
+
+function describeCatchUp({ active_source_count: sourceCount, remaining_record_count: remainingCount }) {
+  if (sourceCount === 0) return "since the peer started";
+  const sources = formatQuantity(sourceCount, "source");
+  return remainingCount > 0 ? `${formatEstimate(remainingCount, "record")} left, from ${sources}` : `comparing with ${sources}`;
+}
+
+function describePendingWrites(status, imports) {
+  if (status.pending_write_count > 0) return "not yet on 3 other machines";
+  const openImport = imports.find(({ state }) => state === "running" || state === "unfinished");
+  return openImport ? `but an import is ${openImport.state}` : "every write is saved";
 }

@@ -2,27 +2,32 @@
 
 import { sendRequest } from "./api.js";
 import { createLabel, createShape, getElement, setText } from "./dom.js";
-import { formatAddress, formatAge, formatCount, formatQuantity, formatRange } from "./format.js";
+import { formatAddress, formatAge, formatCount, formatLocalTime, formatQuantity, formatRange } from "./format.js";
+import { Snapshot } from "./snapshot.js";
 
-const GRID = { left: 72, top: 8, width: 688, height: 352 };
+const MARGIN = { left: 84, top: 8, bottom: 22 };
 const CELL_GAP = 2;
-const ADDRESS_LABEL_COUNT = 4;
-const MIN_OPACITY = 0.18;
-/** Records age, so even an unchanged store is counted again after this long. */
-const MAX_MAP_AGE_MS = 30_000;
-/** The peer scans its index for each map. The pause is this multiple of the last request's duration. */
-const PAUSE_FACTOR = 10;
+/** Adjacent segments share a column until it is this wide. */
+const MIN_CELL_WIDTH = { mouse: 14, touch: 24 };
+const ADDRESS_LABEL_WIDTH = 110;
+const MIN_OPACITY = 0.25;
+const COUNT_NAMES = ["stored_counts", "own_counts", "fetched_counts"];
 const KEY_STEPS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
 let map = { age_limits_seconds: [], segments: [] };
-let lastRequest = { version: "", finishedAt: 0, duration: 0 };
+/** The map's segments, merged to fit the width. */
+let columns = [];
+let cellSize = { width: 0, height: 0 };
 /** `{column, row}`, or null. */
 let selection = null;
 const selectionOutline = createShape("g", {});
 
+/** Records age, so even an unchanged store is counted again. */
+const snapshot = new Snapshot("regions", { request: () => sendRequest("/v1/regions"), render: renderMap, maxAgeMs: 30_000 });
+
 const getRowCount = () => map.age_limits_seconds.length + 1;
-const getColumnX = (column) => GRID.left + (column * GRID.width) / map.segments.length;
-const getRowY = (row) => GRID.top + (row * GRID.height) / getRowCount();
+const getColumnX = (column) => MARGIN.left + column * cellSize.width;
+const getRowY = (row) => MARGIN.top + row * cellSize.height;
 const clampIndex = (index, count) => Math.max(0, Math.min(index, count - 1));
 
 export function initializeRegions() {
@@ -33,49 +38,68 @@ export function initializeRegions() {
     event.preventDefault();
     selectRegion(selection ? selection.column + step[0] : 0, selection ? selection.row + step[1] : 0);
   });
-  element.addEventListener("pointermove", (event) => {
-    const { x, y } = new DOMPoint(event.clientX, event.clientY).matrixTransform(element.getScreenCTM().inverse());
+  const selectPointedRegion = (event) => {
+    const { left, top } = element.getBoundingClientRect();
     selectRegion(
-      Math.floor(((x - GRID.left) / GRID.width) * map.segments.length),
-      Math.floor(((y - GRID.top) / GRID.height) * getRowCount()),
+      Math.floor((event.clientX - left - MARGIN.left) / cellSize.width),
+      Math.floor((event.clientY - top - MARGIN.top) / cellSize.height),
     );
-  });
-  element.addEventListener("pointerleave", clearSelection);
+  };
+  element.addEventListener("pointerdown", selectPointedRegion);
+  element.addEventListener("pointermove", selectPointedRegion);
+  // A finger leaves at the end of every tap.
+  element.addEventListener("pointerleave", (event) => event.pointerType === "mouse" && clearSelection());
   element.addEventListener("blur", clearSelection);
+  new ResizeObserver(() => renderMap(map)).observe(getElement("regions-panel"));
 }
 
-export async function updateRegions(status, signal) {
-  const version = JSON.stringify([status.record_count, status.sync.records_received, status.slice]);
-  const pause = version === lastRequest.version ? Infinity : PAUSE_FACTOR * lastRequest.duration;
-  const startedAt = performance.now();
-  if (startedAt - lastRequest.finishedAt < Math.min(pause, MAX_MAP_AGE_MS)) return;
-  map = await sendRequest("/v1/regions", { signal });
-  lastRequest = { version, finishedAt: performance.now(), duration: performance.now() - startedAt };
-  getElement("regions").replaceChildren(...createCells(), ...createAxisLabels(), selectionOutline);
+export function updateRegions(status) {
+  snapshot.update(JSON.stringify([status.record_count, status.store.own_record_count, status.sync.records_received, status.slice]));
+}
+
+function renderMap(newMap) {
+  map = newMap;
+  const { width, height } = getElement("regions").getBoundingClientRect();
+  const minWidth = MIN_CELL_WIDTH[matchMedia("(pointer: coarse), (max-width: 600px)").matches ? "touch" : "mouse"];
+  columns = mergeSegments(Math.max(1, Math.floor((width - MARGIN.left) / minWidth)));
+  cellSize = { width: (width - MARGIN.left) / Math.max(columns.length, 1), height: (height - MARGIN.top - MARGIN.bottom) / getRowCount() };
+  if (width > 0) getElement("regions").replaceChildren(...createCells(), ...createAxisLabels(), selectionOutline);
+  const since = map.fetched_since_us ? formatLocalTime(map.fetched_since_us / 1000) : "the peer started";
+  setText("fetched-legend", `Fetched by sync since ${since}`);
   renderSelection();
 }
 
+function mergeSegments(maxColumnCount) {
+  const groupLength = 2 ** Math.max(0, Math.ceil(Math.log2(map.segments.length / maxColumnCount)));
+  return Array.from({ length: Math.ceil(map.segments.length / groupLength) }, (_, index) => {
+    const group = map.segments.slice(index * groupLength, (index + 1) * groupLength);
+    const sumCounts = (name) => group[0][name].map((_, row) => group.reduce((total, segment) => total + segment[name][row], 0));
+    const range = { start: group[0].range.start, length: group.length * group[0].range.length };
+    return { range, ...Object.fromEntries(COUNT_NAMES.map((name) => [name, sumCounts(name)])) };
+  });
+}
+
 function createCell(column, row, attributes, startFraction = 0, endFraction = 1) {
-  const width = getColumnX(1) - GRID.left - CELL_GAP;
+  const width = cellSize.width - CELL_GAP;
   return createShape("rect", {
     x: getColumnX(column) + startFraction * width,
     y: getRowY(row),
     width: (endFraction - startFraction) * width,
-    height: getRowY(1) - GRID.top - CELL_GAP,
+    height: cellSize.height - CELL_GAP,
     rx: 1.5,
     ...attributes,
   });
 }
 
-/** Opacity shows the stored count on a logarithmic scale; the split shows the fetched share. */
+/** Opacity shows the stored count on a logarithmic scale; the parts show where the records came from. */
 function createCells() {
-  const maxCount = Math.max(2, ...map.segments.flatMap((segment) => segment.stored_counts));
-  return map.segments.flatMap((segment, column) =>
+  const maxCount = Math.max(2, ...columns.flatMap((segment) => segment.stored_counts));
+  return columns.flatMap((segment, column) =>
     segment.stored_counts.flatMap((count, row) => {
       if (count === 0) return createCell(column, row, {});
       const opacity = MIN_OPACITY + ((1 - MIN_OPACITY) * Math.log(count)) / Math.log(maxCount);
-      const split = Math.max(0, 1 - segment.fetched_counts[row] / count);
-      return [["stored", 0, split], ["fetched", split, 1]]
+      const [ownEnd, fetchedStart] = [segment.own_counts[row] / count, (count - segment.fetched_counts[row]) / count];
+      return [["written", 0, ownEnd], ["stored", ownEnd, fetchedStart], ["fetched", fetchedStart, 1]]
         .filter(([, start, end]) => start < end)
         .map(([className, start, end]) => createCell(column, row, { class: className, opacity }, start, end));
     }),
@@ -84,16 +108,17 @@ function createCells() {
 
 function createAxisLabels() {
   const ages = ["now", ...map.age_limits_seconds.map(formatAge)];
-  const ageLabels = ages.map((text, row) => createLabel(GRID.left - 8, getRowY(row), "end", text));
-  const addressLabels = map.segments.map(({ range }, column) =>
-    createLabel(getColumnX(column), GRID.top + GRID.height + 12, "start", formatAddress(range.start)),
+  const ageLabels = ages.map((text, row) => createLabel(MARGIN.left - 8, getRowY(row), "end", text));
+  const addressLabels = columns.map(({ range }, column) =>
+    createLabel(getColumnX(column), getRowY(getRowCount()) + 12, "start", formatAddress(range.start)),
   );
-  const columnStep = Math.ceil(map.segments.length / ADDRESS_LABEL_COUNT);
-  return [...ageLabels.filter((_, row) => row % 2 === 0), ...addressLabels.filter((_, column) => column % columnStep === 0)];
+  const columnStep = 2 ** Math.ceil(Math.log2(Math.max(1, ADDRESS_LABEL_WIDTH / cellSize.width)));
+  const hasLabel = (_, column) => column % columnStep === 0 && column + columnStep / 2 <= columns.length;
+  return [...ageLabels.filter((_, row) => row % 2 === 0), ...addressLabels.filter(hasLabel)];
 }
 
 function selectRegion(column, row) {
-  selection = { column: clampIndex(column, map.segments.length), row: clampIndex(row, getRowCount()) };
+  selection = { column: clampIndex(column, columns.length), row: clampIndex(row, getRowCount()) };
   renderSelection();
 }
 
@@ -103,15 +128,16 @@ function clearSelection() {
 }
 
 function renderSelection() {
-  const segment = map.segments[selection?.column];
+  const segment = columns[selection?.column];
   if (!segment) {
     selectionOutline.replaceChildren();
-    setText("region-detail", "A stronger color means more records. Point at a region, or use the arrow keys, for its counts.");
+    setText("region-detail", "A stronger color means more records. Point at or tap a region, or use the arrow keys, for its counts.");
     return;
   }
   const { column, row } = selection;
   selectionOutline.replaceChildren(createCell(column, row, { class: "selection" }));
-  const counts = `${formatQuantity(segment.stored_counts[row], "record")} stored, ${formatCount(segment.fetched_counts[row])} fetched at that age`;
+  const [storedCount, ownCount, fetchedCount] = COUNT_NAMES.map((name) => segment[name][row]);
+  const counts = `${formatQuantity(storedCount, "record")}, of which ${formatCount(ownCount)} written here and ${formatCount(fetchedCount)} fetched`;
   setText("region-detail", `${formatRange(segment.range)}, ${formatAgeRange(row)} old: ${counts}.`);
 }
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -46,3 +47,19 @@ def start_peer(data_directory, *arguments):
     command = [BINARY, "--data-dir", data_directory, "run", "--exit-on-stdin-close"]
     with subprocess.Popen([*command, *addresses, *arguments], stdin=subprocess.PIPE):
         yield
+
+
+def run_cluster_command(data_directory, *arguments):
+    """Stops or starts the cluster's peer that has `data_directory`."""
+    index = data_directory.name.removeprefix("peer-")
+    run_lumen(data_directory.parent, "cluster", *arguments, index)
+
+
+@contextlib.contextmanager
+def suspend_peer(data_directory):
+    pid = int((data_directory / "pid").read_text())
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)

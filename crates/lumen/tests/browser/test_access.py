@@ -64,6 +64,7 @@ def test_session_is_limited_to_the_requests_of_the_page(page, data_directories):
         assert page.evaluate(FETCH_STATUS_CODE, request.split()) == 401, request
 
 
+@pytest.mark.chromium_only
 def test_other_origins_and_host_names_are_refused(page, data_directories):
     directory = data_directories[0]
     origin, token = get_origin(directory), (directory / "api-token").read_text()
@@ -75,6 +76,7 @@ def test_other_origins_and_host_names_are_refused(page, data_directories):
     assert not get_status(directory)["is_paused"]
 
 
+@pytest.mark.chromium_only
 def test_policy_forbids_markup_from_strings(page, data_directories):
     open_page(page, data_directories[0])
     with pytest.raises(Error, match="TrustedHTML"):

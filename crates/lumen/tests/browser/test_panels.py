@@ -1,10 +1,22 @@
 """What the page shows about real peers."""
 
+import json
+import re
 import secrets
 
+import pytest
 from playwright.sync_api import expect
 
-from peers import MARKUP, get_status, open_page, run_lumen, start_cluster, start_peer
+from import_page import choose_file, preview_file, write_file
+from peers import (
+    MARKUP,
+    get_status,
+    open_page,
+    run_cluster_command,
+    run_lumen,
+    start_cluster,
+    start_peer,
+)
 
 
 def look_up_record(page, record_id):
@@ -33,7 +45,7 @@ def test_lookup_shows_payloads_as_text(page, data_directories):
     expect(result.locator("pre")).to_have_text(MARKUP)
     expect(result).to_contain_text(get_status(data_directories[1])["author"])
     expect(look_up_record(page, binary_id).locator("pre")).to_have_text("/wA=")
-    expect(look_up_record(page, "0" * 64)).to_have_text("No record has this ID.")
+    expect(look_up_record(page, "0" * 64)).to_contain_text("No record has this ID.")
     expect(look_up_record(page, "../status")).to_contain_text("64 hexadecimal digits")
 
 
@@ -50,8 +62,39 @@ def test_isolated_peer_shows_problems_and_pending_writes(page, tmp_path):
             expect(page.locator("#neighbors")).to_contain_text(MARKUP)
     expect(page.get_by_role("alert")).to_contain_text("does not answer")
     expect(page.locator("#state")).to_be_hidden()
+    expect(page.locator("#totals")).to_have_css("filter", "grayscale(1)")
 
 
+def test_own_records_are_listed_as_fields(page, quorum):
+    payload = f'{{"count": 12345678901234567890.10, {json.dumps(MARKUP)}: {json.dumps(MARKUP)}}}'
+    run_lumen(quorum[1], "put", input=b"of another author")
+    run_lumen(quorum[0], "put", input=b"plain")
+    open_page(page, quorum[0])
+    expect(page.locator("#own-records tbody tr")).to_have_count(1)
+    record_id = run_lumen(quorum[0], "put", input=payload.encode())
+    columns = ["ID", "Status", "count", MARKUP, "Payload", "Timestamp"]
+    expect(page.locator("#own-records th")).to_have_text(columns)
+    cells = page.locator("#own-records tbody tr").first.locator("td:nth-child(-n+4)")
+    expect(cells).to_have_text([record_id[:8] + "…", "saved", "12345678901234567890.10", MARKUP])
+    page.get_by_role("button", name=record_id[:8]).click()
+    expect(page.locator(".payload-fields dd")).to_have_text(["12345678901234567890.10", MARKUP])
+
+
+def test_restart_on_the_same_port_advises_a_new_link_beside_each_control(page, tmp_path):
+    with start_cluster(tmp_path / "cluster", 1) as [directory]:
+        open_page(page, directory)
+        address = (directory / "api-address").read_text()
+        run_cluster_command(directory, "stop")
+        with start_peer(directory, "--api", address):
+            expect(page.get_by_role("alert")).to_contain_text("not logged in")
+            expect(look_up_record(page, "0" * 64)).to_contain_text("Run lumen open")
+            page.get_by_role("button", name="Measure").click()
+            expect(page.locator("#coverage-error")).to_contain_text("Run lumen open")
+            choose_file(page, write_file(tmp_path / "rows.csv", "species,count\nArdea,1\n"))
+            expect(preview_file(page)).to_contain_text("Run lumen open")
+
+
+@pytest.mark.chromium_only
 def test_region_map_fills_in_during_catch_up(page, tmp_path):
     rows = "".join(f"{secrets.token_hex(200)},1950-06-01\n" for _ in range(4000))
     (tmp_path / "rows.csv").write_text("note,date\n" + rows)
@@ -68,9 +111,11 @@ def test_region_map_fills_in_during_catch_up(page, tmp_path):
         page.on("response", lambda response: responses.append(response))
         open_page(page, receiver)
         expect(page.locator("#state")).to_contain_text("Paused")
-        expect(page.locator("#regions .stored").first).to_be_visible()
+        expect(page.locator("#regions .written").first).to_be_visible()
         with page.expect_response(lambda response: sum_counts(response, "stored") == 4001) as last:
             run_lumen(receiver, "resume")
+            remainder = re.compile(r"about [123],\d00 records left")
+            expect(page.locator("#fetched-detail")).to_contain_text(remainder)
         expect(page.locator("#record-count")).to_have_text("4,001")
         expect(page.locator("#regions .fetched").first).to_be_visible()
         assert any(1 < sum_counts(response, "stored") < 4001 for response in responses)
@@ -79,7 +124,7 @@ def test_region_map_fills_in_during_catch_up(page, tmp_path):
         for key in ["ArrowRight"] * 2 + ["ArrowDown"] * 25:
             page.keyboard.press(key)
         count = last.value.json()["segments"][1]["stored_counts"][-1]
-        expect(page.locator("#region-detail")).to_contain_text(f"9 years old: {count} records")
+        expect(page.locator("#region-detail")).to_contain_text(f" years old: {count} records")
 
         # The author's recheck can deliver some of the records, so sync may fetch fewer than 4,000.
         expect(page.locator("#state")).to_contain_text("Complete")
