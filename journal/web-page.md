@@ -34,3 +34,39 @@ twice, but keeps no state between the steps except the file.
 
 Previewing 1,000,000 rows (308 MB) took 19 s including the upload. The peer's peak resident memory rose from
 24 MiB to 64 MiB, and its anonymous memory was 7 MiB afterward.
+
+## Fetched counts that drifted
+
+Fetched records were counted by their age on arrival, and stored records by their present age. Nine minutes after a catch-up the fetched
+records had left the top row but their count had not, so a new import there was drawn as fetched.
+
+| Option | Verdict |
+|---|---|
+| Replicas whose log location is after the start | No state, but compaction moves old records there, and pushed writes look fetched. |
+| A list of the fetched timestamps | Exact, but 8 bytes per record without bound. |
+| Aligned time boundaries | Chosen. Boundary k is a multiple of 2^k quanta, so a count in an interval aligned by its age is never divided later. A seeded test of 400 steps over several years matches the exact counts, with under 100 counters. The row labels now vary by a factor of 2. |
+
+Own records became a third color, read from the index.
+
+## What is left of a catch-up
+
+The announced counts cover only the running rounds, 2 of 16 work units under a download limit. IDs are hashes, so the units that have
+reported give the density of missing records for the rest. On real processes (20 peers, 200 kB/s, 7,493 records missing), stored plus
+estimated records were 17,501, 17,435 and 17,441 in the first three seconds; the final count was 17,527.
+
+## Recent records
+
+A timestamp is the observation's, often years old, and compaction moves old own records to the end of the log. So neither orders "recent". Receipts have
+the time of the save and exist in old stores too; pending records have none and are ordered by location. A list in memory would be empty after a restart.
+With 2,000,000 own records (real processes, load average 96), 5 requests took 62 to 87 ms while all were pending, and SAVED once saved. The region map took 58 to 78 ms.
+
+## The form
+
+The form repeated the command's options by hand, and ignored the rule that a date order needs a timestamp column. It is now built from the
+argument parser's definition, and Publish sends back the options that the peer echoed with the preview.
+
+## Firefox
+
+Playwright's own Firefox is a patched build. Its `moz-firefox` channel drives Debian's through WebDriver BiDi, with the same tests. Playwright 1.65 and 1.66 fail there on
+`emulation.setMediaFeaturesOverride`, which ESR 153 lacks; 1.64 works. Its `tap` activated no button, so touch is tested in Chromium only.
+A lost connection is a TCP proxy that drops it, because the browsers' offline modes cannot lose a response and deliver its request.
