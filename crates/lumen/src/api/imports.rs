@@ -26,7 +26,7 @@ use crate::import_log::{ImportList, ImportSource, ImportState, ImportUpdate};
 const STATE_FILE: &str = "imports";
 const STATE_FORMAT_VERSION: u16 = 1;
 const MAX_BODY_BYTES: usize = 1 << 20;
-const PENDING_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct ImportLog {
     entries: Mutex<ImportEntries>,
@@ -46,9 +46,6 @@ impl ImportLog {
             ImportEntries::default()
         });
         entries.interrupt_imports();
-        for problem in entries.iter_problems() {
-            tracing::warn!(code = %problem.code, "{}", problem.message);
-        }
         Self {
             entries: entries.into(),
             files: files.into(),
@@ -80,29 +77,37 @@ async fn write_log(state: &Arc<ApiState>) -> Result<(), StoreError> {
     state.executor.run_disk_job(job).await
 }
 
-/// Returns whether an import became saved.
-fn update_pending_counts(state: &ApiState) -> bool {
+fn update_pending_counts(state: &Arc<ApiState>) {
     let mut entries = state.imports.entries.lock();
     // Read under the lock, so that the count includes the writes of every ended import.
-    entries.limit_pending_counts(state.peer.store().get_statistics().pending_write_count)
+    if entries.limit_pending_counts(state.peer.store().get_statistics().pending_write_count) {
+        // After a failure, the next start finds the import saved again.
+        let state = state.clone();
+        tokio::spawn(async move { write_log(&state).await });
+    }
 }
 
-/// Notices that an import is saved also while nobody asks, before later writes are pending.
-pub(super) async fn watch_pending_imports(state: Arc<ApiState>) {
+/// Logs each unfinished import once. Also notices that an import is saved while nobody asks, before
+/// later writes are pending.
+pub(super) async fn watch_imports(state: Arc<ApiState>) {
+    let mut logged_problems = Vec::new();
     loop {
-        tokio::time::sleep(PENDING_CHECK_INTERVAL).await;
-        let _ = list_imports(axum::extract::State(state.clone())).await;
+        let problems = state.imports.list_problems();
+        for problem in &problems {
+            if !logged_problems.contains(problem) {
+                tracing::warn!(code = %problem.code, "{}", problem.message);
+            }
+        }
+        logged_problems = problems;
+        update_pending_counts(&state);
+        tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }
 
 /// List the recent and the unfinished imports, from the page and from the command line.
 #[utoipa::path(get, path = "/v1/imports", responses((status = 200, description = "The imports", body = ImportList)))]
 pub(super) async fn list_imports(state: SharedState) -> Json<ImportList> {
-    if update_pending_counts(&state) {
-        // After a failure, the next start finds the import saved again.
-        let state = state.0.clone();
-        tokio::spawn(async move { write_log(&state).await });
-    }
+    update_pending_counts(&state);
     Json(ImportList {
         imports: state.imports.entries.lock().as_slice().into(),
     })

@@ -162,7 +162,7 @@ pub(crate) fn build_router(
         write_session: Default::default(),
         id_listing_permits: Arc::new(Semaphore::new(local_ids::MAX_CONCURRENT_LISTINGS)),
     });
-    tokio::spawn(imports::watch_pending_imports(state.clone()));
+    tokio::spawn(imports::watch_imports(state.clone()));
     let page_access = middleware::from_fn_with_state(state.clone(), access::admit_page_request);
     Router::from(build_described_routes())
         .route("/openapi.json", get(describe_api))
