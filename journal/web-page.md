@@ -58,7 +58,7 @@ estimated records were 17,501, 17,435 and 17,441 in the first three seconds; the
 
 A timestamp is the observation's, often years old, and compaction moves old own records to the end of the log. So neither orders "recent". Receipts have
 the time of the save and exist in old stores too; pending records have none and are ordered by location. A list in memory would be empty after a restart.
-With 2,000,000 own records (real processes, load average 96), 5 requests took 62 to 87 ms while all were pending, and SAVED once saved. The region map took 58 to 78 ms.
+With 2,000,000 own records (real processes, load average 96), 5 requests took 62 to 87 ms while all were pending, and 57 to 75 ms once saved. The region map took 58 to 84 ms.
 
 ## The form
 

@@ -200,9 +200,14 @@ function createPreview(preview) {
     const scope = includesPrivateData ? ", including the private data," : "";
     const warning = `Publication cannot be undone. Every member of the network can read these records${scope} and nobody can delete them.`;
     elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, `Publish ${formatQuantity(report.new_count, "record")}`, publish));
-  } else if (imports.some(({ state }) => state === "unfinished")) {
+  } else if (imports.some((entry) => entry.state === "unfinished" && mayBeSameFile(entry, preview))) {
     // An import can stop after its last row is stored. Repeating it publishes nothing, and records that.
     elements.push(createButton({ class: "primary" }, "Record this file as fully imported", publish));
   }
   return elements;
+}
+
+/** The peer decides by the rows' hash. */
+function mayBeSameFile({ plan, file_name: fileName }, { summary, options }) {
+  return plan ? plan.new_count + plan.duplicate_count === summary.row_count : fileName === options.file_name;
 }

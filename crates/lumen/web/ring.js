@@ -1,6 +1,6 @@
 // The slices of this peer and its neighbors, as a ring and as a table.
 
-import { createElement, createLabel, createShape, setChildren } from "./dom.js";
+import { createElement, createLabel, createShape, setChildren, setText } from "./dom.js";
 import { RING_LENGTH, formatAddress, formatCount, formatRange } from "./format.js";
 
 const CENTER = 180;
@@ -11,6 +11,13 @@ const NEIGHBOR_BAND_WIDTH = 84;
 const MAX_NEIGHBOR_SPACING = 10;
 /** Keeps a slice of a large network visible. */
 const MIN_ARC_LENGTH = RING_LENGTH / 300;
+const REACHABILITY_DESCRIPTIONS = {
+  unknown: "Whether this peer is reachable is not measured until another peer answers.",
+  public: "This peer is reachable directly.",
+  behind_nat: "This peer is behind NAT, and reachable through public peers.",
+  tcp_only: "This peer has no UDP, and is reachable through public peers.",
+  unreachable: "Other peers cannot reach this peer.",
+};
 
 function createArc({ range, state = "" }, radius, width) {
   const length = Math.max(range.length, MIN_ARC_LENGTH);
@@ -63,6 +70,8 @@ function createOverlapBar(slice, peer) {
 }
 
 export function renderNeighbors(status, peers) {
+  const { state, reachable_neighbor_count: reachableCount, public_neighbor_count: publicCount } = status.reachability;
+  setText("reachability", `${REACHABILITY_DESCRIPTIONS[state]} Reachable neighbors: ${formatCount(reachableCount)}. Public ones: ${formatCount(publicCount)}.`);
   const rows = peers.map((peer) => {
     const cells = [
       createElement("code", { title: peer.peer_id }, peer.peer_id.slice(0, 8)),

@@ -30,6 +30,7 @@ def test_ring_and_coverage_show_the_cluster(page, data_directories):
     expect(page.locator("#ring .own path.complete")).to_have_count(1)
     expect(page.locator("#ring .neighbor")).to_have_count(4)
     expect(page.locator("#neighbors tr")).to_have_count(4)
+    expect(page.locator("#reachability")).to_contain_text("directly. Reachable neighbors: 4.")
     expect(page.locator("#coverage-detail")).to_contain_text("at least 5 machines")
     expect(page.locator("#traffic polyline")).to_have_count(2)
     expect(page.locator("#problems")).to_be_hidden()
