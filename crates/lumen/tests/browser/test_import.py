@@ -71,9 +71,11 @@ def test_changed_input_withdraws_the_preview(page, data_directories, tmp_path):
 def test_preview_cannot_publish_the_upload_of_another_tab(page, data_directories, tmp_path):
     directory = data_directories[4]
     for tab, species in [(page, "Ardea"), (page.context.new_page(), "Otis")]:
+        tab.bring_to_front()
         open_page(tab, directory)
         choose_file(tab, write_file(tmp_path / "rows.csv", f"species,count\n{species},1\n"))
         expect(preview_file(tab)).to_contain_text(species)
+    page.bring_to_front()
     get_publish_button(page).click()
     expect(page.locator("#import-result")).to_contain_text("was replaced")
     assert get_status(directory)["store"]["own_record_count"] == 0
