@@ -20,8 +20,10 @@ use super::{
 use crate::payload::{Members, encode_object};
 use crate::record_file::write_entry;
 
-/// The validation ends at this many invalid rows.
+/// The validation ends at this many invalid rows, and a message names no more.
 const MAX_ERROR_COUNT: usize = 10;
+/// It ends at this many suspicious rows, so that one choice can cover all those of a long file.
+const MAX_SUSPICIOUS_ROW_COUNT: usize = 500;
 
 /// The error for a row that may not be an observation, which `--keep-lines` overrides.
 #[derive(Debug, thiserror::Error)]
@@ -197,9 +199,17 @@ impl<'a> RowCollector<'a> {
                         .downcast_ref()
                         .map(|SuspiciousRow(description)| *description),
                 });
+                let invalid_count = self
+                    .errors
+                    .iter()
+                    .filter(|error| error.suspicion.is_none())
+                    .count();
+                let is_within_limits =
+                    invalid_count < MAX_ERROR_COUNT && self.errors.len() < MAX_SUSPICIOUS_ROW_COUNT;
                 ensure!(
-                    self.errors.len() < MAX_ERROR_COUNT,
-                    "stopped after {MAX_ERROR_COUNT} errors"
+                    is_within_limits,
+                    "stopped after {} errors",
+                    self.errors.len()
                 );
                 Ok(())
             }
@@ -360,7 +370,12 @@ impl<'a> RowCollector<'a> {
         let messages = self
             .errors
             .iter()
+            .take(MAX_ERROR_COUNT)
             .map(|error| error.message.clone())
+            .chain(
+                (self.errors.len() > MAX_ERROR_COUNT)
+                    .then(|| format!("and {} more", self.errors.len() - MAX_ERROR_COUNT)),
+            )
             .chain(last_message);
         let mut question = Question::new(
             QuestionKind::InvalidRows,
@@ -392,7 +407,10 @@ impl<'a> RowCollector<'a> {
             .errors
             .iter()
             .find(|error| error.suspicion == Some(SuspiciousRow::OTHER_HEADER));
-        if other_header.is_none() {
+        // Omitting rows is no answer to an error that all of them may have.
+        if other_header.is_none()
+            && (self.errors.len() < MAX_ERROR_COUNT || self.summary.row_count > 0)
+        {
             question = question.with_choice(
                 "Omit these rows",
                 "skip_lines",
@@ -491,7 +509,15 @@ impl<'a> RowCollector<'a> {
             .into_timestamps(admission_limit, &self.locations)?;
         ensure!(
             self.summary.row_count > 0,
-            "the file has no data rows that the options keep"
+            "the file has no data rows{}",
+            if self.skipped_row_count > 0
+                || self.options.private_rows.is_some()
+                || self.options.undated_rows.is_some()
+            {
+                " that the options keep"
+            } else {
+                ""
+            }
         );
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;

@@ -99,3 +99,37 @@ async fn rows_imported_by_release_0_1_0_are_recognized() -> Result<()> {
     }
     assert_state_files_readable(&peer)
 }
+
+/// The peer imported each of `tests/data/import-files` from stdin, `private.csv` with
+/// `--private-columns drop`, and was shut down.
+#[tokio::test]
+async fn files_imported_by_release_0_1_0_count_as_published() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("release-0.1.0-import-formats", directory.path()).await?;
+    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/import-files");
+    for (name, added_rows, options, expected_counts) in [
+        ("symbols.csv", "", &[][..], (0, 2)),
+        ("symbols.csv", "Mallard;North pond;0;3;1,5\n", &[], (1, 2)),
+        ("titled.tsv", "", &[], (0, 2)),
+        ("nested.jsonl", "", &[], (0, 1)),
+        ("private.csv", "", &["--private-columns=drop"], (0, 1)),
+        ("email.csv", "", &["--private-columns=include"], (0, 1)),
+        (
+            "email.csv",
+            "",
+            &["--private-columns=drop", "--similar-rows=skip"],
+            (0, 1),
+        ),
+        ("verbatim.zip", "", &[], (0, 1)),
+        // The release published its extension row without the `coreid`.
+        ("core_id.zip", "", &["--similar-rows=skip"], (0, 2)),
+    ] {
+        let content = [std::fs::read(files.join(name))?, added_rows.into()].concat();
+        let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
+        let mut command = build_command(&peer.spec.data_directory, &arguments);
+        let result = get_json(command.args(options).write_stdin(content));
+        assert_eq!(result["new_count"], expected_counts.0, "{name}");
+        assert_eq!(result["duplicate_count"], expected_counts.1, "{name}");
+    }
+    Ok(())
+}

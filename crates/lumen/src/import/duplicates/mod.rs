@@ -21,8 +21,8 @@ use tokio::task::block_in_place;
 
 use super::columns::Column;
 use super::{
-    ChoiceAction, DuplicateCheck, ImportOptions, Question, QuestionKind, SOURCE_COLUMN,
-    SimilarRows, ValidatedFile, start_phase,
+    ChoiceAction, DuplicateCheck, ImportFormat, ImportOptions, Question, QuestionKind,
+    SOURCE_COLUMN, SimilarRows, ValidatedFile, start_phase,
 };
 use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
@@ -256,6 +256,12 @@ fn check_equal_rows(
     };
     let cause = match history.find_earlier_version(history_keys, &published_indexes) {
         Some(EarlierVersion::SamePath) => return Ok(()),
+        // An earlier import of this archive may have had more of its tables.
+        _ if file.summary.format == ImportFormat::Dwca
+            && published_indexes.len() == history_keys.len() =>
+        {
+            return Ok(());
+        }
         None if !plan.has_all_published_rows => {
             "this is not an earlier file, with or without added rows"
         }

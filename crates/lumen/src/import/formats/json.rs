@@ -2,16 +2,11 @@
 
 use anyhow::{anyhow, bail};
 
-use super::json_document::{DocumentOutline, read_document};
+use super::json_document::{DocumentOutline, is_wrapper_name, read_document};
 use super::{InputFile, refuse_content};
 use crate::import::rows::RowCollector;
-use crate::import::vocabulary::{is_listed, split_words};
 use crate::import::{ImportFormat, format_names};
 use crate::payload::Members;
-
-/// An array with one of these names has the rows, whatever else its object has.
-const WRAPPER_WORDS: &str =
-    "results result features data items records rows observations occurrences sightings entries";
 
 pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let options = collector.options;
@@ -72,13 +67,11 @@ fn check_for_wrapper(
     is_line_based: bool,
     collector: &RowCollector,
 ) -> anyhow::Result<()> {
-    let is_wrapper_name = |path: &String| {
-        split_words(path)
-            .iter()
-            .any(|word| is_listed(WRAPPER_WORDS, word))
-    };
     let paths = &outline.array_paths;
-    let is_wrapper = match (outline.is_single_object, paths.iter().any(is_wrapper_name)) {
+    let is_wrapper = match (
+        outline.is_single_object,
+        paths.iter().any(|path| is_wrapper_name(path)),
+    ) {
         (true, has_wrapper_name) => {
             has_wrapper_name || !outline.has_observation_member || !is_line_based
         }
@@ -91,7 +84,8 @@ fn check_for_wrapper(
         );
         collector.ask_for_table(message, paths)
     } else if outline.is_single_object
-        && (!outline.has_scalar_member || !is_line_based && !outline.has_observation_member)
+        && (!outline.has_scalar_member
+            || (!is_line_based || outline.has_other_list) && !outline.has_observation_member)
     {
         refuse_content("a single JSON object instead of an array with one object per observation")
     } else {

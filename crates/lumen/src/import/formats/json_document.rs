@@ -21,6 +21,16 @@ const MAX_ITEM_BYTES: usize = 4 * MAX_ROW_BYTES;
 const RESPONSE_WORDS: &str =
     "count id name time date number total page result results export request";
 
+/// An array with one of these names has the rows, whatever else its object has.
+const WRAPPER_WORDS: &str =
+    "results result features data items records rows observations occurrences sightings entries";
+
+pub fn is_wrapper_name(path: &str) -> bool {
+    split_words(path)
+        .iter()
+        .any(|word| is_listed(WRAPPER_WORDS, word))
+}
+
 /// What [`Walker`] reports. A path is the names of the enclosing members, joined by periods.
 enum Event<'a> {
     Item {
@@ -47,6 +57,8 @@ pub struct DocumentOutline {
     pub has_scalar_member: bool,
     /// Whether such a member has a usual column name.
     pub has_observation_member: bool,
+    /// Whether it has a list that is no array of objects, or a member that refers to one.
+    pub has_other_list: bool,
     /// A member outside the arrays that marks the document as private.
     pub private_mark: Option<String>,
 }
@@ -70,6 +82,7 @@ impl DocumentOutline {
     fn add_event(&mut self, event: Event) {
         match event {
             Event::Item { path, json } => {
+                self.has_other_list |= json.starts_with('[');
                 let paths = &mut self.array_paths;
                 if json.starts_with('{')
                     && paths.len() < MAX_COLUMN_COUNT
@@ -80,6 +93,8 @@ impl DocumentOutline {
             }
             Event::Scalar { path, name, text } => {
                 self.has_scalar_member |= path == name;
+                self.has_other_list |= is_wrapper_name(path);
+                self.has_observation_member |= (path, text) == ("type", "Feature");
                 let is_about_response = split_words(name)
                     .iter()
                     .all(|word| is_listed(RESPONSE_WORDS, word));

@@ -1,5 +1,7 @@
 //! Finds the header among the first rows of a delimited file or a sheet.
 
+use std::ops::Range;
+
 use anyhow::{bail, ensure};
 
 use super::row::Row;
@@ -88,9 +90,14 @@ impl Layout {
             bail!(ask(format!(
                 "{location} should name the columns, but has the value {value:?}. If it is an observation, add a header that names every column"
             )));
+        } else if let Some(column_index) = self.find_gap_between_tables() {
+            bail!(ask(format!(
+                "{location} seems to start two tables, side by side, because the columns after column {} have another number of rows. Move one to its own file",
+                column_index + 1
+            )));
         } else if let Some(value) = self.find_name_among_values() {
             let message = format!(
-                "{location} should name the columns, but has {value:?}, as rows below it do. If it is an observation, add a header that names every column"
+                "{location} should name the columns, but has {value:?}, which resembles the values below it. If it is an observation, add a header that names every column"
             );
             // The preview shows the effect of the wrong header best.
             ensure!(options.dry_run, ask(message));
@@ -153,13 +160,45 @@ impl Layout {
             .or(below_title)
     }
 
-    /// Finds a name that is also a value of its column, other than in a repeated header.
+    /// Finds a column without a name after which several columns end earlier than those before it, or later.
+    fn find_gap_between_tables(&self) -> Option<usize> {
+        let (width, last_row) = (self.header.get_width(), self.sample.last()?);
+        let is_blank = |row: &Row, indexes: Range<usize>| {
+            indexes
+                .into_iter()
+                .all(|index| row.get_text(index).trim().is_empty())
+        };
+        (2..width.saturating_sub(2)).find(|&index| {
+            let ends_early = |indexes: Range<usize>| {
+                let mut rows = self
+                    .sample
+                    .iter()
+                    .skip_while(|row| !is_blank(row, indexes.clone()));
+                !is_blank(&self.sample[0], indexes.clone())
+                    && is_blank(last_row, indexes.clone())
+                    && rows.all(|row| is_blank(row, indexes.clone()))
+            };
+            is_blank(&self.header, index..index + 1)
+                && (ends_early(0..index) || ends_early(index + 1..width))
+        })
+    }
+
+    /// Finds a name that is also a value of its column, or that has the shape of a scientific name, as
+    /// all those values do.
     fn find_name_among_values(&self) -> Option<&str> {
         let rows = self.sample.iter().filter(|row| {
             !row.iter_values().eq(self.header.iter_values()) && row.blank_line_count == 0
         });
+        let is_binomial = |text: &str| {
+            text.split_once(' ').is_some_and(|(genus, epithet)| {
+                genus.starts_with(char::is_uppercase) && epithet.starts_with(char::is_lowercase)
+            })
+        };
+        let has_usual_name = self.header.iter_values().any(is_observation_column);
         let is_value = |(index, (name, _)): &(usize, (&str, bool))| {
-            !name.trim().is_empty() && rows.clone().any(|row| row.get_text(*index) == *name)
+            let mut values = rows.clone().map(|row| row.get_text(*index));
+            !name.trim().is_empty() && values.clone().any(|value| value == *name)
+                || !has_usual_name && is_binomial(name) && values.all(is_binomial)
         };
         let (_, (name, _)) = self.header.iter_cells().enumerate().find(is_value)?;
         (!has_column_names(&self.header)).then_some(name)

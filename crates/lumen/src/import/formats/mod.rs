@@ -37,6 +37,9 @@ const MAX_COMPRESSION_DEPTH: usize = 2;
 /// The start of a file, which shows its kind.
 const PREFIX_BYTES: u64 = 8 << 10;
 
+/// Database exports have a few NUL bytes in their cells. Random data has 32 in a prefix.
+const MAX_STRAY_NUL_COUNT: usize = 8;
+
 /// A file that can be read repeatedly.
 pub struct InputFile<'a> {
     file: File,
@@ -167,6 +170,7 @@ fn recognize_signature(prefix: &[u8]) -> anyhow::Result<Signature> {
     }
     // Text can start with a short signature, as a column `BMI` does with that of a bitmap.
     let is_binary = prefix.iter().any(|byte| matches!(byte, 0..=8));
+    let nul_count = prefix.iter().filter(|&&byte| byte == 0).count();
     match infer::get(prefix).map(|kind| kind.extension()) {
         Some(extension) if is_binary || matches!(extension, "pdf" | "rtf") => {
             bail!(refuse_content(&format!(
@@ -174,9 +178,16 @@ fn recognize_signature(prefix: &[u8]) -> anyhow::Result<Signature> {
                 extension.to_uppercase()
             )))
         }
-        _ if prefix.contains(&0) => bail!(refuse_content(
-            "binary data, or UTF-16 without a byte order mark: it has NUL bytes"
-        )),
+        _ if prefix
+            .split(|&byte| byte == b'\n')
+            .next()
+            .is_some_and(|line| line.contains(&0))
+            || nul_count > MAX_STRAY_NUL_COUNT =>
+        {
+            bail!(refuse_content(
+                "binary data, or UTF-16 without a byte order mark: it has NUL bytes"
+            ))
+        }
         _ => Ok(Signature::Text),
     }
 }

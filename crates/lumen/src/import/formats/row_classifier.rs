@@ -1,10 +1,14 @@
 //! Recognizes rows below the header that are no observations: totals, footers and further tables.
 
+use std::borrow::Cow;
+
 use super::delimited::spans_rows;
 use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names};
 use super::row::Row;
 use crate::import::rows::SuspiciousRow;
-use crate::import::vocabulary::{is_listed, is_missing_value, is_numeric, split_words};
+use crate::import::vocabulary::{
+    is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
+};
 
 const TOTAL_LABELS: [&str; 22] = [
     "total",
@@ -25,8 +29,8 @@ const TOTAL_LABELS: [&str; 22] = [
     "totalt",
     "razem",
     "average",
-    "Итого",
-    "Всего",
+    "итого",
+    "всего",
     "合計",
     "合计",
 ];
@@ -37,10 +41,8 @@ const SUMMARY_WORDS: &str =
 const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
 const MIN_WORDS_IN_NOTE: usize = 4;
-/// In a table whose rows all have this many values, a row with one is a heading or a note.
+/// In a table whose other rows all have this many values, a row with one is a heading or a note.
 const MIN_VALUES_IN_DENSE_ROW: usize = 3;
-/// Fewer rows can be dense by chance.
-const MIN_ROWS_FOR_DENSITY: usize = 2;
 
 #[derive(Clone, Copy, Default)]
 struct ColumnProfile {
@@ -112,7 +114,13 @@ impl Deviation<'_> {
     fn is_other_header(&self, row: &Row) -> bool {
         let evidence_count = self.misplaced_count
             + usize::from(self.starts_block)
-            + usize::from(has_column_names(row));
+            + usize::from(
+                has_column_names(row)
+                    || self.starts_block
+                        && row
+                            .iter_values()
+                            .any(|value| !value.contains(' ') && is_observation_column(value)),
+            );
         !self.has_numbers && self.value_count > 1 && evidence_count >= 2
     }
 
@@ -138,7 +146,7 @@ impl Deviation<'_> {
                 || is_at_boundary && self.is_sparser && lacks_label())
     }
 
-    fn is_note(&self, profile: &Profile, width: usize) -> bool {
+    fn is_note(&self, is_dense: bool, width: usize) -> bool {
         let text = self.first_value;
         let has_note_text = || {
             text.starts_with(['#', '*', '©', '(', '/'])
@@ -150,8 +158,6 @@ impl Deviation<'_> {
                     .is_some_and(|word| is_listed(NOTE_WORDS, word))
         };
         if self.value_count == 1 && width > 1 {
-            let is_dense = profile.min_value_count >= MIN_VALUES_IN_DENSE_ROW
-                && profile.row_count >= MIN_ROWS_FOR_DENSITY;
             return is_dense
                 || self.starts_block && self.is_sparser
                 || self.misplaced_count > 0
@@ -172,11 +178,15 @@ pub struct RowClassifier {
     later_rows: Option<Profile>,
     earlier_rows: Profile,
     follows_other_header: bool,
+    /// See [`MIN_VALUES_IN_DENSE_ROW`].
+    is_dense: bool,
 }
 
 impl RowClassifier {
     pub fn new(layout: &Layout, separator: Option<char>) -> Self {
         let width = layout.header.get_width();
+        let value_counts = layout.sample.iter().map(|row| row.iter_values().count());
+        let dense_count = value_counts.clone().filter(|&count| count > 1).count();
         let mut later_rows = Profile::default();
         layout
             .sample
@@ -190,6 +200,11 @@ impl RowClassifier {
             later_rows: Some(later_rows),
             earlier_rows: Profile::default(),
             follows_other_header: false,
+            is_dense: dense_count > 1
+                && 2 * dense_count > layout.sample.len()
+                && value_counts
+                    .clone()
+                    .all(|count| count == 1 || count >= MIN_VALUES_IN_DENSE_ROW),
         }
     }
 
@@ -203,6 +218,7 @@ impl RowClassifier {
     ) -> Option<&'static str> {
         let is_units = self.later_rows.take().is_some_and(|later_rows| {
             !row.iter_values().any(is_numeric) && later_rows.count_misplaced_texts(row) > 0
+                || has_column_names(row) && !has_column_names(&self.header)
         });
         let description = self
             .describe_label(row)
@@ -223,12 +239,17 @@ impl RowClassifier {
     fn describe_label(&self, row: &Row) -> Option<&'static str> {
         let first_value = row.iter_values().next()?;
         let label = first_value.trim_end_matches([':', ' ']);
+        let label: Cow<str> = if label.is_ascii() {
+            label.into()
+        } else {
+            label.to_lowercase().into()
+        };
         let is_name = |(value, name): (&str, &str)| value.eq_ignore_ascii_case(name);
         let is_rule =
             |value: &str| value.len() > 2 && value.bytes().all(|byte| b"-=_*:+ ".contains(&byte));
         if TOTAL_LABELS
             .iter()
-            .any(|total_label| total_label.eq_ignore_ascii_case(label))
+            .any(|total_label| total_label.eq_ignore_ascii_case(&label))
         {
             Some("a total")
         } else if first_value.starts_with("```") {
@@ -282,7 +303,8 @@ impl RowClassifier {
             Some(SuspiciousRow::OTHER_HEADER)
         } else if deviation.is_total(row, profile) {
             Some("a total")
-        } else if deviation.is_note(profile, self.width) || starts_block && is_first_short_row {
+        } else if deviation.is_note(self.is_dense, self.width) || starts_block && is_first_short_row
+        {
             Some("a footer, note or heading")
         } else {
             None

@@ -21,6 +21,8 @@ pub const MAX_ROW_COUNT: u32 = 1 << 20;
 #[derive(Default)]
 pub struct SheetScan {
     pub has_values: bool,
+    /// The rows with several values. A sheet of notes has none or one.
+    pub table_row_count: usize,
     pub hidden_columns: Vec<RangeInclusive<u32>>,
     pub hidden_rows: BTreeSet<u32>,
     /// The last row of each cell that is merged with cells below it, by its row and column.
@@ -63,6 +65,7 @@ pub fn scan_sheet(source: impl Read) -> anyhow::Result<SheetScan> {
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
     let (mut scan, mut buffer) = (SheetScan::default(), Vec::new());
+    let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
     loop {
         buffer.clear();
@@ -77,6 +80,7 @@ pub fn scan_sheet(source: impl Read) -> anyhow::Result<SheetScan> {
                 "c" => is_text = element.attributes_raw().contains("\"str\""),
                 "f" => lacks_result = !is_text,
                 "row" => {
+                    value_count = 0;
                     row_number = parse_attribute(&element, "r")?.unwrap_or(row_number + 1);
                     ensure!(
                         (1..=MAX_ROW_COUNT).contains(&row_number),
@@ -112,15 +116,19 @@ pub fn scan_sheet(source: impl Read) -> anyhow::Result<SheetScan> {
                 }
                 _ => {}
             },
-            Event::End(element) if element.local_name().as_ref() == "f" => lacks_result = !is_text,
-            Event::End(element) if element.local_name().as_ref() == "c" && lacks_result => {
-                bail!(
+            Event::End(element) => match element.local_name().as_ref() {
+                "f" => lacks_result = !is_text,
+                "v" | "t" => has_value = true,
+                "c" if lacks_result => bail!(
                     "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program and save it"
-                )
-            }
-            Event::End(element) if matches!(element.local_name().as_ref(), "v" | "t") => {
-                scan.has_values = true
-            }
+                ),
+                "c" if std::mem::take(&mut has_value) => {
+                    value_count += 1;
+                    scan.has_values = true;
+                    scan.table_row_count += usize::from(value_count == 2);
+                }
+                _ => {}
+            },
             Event::Text(text) if !text.as_ref().trim().is_empty() => lacks_result = false,
             Event::Eof => return Ok(scan),
             _ => {}

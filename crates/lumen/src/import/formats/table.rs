@@ -8,7 +8,7 @@ use super::dialect::infer_dialect;
 use super::layout::Layout;
 use super::row::Row;
 use super::row_classifier::RowClassifier;
-use super::text_kind::check_single_column;
+use super::text_kind::check_for_plain_text;
 use crate::import::columns::{check_column_count, check_column_names};
 use crate::import::privacy::has_private_mark;
 use crate::import::rows::{RowCollector, SuspiciousRow};
@@ -18,8 +18,8 @@ pub const ROW_LABEL_COLUMN: &str = "column_1";
 
 pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (dialect, layout) = infer_dialect(input, collector.options)?;
-    if layout.header.get_width() == 1 && collector.options.header_line.is_none() {
-        check_single_column(&layout.header, &layout.sample)?;
+    if collector.options.header_line.is_none() {
+        check_for_plain_text(&layout, dialect)?;
     }
     let mut lines = input.read_lines_from(layout.header.line_number)?;
     read_row(&mut lines, dialect)?;
@@ -54,6 +54,20 @@ pub fn read_table(
         collector.table_mark = Some(format!("a title is {title:?}"));
     }
     let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
+    // A skipped second line of the header can mark columns.
+    let subheader = layout
+        .sample
+        .first()
+        .filter(|row| collector.options.skip_lines.contains(&row.line_number));
+    for (name, (text, _)) in names
+        .iter()
+        .zip(subheader.into_iter().flat_map(Row::iter_cells))
+    {
+        collector
+            .privacy
+            .hidden_columns
+            .extend(has_private_mark(text).then(|| name.to_string()));
+    }
     let mut classifier = RowClassifier::new(layout, separator);
     let mut rows = rows.peekable();
     while let Some(row) = rows

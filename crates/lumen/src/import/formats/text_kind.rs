@@ -3,6 +3,8 @@
 use anyhow::bail;
 use encoding_rs::UTF_8;
 
+use super::delimited::Dialect;
+use super::layout::Layout;
 use super::refuse_content;
 use super::row::Row;
 use crate::import::vocabulary::is_observation_column;
@@ -28,6 +30,7 @@ const MARKUP_KINDS: [(&str, &str); 5] = [
     ("<svg", "an SVG image"),
 ];
 const SENTENCE_ENDINGS: [char; 7] = ['.', '!', '?', ':', '。', '！', '？'];
+const MAX_WORDS_IN_VALUE: usize = 5;
 const MIN_WORDS_IN_WRAPPED_LINE: usize = 8;
 
 /// `prefix` is the start of the file.
@@ -46,10 +49,9 @@ pub fn infer_text_format(prefix: &[u8], options: &ImportOptions) -> anyhow::Resu
         .find(|line| !line.starts_with(['`', '#', '/']))
         .unwrap_or_default();
     let array_content = text.strip_prefix('[').map(str::trim_start);
-    if first_line.starts_with("[{")
-        || array_content.is_some_and(|content| {
-            content.starts_with(['{', '[', ']', '"', '-']) || first_line == "["
-        })
+    if first_line == "["
+        || first_line.starts_with("[{")
+        || array_content.is_some_and(|content| content.starts_with(['{', '[', ']', '"']))
     {
         return Ok(ImportFormat::Json);
     } else if first_line.starts_with('{') {
@@ -111,37 +113,49 @@ fn is_prose(line: &str) -> bool {
             || word_count >= MIN_WORDS_IN_WRAPPED_LINE * (1 + line.matches([',', ';']).count()))
 }
 
-/// Any text is a table with one column, so that needs a header that is a plain name, above short values.
-pub fn check_single_column(header: &Row, sample: &[Row]) -> Result<(), Question> {
-    let name = header.get_text(0).trim();
-    let is_name = !name.contains(['.', ':', '=', '#', '[', '*', '!', ','])
-        && !name.contains("  ")
-        && header.get_cell_count() == 1
-        || name.is_empty();
-    let name_word_count = name.split_whitespace().count();
-    let is_free_text = |row: &&Row| {
-        let text = row.get_text(0).trim();
-        let word_count = text.split_whitespace().count();
-        // Columns that are separated by spaces have as many words as their header.
-        text.contains([':', '=']) && text.contains(char::is_alphabetic) && text.contains(' ')
-            || text.starts_with(['-', '*', '#']) && word_count > 1
-            || word_count > 5
-            || name_word_count > 1
-                && word_count >= name_word_count
-                && text.contains(char::is_numeric)
-    };
-    let is_column = is_name
-        && (name_word_count <= 1 || is_observation_column(name))
-        && 2 * sample.iter().filter(is_free_text).count() < sample.len().max(1);
-    if is_column {
-        Ok(())
+/// Any text is a table with one column, and most prose and source code is one with two. So a header
+/// without a usual name must at least consist of names.
+pub fn check_for_plain_text(layout: &Layout, dialect: Dialect) -> Result<(), Question> {
+    let Layout { header, sample, .. } = layout;
+    let count_words = |text: &str| text.split_whitespace().count();
+    let has_usual_name = header
+        .iter_values()
+        .any(|name| count_words(name) <= 2 && is_observation_column(name));
+    let is_plain_text = if header.get_width() == 1 {
+        let name = header.get_text(0).trim();
+        let is_free_text = |row: &&Row| {
+            let text = row.get_text(0).trim();
+            let is_list_item = text.starts_with(['-', '*', '#'])
+                || text.contains([':', '=']) && text.contains(char::is_alphabetic);
+            // Columns that are separated by spaces have as many words as their header.
+            let has_columns = count_words(name) > 1
+                && count_words(text) >= count_words(name)
+                && text.contains(char::is_numeric);
+            is_list_item && count_words(text) > 1
+                || has_columns
+                || count_words(text) > MAX_WORDS_IN_VALUE
+        };
+        name.contains(['.', ':', '=', '#', '[', '*', '!', ','])
+            || name.contains("  ")
+            || header.get_cell_count() > 1 && !has_usual_name
+            || count_words(name) > 1 && !has_usual_name
+            || 2 * sample.iter().filter(is_free_text).count() >= sample.len().max(1)
     } else {
+        let is_fragment = |name: &str| {
+            name.matches(['(', '[', '{']).count() != name.matches([')', ']', '}']).count()
+                || dialect.has_separator_space && dialect.separator == ',' && count_words(name) > 2
+        };
+        !has_usual_name && header.iter_values().any(is_fragment)
+    };
+    if is_plain_text {
         Err(refuse_plain_text(header.line_number))
+    } else {
+        Ok(())
     }
 }
 
 fn refuse_plain_text(header_line: u64) -> Question {
-    refuse_content("plain text, such as a letter, notes or columns separated by spaces")
+    refuse_content("plain text, such as a letter, source code or columns separated by spaces")
         .with_choice(
             &format!("It is a table with its header on line {header_line}"),
             "header_line",

@@ -55,20 +55,28 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
             names.push(sheet.name);
         }
     }
-    let selected_names = select_sheets(&names, &visible_names, collector)?;
+    let is_table = |name: &&String| {
+        !scans[*name]
+            .as_ref()
+            .is_ok_and(|scan| scan.table_row_count < 2)
+    };
+    let table_names = Vec::from_iter(visible_names.iter().filter(is_table).cloned());
+    let default_names = if table_names.is_empty() {
+        &visible_names
+    } else {
+        &table_names
+    };
+    let selected_names = select_sheets(&names, default_names, collector)?;
     collector.set_table_count(selected_names.len())?;
     collector.locations.unit = "row";
     for name in &names {
         if !selected_names.contains(name) {
-            collector.omit_table(
-                name,
-                None,
-                if visible_names.contains(name) {
-                    "--table does not name it"
-                } else {
-                    "it is hidden"
-                },
-            );
+            let cause = match (visible_names.contains(name), default_names.contains(name)) {
+                (false, _) => "it is hidden",
+                (true, false) => "it has no table with several columns. --table can select it",
+                (true, true) => "--table does not name it",
+            };
+            collector.omit_table(name, None, cause);
             continue;
         }
         let describe_sheet = || format!("sheet {name:?}");
@@ -121,25 +129,25 @@ fn check_entry_sizes(archive: &mut ZipArchive<&File>) -> anyhow::Result<()> {
 
 fn select_sheets(
     names: &[String],
-    visible_names: &[String],
+    default_names: &[String],
     collector: &mut RowCollector,
 ) -> anyhow::Result<Vec<String>> {
     let selected_names = collector.find_selected_tables(names);
     ensure!(!names.is_empty(), "the workbook has no rows");
     if !selected_names.is_empty() {
         return Ok(selected_names);
-    } else if visible_names.len() == 1 {
-        return Ok(visible_names.into());
+    } else if default_names.len() == 1 {
+        return Ok(default_names.into());
     }
     let mut question = collector.ask_for_table(
         format!("the workbook has the sheets {}", format_names(names)),
         names,
     );
-    if visible_names.len() > 1 {
+    if default_names.len() > 1 {
         question = question.with_choice(
-            "Import all visible sheets",
+            "Import all visible tables",
             "table",
-            [collector.get_matched_tables(), visible_names].concat(),
+            [collector.get_matched_tables(), default_names].concat(),
         );
     }
     bail!(question)
@@ -267,11 +275,15 @@ impl SheetReader<'_, '_> {
                 .styles()
                 .get(style_id)
                 .and_then(|style| style.number_format.as_ref());
-            let text = format_value(
-                cell.get_value(),
-                format.map_or("", |format| &format.format_code),
-            );
+            let format_code = format.map_or("", |format| &format.format_code);
+            let text = format_value(cell.get_value(), format_code);
             let (row_index, column_index) = cell.get_position();
+            ensure!(
+                format_code != ";;;" || text.is_empty(),
+                "row {}, column {}: the format of the cell hides its value. Delete the value or show it",
+                row_index + 1,
+                column_index + 1
+            );
             self.next_cell = (!text.trim().is_empty()).then_some((row_index, column_index, text));
         }
         Ok(self.next_cell.take())

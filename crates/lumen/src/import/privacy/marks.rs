@@ -10,7 +10,8 @@ use crate::import::vocabulary::{is_listed, is_missing_value, split_words};
 
 const PRIVATE_WORDS: &str = "*privat* privad* priv prive privee prives privees prywatn* soukrom* \
     *confidential confidential* confidentiel* confidencia* riservat* vertraulich* vertrouwelijk* \
-    secret secrete secreto secreta geheim* hemlig* sensitive gevoelig* hidden verborgen restricted \
+    secret secrete secreto secreta geheim* hemlig* sensitive gevoelig* hidden verborgen versteckt cachee cachees oculto oculta dolj* skjul* \
+    restricted \
     embargo* withheld unobscured приватн* конфиденц* *非公開* *私密* *保密*";
 /// Matched against the concatenated words.
 const PRIVATE_PHRASES: &str = "*donotpublish* *dontpublish* *donotshare* *notpublic* *nonpublic* \

@@ -51,7 +51,7 @@ pub struct PrivacyFilter<'a> {
     options: &'a ImportOptions,
     /// The key of each of `--drop-columns`, and whether the file has that column.
     excluded_columns: Vec<(u64, bool)>,
-    /// The names of the columns that the current sheet hides.
+    /// The names of the columns that the current table hides, or marks outside their names.
     pub hidden_columns: Vec<String>,
     pub dropped_columns: indexmap::IndexSet<String, foldhash::fast::RandomState>,
     /// Each column with a private value: the location of the first, and whether it is private as a whole.
@@ -209,7 +209,7 @@ impl<'a> PrivacyFilter<'a> {
                             "has a value, and is marked private"
                         }
                         role if !is_whole || role == ColumnRole::Contact => "has contact details",
-                        _ => "has a value, and is hidden",
+                        _ => "has a value, and is hidden or marked private",
                     };
                     format!("{location}: column {name:?} {cause}")
                 }));

@@ -48,7 +48,7 @@ fn input_past_a_limit_is_refused() {
     assert_error(create_table(1 << 20), "", "line 2 exceeds the maximum");
     assert_error(
         format!(
-            "{{\"n\":1,\"a\":{}{}}}",
+            "{{\"lat\":1,\"a\":{}{}}}",
             "[".repeat(50_000),
             "]".repeat(50_000)
         ),
@@ -91,6 +91,18 @@ fn content_that_is_no_table_is_refused_by_name() {
         ),
         (b"species count\nHeron 1\nStork 2\n", "plain text"),
         (b"observations:\n  - species: Heron\n", "plain text"),
+        (
+            b"Dear Ann,\n\nThanks for the list, it was great\nSee you soon, Bob\n",
+            "plain text",
+        ),
+        (
+            b"import os\n\ndef main(a, b):\n    print(a, b)\n",
+            "plain text",
+        ),
+        (
+            b"CREATE TABLE t (a int, b text);\nINSERT INTO t VALUES (1,2);\n",
+            "plain text",
+        ),
         (b"[survey]\nsite=pond\n", "plain text"),
         (b"BEGIN:VCARD\nN:Example;Ann\nEND:VCARD\n", "vCard"),
         (
@@ -138,6 +150,7 @@ fn content_that_is_no_table_is_refused_by_name() {
 #[test]
 fn tables_that_resemble_other_content_are_read() {
     for content in [
+        "a,b\n1,x\0y\n2,z\n",
         "BMI,site\n1,a\n2,b\n",
         "<5 mm,>5 mm\n1,2\n3,4\n",
         "[Spring survey]\n\na,b\n1,2\n3,4\n",

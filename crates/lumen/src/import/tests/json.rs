@@ -83,6 +83,18 @@ fn json_without_one_object_per_observation_is_refused() {
         (r#"[{"a":1},{"a":2"#, "invalid JSON"),
         (r#"[{"a":1}] {"a":[{"b":2}]}"#, "followed by another value"),
         ("[]", "no data rows"),
+        (
+            r#"{"total_results":0,"results":[]}"#,
+            "a single JSON object",
+        ),
+        (
+            r#"{"title":"x","columns":["a","b"],"values":[[1,2]]}"#,
+            "a single JSON object",
+        ),
+        (
+            r#"{"version":1,"observations":{"a":{"species":"A"}}}"#,
+            "a single JSON object",
+        ),
         (&long_item, "exceeds the maximum"),
     ] {
         assert_error(content, "", expected);

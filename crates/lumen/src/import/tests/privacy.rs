@@ -145,6 +145,11 @@ fn private_rows_need_their_own_decision() {
         "line 2 is marked private",
     );
     assert_error(
+        "species,a,b\n,public,private\nEagle,1.1,1.123\n",
+        "--skip-lines 2",
+        "line 3: column \"b\"",
+    );
+    assert_error(
         "Confidential\n\nspecies,count\nEagle,1\nOwl,2\n",
         "",
         "a title is",

@@ -153,6 +153,8 @@ fn footers_totals_and_further_tables_name_their_line() {
         ("\nThanks\n", 5),
         ("Total birds,3,\n", 4),
         ("Gesamt,3,\n", 4),
+        ("ИТОГО,3,\n", 4),
+        ("South wood\nOwl,1,South wood\n", 4),
         (",3,\n", 4),
         ("\nsite,habitat\nNorth pond,water\n", 5),
         ("\nplot,cover,soil\nA,reed,clay\n", 5),
@@ -191,6 +193,11 @@ fn second_table_is_neither_merged_with_the_first_nor_taken_for_the_only_one() {
         content,
         "--header-line 4",
         &[r#"{"site":"North pond","habitat":"water"}"#],
+    );
+    assert_error(
+        "species,count,,site,soil\nHeron,1,,Pond,clay\nStork,2,,,\n",
+        "",
+        "side by side",
     );
     let longer = "species,count\nHeron,1\n\nsite,soil,area\nA,clay,1\nB,sand,2\nC,peat,3\n";
     assert_error(longer, "", "the header could be line 1");
@@ -239,5 +246,10 @@ fn header_that_may_be_an_observation_is_shown_and_needs_confirmation() {
         r#"line 1. It names the columns and is not published as a row: "Heron""#,
     );
     assert_error(content, "", "pass --header-line 1");
+    assert_error(
+        "Ardea cinerea,pond\nParus major,wood\n",
+        "",
+        "pass --header-line 1",
+    );
     assert_eq!(get_preview(content, "--header-line 1").row_count, 2);
 }

@@ -145,7 +145,9 @@ fn hidden_columns_and_rows_are_private() {
 #[test]
 fn one_of_several_visible_sheets_must_be_selected() {
     let [birds, sites] = ["species,count\nHeron,1", "site,area\nPond,2"].map(create_sheet);
+    let notes = create_sheet("Read me\nCounts are of adults.");
     let mut sheets = vec![
+        (r#"name="Notes""#, &*notes),
         (r#"name="Empty""#, "<sheetData/>"),
         (r#"name="Lists" state="hidden""#, &sites),
         (r#"name="Birds""#, &birds),
