@@ -14,7 +14,9 @@ mod options;
 mod privacy;
 mod publication;
 mod question;
+mod row_errors;
 mod rows;
+mod selection;
 mod submission;
 mod summary;
 #[cfg(test)]

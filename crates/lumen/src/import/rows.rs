@@ -1,6 +1,5 @@
 //! Takes the rows of every format, applies the options to them, and collects their payloads and errors.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Seek};
 use std::path::PathBuf;
@@ -11,29 +10,13 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use super::columns::{Column, check_column_count, check_column_names};
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
-use super::privacy::{PrivacyFilter, RowFindings};
+use super::privacy::{PrivacyFilter, RowFindings, has_private_mark};
+use super::row_errors::RowErrors;
+use super::selection::Selection;
 use super::timestamps::TimestampCollector;
-use super::{
-    FileSummary, ImportOptions, Question, QuestionKind, SOURCE_COLUMN, TableSummary, ValidatedFile,
-    format_count, format_names,
-};
+use super::{FileSummary, ImportOptions, Question, SOURCE_COLUMN, TableSummary, ValidatedFile};
 use crate::payload::{Members, encode_object};
 use crate::record_file::write_entry;
-
-/// The validation ends at this many invalid rows, and a message names no more.
-const MAX_ERROR_COUNT: usize = 10;
-/// It ends at this many suspicious rows, so that one choice can cover all those of a long file.
-const MAX_SUSPICIOUS_ROW_COUNT: usize = 500;
-
-/// The error for a row that may not be an observation, which `--keep-lines` overrides.
-#[derive(Debug, thiserror::Error)]
-#[error("the row looks like {0}")]
-pub struct SuspiciousRow(pub &'static str);
-
-impl SuspiciousRow {
-    /// Omitting only this row would merge two tables.
-    pub const OTHER_HEADER: &'static str = "the header of another table";
-}
 
 /// The relation of the next row to others in a Darwin Core Archive, by the hash of a core row's ID.
 #[derive(Clone, Copy)]
@@ -42,17 +25,11 @@ pub enum RowLink {
     Extension(u64),
 }
 
-struct RowError {
-    line_number: u64,
-    message: String,
-    /// The description of a [`SuspiciousRow`].
-    suspicion: Option<&'static str>,
-}
-
 pub struct RowCollector<'a> {
     pub options: &'a ImportOptions,
     pub summary: FileSummary,
     pub locations: RowLocations,
+    pub selection: Selection<'a>,
     pub privacy: PrivacyFilter<'a>,
     pub timestamps: TimestampCollector<'a>,
     /// Why all rows of the current table are private.
@@ -62,16 +39,11 @@ pub struct RowCollector<'a> {
     pub row_link: Option<RowLink>,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
-    /// The values of `--skip-lines` and `--keep-lines` that no row has matched yet.
-    unmatched_lines: BTreeSet<u64>,
-    skipped_row_count: usize,
-    /// The values of `--table` that have matched.
-    matched_tables: Vec<String>,
     entries: BufWriter<File>,
     /// The columns with a value. One without any is compared as if it were removed.
     column_names: foldhash::HashSet<String>,
     cell_count: u64,
-    errors: Vec<RowError>,
+    errors: RowErrors,
 }
 
 impl<'a> RowCollector<'a> {
@@ -87,47 +59,12 @@ impl<'a> RowCollector<'a> {
             row_mark: None,
             row_link: None,
             core_rows: Default::default(),
-            unmatched_lines: options
-                .skip_lines
-                .iter()
-                .chain(&options.keep_lines)
-                .copied()
-                .collect(),
-            skipped_row_count: 0,
-            matched_tables: Vec::new(),
+            selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
             column_names: Default::default(),
             cell_count: 0,
-            errors: Vec::new(),
+            errors: RowErrors::default(),
         })
-    }
-
-    /// Returns those of `names` that `--table` selects.
-    pub fn find_selected_tables(&mut self, names: &[String]) -> Vec<String> {
-        let is_selected = |name: &&String| self.options.table.contains(name);
-        let selected_names = Vec::from_iter(names.iter().filter(is_selected).cloned());
-        self.matched_tables.extend(selected_names.iter().cloned());
-        selected_names
-    }
-
-    pub fn get_matched_tables(&self) -> &[String] {
-        &self.matched_tables
-    }
-
-    /// Reverts [`Self::find_selected_tables`], so that a choice replaces those names.
-    pub fn unselect_tables(&mut self, names: &[String]) {
-        self.matched_tables.retain(|name| !names.contains(name));
-    }
-
-    /// Asks which of `names` to import.
-    pub fn ask_for_table(&self, message: String, names: &[String]) -> Question {
-        names.iter().fold(
-            Question::new(QuestionKind::Layout, message),
-            |question, name| {
-                let value = Vec::from_iter(self.matched_tables.iter().chain([name]).cloned());
-                question.with_choice(&format!("Import {name:?}"), "table", value)
-            },
-        )
     }
 
     /// Announces how many tables will be read. Line numbers are ambiguous with several.
@@ -153,6 +90,13 @@ impl<'a> RowCollector<'a> {
             .then(|| format!("its table is named {name:?}"));
     }
 
+    /// Makes all rows of the table private if `title`, a text above its header, has a mark.
+    pub fn check_title(&mut self, title: &str) {
+        if has_private_mark(title.trim()) {
+            self.table_mark = Some(format!("a title is {:?}", title.trim()));
+        }
+    }
+
     pub fn omit_table(&mut self, name: &str, row_count: Option<usize>, cause: &str) {
         self.summary.tables.push(TableSummary {
             name: name.into(),
@@ -160,21 +104,6 @@ impl<'a> RowCollector<'a> {
             new_count: None,
             omission_cause: Some(cause.into()),
         });
-    }
-
-    /// Declares that the lines from `first_line` to `last_line` are blank or not part of a row, so
-    /// that skipping them is redundant.
-    pub fn match_lines(&mut self, first_line: u64, last_line: u64) {
-        while let Some(&line_number) = self.unmatched_lines.range(first_line..=last_line).next() {
-            self.unmatched_lines.remove(&line_number);
-        }
-    }
-
-    /// Whether `line_number` is beyond `--last-line`.
-    pub fn is_past_end(&self, line_number: u64) -> bool {
-        self.options
-            .last_line
-            .is_some_and(|last_line| line_number > last_line)
     }
 
     /// Runs `add_row` unless the line is skipped, and records its error. `blank_line_count` lines
@@ -185,33 +114,12 @@ impl<'a> RowCollector<'a> {
         blank_line_count: u64,
         add_row: impl FnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.match_lines(line_number - blank_line_count, line_number);
-        if self.options.skip_lines.contains(&line_number) {
-            self.skipped_row_count += 1;
+        if !self.selection.select_row(line_number, blank_line_count) {
             return Ok(());
         }
         match add_row(self).with_context(|| self.locations.describe_current_line(line_number)) {
             Err(error) if !error.is::<Question>() && !error.is::<std::io::Error>() => {
-                self.errors.push(RowError {
-                    line_number,
-                    message: format!("{error:#}"),
-                    suspicion: error
-                        .downcast_ref()
-                        .map(|SuspiciousRow(description)| *description),
-                });
-                let invalid_count = self
-                    .errors
-                    .iter()
-                    .filter(|error| error.suspicion.is_none())
-                    .count();
-                let is_within_limits =
-                    invalid_count < MAX_ERROR_COUNT && self.errors.len() < MAX_SUSPICIOUS_ROW_COUNT;
-                ensure!(
-                    is_within_limits,
-                    "stopped after {} errors",
-                    self.errors.len()
-                );
-                Ok(())
+                self.errors.add_error(line_number, &error)
             }
             result => result,
         }
@@ -359,146 +267,31 @@ impl<'a> RowCollector<'a> {
         write_entry(&mut self.entries, entry).context("cannot write a temporary file in TMPDIR")
     }
 
-    /// Reports the invalid rows, and after them the error of `read_result`.
-    fn check_errors(&self, read_result: anyhow::Result<()>) -> anyhow::Result<()> {
-        let Some(first_error) = self.errors.first() else {
-            return read_result;
-        };
-        let last_message = read_result
-            .err()
-            .map(|error| Question::from_error(&error).message);
-        let messages = self
-            .errors
-            .iter()
-            .take(MAX_ERROR_COUNT)
-            .map(|error| error.message.clone())
-            .chain(
-                (self.errors.len() > MAX_ERROR_COUNT)
-                    .then(|| format!("and {} more", self.errors.len() - MAX_ERROR_COUNT)),
-            )
-            .chain(last_message);
-        let mut question = Question::new(
-            QuestionKind::InvalidRows,
-            Vec::from_iter(messages).join("\n"),
-        );
-        if self.locations.has_several_tables || !self.summary.format.has_lines() {
-            if self.errors.iter().any(|error| error.suspicion.is_some()) {
-                let names = Vec::from_iter(
-                    self.locations
-                        .iter_tables()
-                        .map(|(name, _)| name.to_owned()),
-                );
-                question.message.push_str(&format!(
-                    "\nTo skip or keep rows, import one table at a time with --table: {}",
-                    format_names(&names)
-                ));
-            }
-            bail!(question);
-        }
-        let add_lines = |lines: &[u64]| {
-            Vec::from_iter(
-                lines
-                    .iter()
-                    .copied()
-                    .chain(self.errors.iter().map(|error| error.line_number)),
-            )
-        };
-        let other_header = self
-            .errors
-            .iter()
-            .find(|error| error.suspicion == Some(SuspiciousRow::OTHER_HEADER));
-        // Omitting rows is no answer to an error that all of them may have.
-        if other_header.is_none()
-            && (self.errors.len() < MAX_ERROR_COUNT || self.summary.row_count > 0)
-        {
-            question = question.with_choice(
-                "Omit these rows",
-                "skip_lines",
-                add_lines(&self.options.skip_lines),
-            );
-        }
-        if self.errors.iter().all(|error| error.suspicion.is_some()) {
-            question = question.with_choice(
-                "Publish them as observations",
-                "keep_lines",
-                add_lines(&self.options.keep_lines),
-            );
-        }
-        if first_error.suspicion.is_some() && self.locations.has_row_before(first_error.line_number)
-        {
-            let label = format!(
-                "Omit everything from {} on",
-                self.locations
-                    .describe_current_line(first_error.line_number)
-            );
-            question = question.with_choice(&label, "last_line", first_error.line_number - 1);
-        }
-        if let Some(RowError { line_number, .. }) = other_header {
-            question =
-                question.with_choice("Import only the later table", "header_line", *line_number);
-        }
-        bail!(question)
-    }
-
-    /// Refuses a line number or table name that matched nothing, because the user meant another one.
-    fn check_unmatched_options(&mut self) -> Result<(), Question> {
-        let options = self.options;
-        if let Some(name) = options
-            .table
-            .iter()
-            .find(|name| !self.matched_tables.contains(name))
-        {
-            let tables = self.locations.iter_tables().map(|(name, _)| name);
-            let names = Vec::from_iter(
-                tables.chain(self.summary.tables.iter().map(|table| table.name.as_str())),
-            );
-            let message = match names.is_empty() {
-                true => format!("--table names {name:?}, but the file has no named tables"),
-                false => format!(
-                    "--table names {name:?}, but the tables are {}",
-                    format_names(names)
-                ),
-            };
-            return Err(Question::for_inapplicable_option("table", message));
-        }
-        match self.unmatched_lines.first() {
-            Some(&line_number) if !self.is_past_end(line_number) => {
-                let option = if options.skip_lines.contains(&line_number) {
-                    "skip_lines"
-                } else {
-                    "keep_lines"
-                };
-                let message = format!(
-                    "--{} names line {line_number}, but no row starts there",
-                    option.replace('_', "-")
-                );
-                Err(Question::for_inapplicable_option(option, message))
-            }
-            _ => Ok(()),
-        }
-    }
-
     pub fn finish_validation(
         mut self,
         read_result: anyhow::Result<()>,
         admission_limit: Timestamp,
         path: PathBuf,
     ) -> anyhow::Result<ValidatedFile> {
-        self.check_errors(read_result)?;
-        self.check_unmatched_options()?;
+        if !self.errors.is_empty() {
+            let has_lines = self.summary.format.has_lines();
+            bail!(self.errors.into_question(
+                read_result.err(),
+                self.options,
+                &self.locations,
+                has_lines
+            ));
+        }
+        read_result?;
+        let omitted_names = self.summary.tables.iter().map(|table| table.name.as_str());
+        let table_names = Vec::from_iter(
+            self.locations
+                .iter_tables()
+                .map(|(name, _)| name)
+                .chain(omitted_names),
+        );
         let notes = &mut self.summary.notes;
-        if self.skipped_row_count > 0 {
-            notes.push(format!(
-                "Skipped by line number: {}.",
-                format_count(self.skipped_row_count, "row")
-            ));
-        }
-        if let Some(last_line) = self.options.last_line {
-            notes.push(format!(
-                "Everything after {} is omitted.",
-                self.locations.describe_current_line(last_line)
-            ));
-        }
+        notes.extend(self.selection.check_matches(&table_names)?);
         notes.extend(self.privacy.check_choices()?);
         self.summary.dropped_columns = Vec::from_iter(self.privacy.dropped_columns);
         if self.summary.format != super::ImportFormat::Records {
@@ -509,15 +302,7 @@ impl<'a> RowCollector<'a> {
             .into_timestamps(admission_limit, &self.locations)?;
         ensure!(
             self.summary.row_count > 0,
-            "the file has no data rows{}",
-            if self.skipped_row_count > 0
-                || self.options.private_rows.is_some()
-                || self.options.undated_rows.is_some()
-            {
-                " that the options keep"
-            } else {
-                ""
-            }
+            "the file has no data rows, or the options omit all of them"
         );
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;

@@ -74,6 +74,18 @@ pub fn parse_columns(
     // Only a named year gives the other names their meaning, unlike in `day,time` with a whole date.
     let has_part = |part| columns.iter().any(|column| column.part == part);
     let has_unnamed_part = has_part(Part::Other);
+    // Otherwise a week or a day of the year would be parsed as the month.
+    let date_part_count = columns
+        .iter()
+        .filter(|column| column.part <= Part::Other)
+        .count();
+    ensure!(
+        !has_part(Part::Year) || has_part(Part::Month) || date_part_count != 2,
+        Question::new(
+            QuestionKind::Timestamps,
+            "--timestamp-column has a year and another part of a date, but no month"
+        )
+    );
     if columns.len() == 1 || !has_part(Part::Year) || has_unnamed_part {
         let last_part = if columns.len() == 1 {
             Part::Zone
@@ -83,12 +95,6 @@ pub fn parse_columns(
         for column in columns.iter_mut().filter(|column| column.part <= last_part) {
             column.part = Part::Other;
         }
-    } else {
-        let message = "--timestamp-column has a year and a day, but no month";
-        ensure!(
-            has_part(Part::Month) || !has_part(Part::Day),
-            Question::new(QuestionKind::Timestamps, message)
-        );
     }
     columns.sort_by_key(|column| column.part);
     Ok(columns)

@@ -40,9 +40,10 @@ pub fn split_words(text: &str) -> Vec<String> {
 }
 
 pub fn is_listed(list: &str, word: &str) -> bool {
-    list.split_whitespace().any(|pattern| {
-        let stem = pattern.trim_matches('*');
-        match (pattern.starts_with('*'), pattern.ends_with('*')) {
+    list.split_ascii_whitespace().any(|pattern| {
+        let (has_prefix, has_suffix) = (pattern.starts_with('*'), pattern.ends_with('*'));
+        let stem = &pattern[usize::from(has_prefix)..pattern.len() - usize::from(has_suffix)];
+        match (has_prefix, has_suffix) {
             (true, true) => word.contains(stem),
             (true, false) => word.ends_with(stem),
             (false, true) => word.starts_with(stem),

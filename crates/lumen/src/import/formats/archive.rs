@@ -14,7 +14,8 @@ use super::row::Row;
 use super::zip_content::{get_file_name, list_entries};
 use super::{InputFile, check_file_size};
 use crate::import::Quotes;
-use crate::import::rows::{RowCollector, RowLink, SuspiciousRow};
+use crate::import::row_errors::SuspiciousRow;
+use crate::import::rows::{RowCollector, RowLink};
 
 struct Archive<'a> {
     zip: ZipArchive<&'a File>,
@@ -115,7 +116,7 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
         input,
     };
     let names = Vec::from_iter(tables.iter().map(|table| table.locations[0].clone()));
-    let selected_names = collector.find_selected_tables(&names);
+    let selected_names = collector.selection.find_selected_tables(&names);
     let core_only = collector.options.core_only;
     let is_selected = |table: &&Table| match selected_names.is_empty() {
         true => table.is_core || !core_only && !table.repeats_other_table(&tables),
@@ -210,11 +211,11 @@ fn read_table_file(
         .and_then(|result| Some(result.as_ref().ok()?.get_cell_count()));
     // The file may have more columns than the descriptor maps.
     let column_count = mapped_count.max(first_cell_count.unwrap_or(0));
-    collector.match_lines(0, table.header_line_count);
+    collector.selection.match_lines(0, table.header_line_count);
     while let Some(row) = rows
         .next()
         .transpose()?
-        .filter(|row| !collector.is_past_end(row.line_number))
+        .filter(|row| !collector.selection.is_past_end(row.line_number))
     {
         if row.line_number <= table.header_line_count {
             continue;

@@ -22,7 +22,9 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
             }
             outline => outline?,
         };
-    let paths = collector.find_selected_tables(&outline.array_paths);
+    let paths = collector
+        .selection
+        .find_selected_tables(&outline.array_paths);
     if paths.is_empty() {
         check_for_wrapper(&outline, is_line_based, collector)?;
         if is_line_based {
@@ -82,7 +84,7 @@ fn check_for_wrapper(
             "the JSON object is a wrapper, such as an API response or GeoJSON, with rows in {}",
             format_names(paths)
         );
-        collector.ask_for_table(message, paths)
+        collector.selection.ask_for_table(message, paths)
     } else if outline.is_single_object
         && (!outline.has_scalar_member
             || (!is_line_based || outline.has_other_list) && !outline.has_observation_member)
@@ -101,11 +103,11 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
     let mut lines = input.read_lines_from(1)?;
     while let Some((line_number, line)) = lines
         .read_line()?
-        .filter(|(line_number, _)| !collector.is_past_end(*line_number))
+        .filter(|(line_number, _)| !collector.selection.is_past_end(*line_number))
     {
         let line = line.trim();
         if line.is_empty() {
-            collector.match_lines(line_number, line_number);
+            collector.selection.match_lines(line_number, line_number);
             continue;
         }
         collector.check_row(line_number, 0, |collector| {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use super::delimited::spans_rows;
 use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names};
 use super::row::Row;
-use crate::import::rows::SuspiciousRow;
+use crate::import::row_errors::SuspiciousRow;
 use crate::import::vocabulary::{
     is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
 };

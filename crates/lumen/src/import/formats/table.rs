@@ -11,7 +11,8 @@ use super::row_classifier::RowClassifier;
 use super::text_kind::check_for_plain_text;
 use crate::import::columns::{check_column_count, check_column_names};
 use crate::import::privacy::has_private_mark;
-use crate::import::rows::{RowCollector, SuspiciousRow};
+use crate::import::row_errors::SuspiciousRow;
+use crate::import::rows::RowCollector;
 
 /// R and pandas write row labels in a first column without a name.
 pub const ROW_LABEL_COLUMN: &str = "column_1";
@@ -21,7 +22,12 @@ pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> 
     if collector.options.header_line.is_none() {
         check_for_plain_text(&layout, dialect)?;
     }
-    let mut lines = input.read_lines_from(layout.header.line_number)?;
+    let mut lines = input.read_lines_from(1)?;
+    for _ in 1..layout.header.line_number {
+        let (_, line) = lines.read_line()?.context("the file has changed")?;
+        line.split(dialect.separator)
+            .for_each(|title| collector.check_title(title));
+    }
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
     read_table(&layout, Some(dialect.separator), rows, |_| false, collector)
@@ -44,15 +50,7 @@ pub fn read_table(
                 .locations
                 .describe_current_line(header.line_number)
         })?;
-    collector.match_lines(0, header.line_number);
-    if let Some(title) = layout
-        .titles
-        .iter()
-        .flat_map(Row::iter_values)
-        .find(|title| has_private_mark(title))
-    {
-        collector.table_mark = Some(format!("a title is {title:?}"));
-    }
+    collector.selection.match_lines(0, header.line_number);
     let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
     // A skipped second line of the header can mark columns.
     let subheader = layout
@@ -73,7 +71,7 @@ pub fn read_table(
     while let Some(row) = rows
         .next()
         .transpose()?
-        .filter(|row| !collector.is_past_end(row.line_number))
+        .filter(|row| !collector.selection.is_past_end(row.line_number))
     {
         let line_number = row.line_number;
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
@@ -87,7 +85,7 @@ pub fn read_table(
             collector.add_table_row(line_number, name_cells(&names, &row)?)
         })?;
         // What follows the last line need not be valid.
-        if collector.is_past_end(line_number + 1) {
+        if collector.selection.is_past_end(line_number + 1) {
             break;
         }
     }

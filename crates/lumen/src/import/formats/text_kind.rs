@@ -11,13 +11,12 @@ use crate::import::vocabulary::is_observation_column;
 use crate::import::{ImportFormat, ImportOptions, Question};
 
 /// Formats by the start of their first line, in lowercase.
-const SIGNATURES: [(&str, &str); 9] = [
+const SIGNATURES: [(&str, &str); 8] = [
     ("begin:vcard", "a vCard file"),
     ("begin:vcalendar", "an iCalendar file"),
     ("lumen-author-key", "a secret author key"),
     ("-----begin", "a PEM key or certificate"),
     ("#!/", "a script"),
-    ("from: ", "an email message"),
     ("mime-version:", "an email message"),
     ("return-path:", "an email message"),
     ("$gp", "an NMEA log"),
@@ -83,7 +82,12 @@ pub fn infer_text_format(prefix: &[u8], options: &ImportOptions) -> anyhow::Resu
                 .all(|name| name.split_whitespace().count() <= 3)
             && line.split(',').any(is_observation_column)
     };
-    if 2 * prose_count > line_count && !lines.any(is_header) {
+    // Long titles can outnumber the rows of a short table.
+    let is_tabular = |line: &&str| !has_only_punctuation(line);
+    if 2 * prose_count > line_count
+        && lines.clone().filter(is_tabular).count() < 2
+        && !lines.any(is_header)
+    {
         bail!(refuse_plain_text(1));
     }
     Ok(ImportFormat::Csv)
@@ -98,17 +102,21 @@ fn is_markup(text: &str) -> bool {
         && !suffix.starts_with([',', ';', '|'])
 }
 
+/// Whether each separator in `line` could be punctuation.
+fn has_only_punctuation(line: &str) -> bool {
+    let precedes_space = |(index, _): (usize, &str)| {
+        line[index + 1..]
+            .chars()
+            .next()
+            .is_none_or(|next| next == ' ')
+    };
+    !line.contains(['\t', '|']) && line.match_indices([',', ';']).all(precedes_space)
+}
+
 fn is_prose(line: &str) -> bool {
-    let has_only_punctuation = !line.contains(['\t', '|', '"'])
-        && line.match_indices([',', ';']).all(|(index, _)| {
-            line[index + 1..]
-                .chars()
-                .next()
-                .is_none_or(|next| next == ' ')
-        });
     let word_count = line.split_whitespace().count();
     let is_sentence = line.ends_with(SENTENCE_ENDINGS) && (word_count > 1 || !line.is_ascii());
-    has_only_punctuation
+    has_only_punctuation(line)
         && (is_sentence
             || word_count >= MIN_WORDS_IN_WRAPPED_LINE * (1 + line.matches([',', ';']).count()))
 }

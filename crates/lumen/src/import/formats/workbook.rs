@@ -132,14 +132,14 @@ fn select_sheets(
     default_names: &[String],
     collector: &mut RowCollector,
 ) -> anyhow::Result<Vec<String>> {
-    let selected_names = collector.find_selected_tables(names);
+    let selected_names = collector.selection.find_selected_tables(names);
     ensure!(!names.is_empty(), "the workbook has no rows");
     if !selected_names.is_empty() {
         return Ok(selected_names);
     } else if default_names.len() == 1 {
         return Ok(default_names.into());
     }
-    let mut question = collector.ask_for_table(
+    let mut question = collector.selection.ask_for_table(
         format!("the workbook has the sheets {}", format_names(names)),
         names,
     );
@@ -147,7 +147,7 @@ fn select_sheets(
         question = question.with_choice(
             "Import all visible tables",
             "table",
-            [collector.get_matched_tables(), default_names].concat(),
+            [&collector.selection.matched_tables[..], default_names].concat(),
         );
     }
     bail!(question)
@@ -155,20 +155,26 @@ fn select_sheets(
 
 fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (options, scan) = (collector.options, reader.scan);
-    let is_outside = |row: &Row| {
-        row.line_number < options.header_line.unwrap_or(0)
-            || options
-                .last_line
-                .is_some_and(|last_line| row.line_number > last_line)
-    };
-    let mut rows = std::iter::from_fn(|| reader.read_row().transpose())
-        .filter(|result| !result.as_ref().is_ok_and(is_outside));
-    let layout = Layout::from_rows(
-        rows.by_ref()
-            .take(SAMPLE_ROW_COUNT)
-            .collect::<Result<_, _>>()?,
-        options,
-    )?;
+    let mut rows = std::iter::from_fn(|| reader.read_row().transpose());
+    let mut sample = Vec::new();
+    while sample.len() < SAMPLE_ROW_COUNT
+        && let Some(row) = rows.next().transpose()?
+    {
+        if row.line_number < options.header_line.unwrap_or(0) {
+            row.iter_values()
+                .for_each(|title| collector.check_title(title));
+        } else if collector.selection.is_past_end(row.line_number) {
+            break;
+        } else {
+            sample.push(row);
+        }
+    }
+    let layout = Layout::from_rows(sample, options)?;
+    layout
+        .titles
+        .iter()
+        .flat_map(Row::iter_values)
+        .for_each(|title| collector.check_title(title));
     let is_hidden = |index: &usize| {
         scan.hidden_columns
             .iter()

@@ -77,7 +77,7 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
         is_listed(TABLE_NAMES, &get_file_name(path))
             && !is_listed(METADATA_NAMES, &get_file_name(path))
     });
-    let selected_paths = collector.find_selected_tables(&paths);
+    let selected_paths = collector.selection.find_selected_tables(&paths);
     let path = match (&paths[..], &selected_paths[..]) {
         ([], _) => bail!(refuse_content("a ZIP archive without a table")),
         ([path], _) | (_, [path]) => path,
@@ -86,8 +86,8 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
                 "the ZIP archive has the files {}, and no {DESCRIPTOR_NAME} that relates them. Import one at a time",
                 format_names(&paths)
             );
-            collector.unselect_tables(&paths);
-            bail!(collector.ask_for_table(message, &paths))
+
+            bail!(collector.selection.ask_for_table(message, &paths))
         }
     };
     let entry = archive.by_name(path)?;

@@ -26,6 +26,9 @@ const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar
 /// With only such further words, a name is about the whole row.
 const ROW_WORDS: &str = "is may can ok to do not for flag status record row observation sighting \
     species taxon data until date";
+/// A private column with one of these words is no flag.
+const VALUE_WORDS: &str =
+    "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
 const CONTACT_WORDS: &str = "*email email* *emailaddress mail mailadres* courriel correo epost \
     phone phones phonenumber cellphone telephon* telefo* fax whatsapp password *電話* *电话* *メール* \
     *邮箱* телефон* почта";
@@ -34,7 +37,7 @@ const AMBIGUOUS_CONTACT_WORDS: &str = "contact contacts kontakt contacto tel mob
     gsm handy address adres adresse anschrift direccion";
 const PERSON_WORDS: &str = "observer recorder collector volunteer user owner landowner person name \
     home postal street work number no nr details info information ip of";
-const TRUE_VALUES: &str = "true t yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
+const TRUE_VALUES: &str = "true t 1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
 const FALSE_VALUES: &str = "false f no n 0 nee nein non nej não onwaar falsch faux unchecked off";
 const OPEN_VALUES: &str = "open public none visible openbaar öffentlich";
 /// In these columns, the value `private` describes the land.
@@ -56,7 +59,7 @@ const CONTACT_PATTERN: &str = concat!(
     r"(^|[\s(:])\+[1-9]([ ()/-]{0,2}\d){9,14}($|[\s),;]|\.( |$))|",
     r"(^|\s)(\(\d{3}\) ?|\d{3}-)\d{3}-\d{4}($|[\s,;.])|",
     r"(^|\s)0[1-9](\d{1,2}( \d\d){3}|( \d\d){4}|\d{1,3} \d{3,4} ?\d{3,4})($|[\s,;.])|",
-    r"\b(tel|phone|telephone|telefoon|telefon|mobile|gsm)\W{1,3}\d([ ()./-]{0,2}\d){7,}",
+    r"\b(tel|phone|telephone|telefoon|telefon|mobile|gsm)\W{1,3}\d([ ()./-]{0,2}\d){8,}",
 );
 
 /// Without Unicode classes, the patterns compile in under a millisecond.
@@ -72,6 +75,8 @@ pub enum ColumnRole {
     Land,
     /// Its values are private, as in `latitude (private)`.
     Private,
+    /// The same, but its value can also be a flag for the row, as in `sensitive location`.
+    PrivateValueOrFlag,
     /// Its values are contact details.
     Contact,
     /// Any value but a negation makes the row private, as in `is_private` or `embargo`.
@@ -112,8 +117,10 @@ impl ColumnRole {
             ]);
             if is_flag {
                 Self::PrivateFlag
-            } else {
+            } else if has_word(VALUE_WORDS) {
                 Self::Private
+            } else {
+                Self::PrivateValueOrFlag
             }
         } else if has_word(CONTACT_WORDS)
             || has_word(AMBIGUOUS_CONTACT_WORDS)
@@ -131,7 +138,10 @@ impl ColumnRole {
 
     /// Whether `--private-columns drop` removes the whole column.
     pub fn is_private(self) -> bool {
-        matches!(self, Self::Private | Self::Contact | Self::PrivateFlag)
+        matches!(
+            self,
+            Self::Private | Self::PrivateValueOrFlag | Self::Contact | Self::PrivateFlag
+        )
     }
 
     /// Whether a cell with `text` makes its whole row private.
@@ -140,7 +150,7 @@ impl ColumnRole {
         match self {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
-            Self::Private if is_value_listed(TRUE_VALUES, text) => true,
+            Self::PrivateValueOrFlag if is_value_listed(TRUE_VALUES, text) => true,
             Self::Consent if is_value_listed(FALSE_VALUES, text) => true,
             Self::Land if text.eq_ignore_ascii_case("private") => false,
             _ => has_private_mark(text),
@@ -151,11 +161,10 @@ impl ColumnRole {
     pub fn has_private_value(self, text: &str) -> bool {
         let text = text.trim();
         match self {
-            Self::PrivateFlag if text == "1" => false,
-            Self::Private | Self::PrivateFlag => {
+            Self::PrivateValueOrFlag | Self::PrivateFlag => {
                 !is_negation(text) && !is_value_listed(TRUE_VALUES, text)
             }
-            Self::Contact => !is_missing_value(text),
+            Self::Private | Self::Contact => !is_missing_value(text),
             _ => has_contact_details(text),
         }
     }
@@ -166,7 +175,7 @@ fn is_value_listed(list: &str, text: &str) -> bool {
 }
 
 fn is_negation(text: &str) -> bool {
-    is_missing_value(text)
+    is_missing_value(text) && text != "?"
         || is_value_listed(FALSE_VALUES, text)
         || is_value_listed(OPEN_VALUES, text)
 }
@@ -174,11 +183,17 @@ fn is_negation(text: &str) -> bool {
 /// Whether `text` says that something must not be published.
 pub fn has_private_mark(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(MARK_PATTERN));
-    text.len() >= 5 && PATTERN.is_match(text.as_bytes())
+    text.len() >= 5 && text.bytes().any(|byte| byte >= b'A') && PATTERN.is_match(text.as_bytes())
 }
 
 /// Whether `text` contains an email address or a telephone number.
 fn has_contact_details(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(CONTACT_PATTERN));
-    text.len() >= 6 && PATTERN.is_match(text.as_bytes())
+    let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
+    let may_have_number = digit_count >= 9
+        && !text
+            .bytes()
+            .all(|byte| byte.is_ascii_digit() || byte == b'.');
+    (may_have_number || memchr::memchr3(b'@', b'(', b'[', text.as_bytes()).is_some())
+        && PATTERN.is_match(text.as_bytes())
 }

@@ -3,6 +3,7 @@
 mod marks;
 
 use std::borrow::Cow;
+use std::hash::BuildHasher;
 
 use indexmap::IndexMap;
 
@@ -15,6 +16,7 @@ pub use marks::{ColumnRole, has_private_mark};
 
 /// The private rows that a question names.
 const MAX_NAMED_ROW_COUNT: usize = 5;
+const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 
 /// Returns what `--private-columns drop` would leave of a published cell, so that a row with and
 /// without its private values can be recognized.
@@ -58,6 +60,10 @@ pub struct PrivacyFilter<'a> {
     private_columns: IndexMap<String, (String, bool)>,
     private_row_count: usize,
     first_private_rows: Vec<String>,
+    /// The hashes of recent cells without any finding. Most cells repeat, and the search for marks
+    /// would otherwise take a third of the validation.
+    public_cell_hashes: Vec<u64>,
+    hasher: foldhash::quality::RandomState,
 }
 
 impl<'a> PrivacyFilter<'a> {
@@ -71,11 +77,39 @@ impl<'a> PrivacyFilter<'a> {
             private_columns: IndexMap::new(),
             private_row_count: 0,
             first_private_rows: Vec::new(),
+            public_cell_hashes: vec![0; PUBLIC_CELL_CACHE_LENGTH],
+            hasher: Default::default(),
         }
     }
 
     /// Returns whether the cell stays. A mark counts even if its column is dropped.
     pub fn filter_cell(&mut self, findings: &mut RowFindings, name: &str, value: Value) -> bool {
+        let is_hidden = self
+            .hidden_columns
+            .iter()
+            .any(|hidden_name| hidden_name == name);
+        let (Value::Text(text), false) = (value, is_hidden) else {
+            return self.inspect_cell(findings, name, value, is_hidden);
+        };
+        let hash = self.hasher.hash_one((name, text));
+        let index = hash as usize % PUBLIC_CELL_CACHE_LENGTH;
+        if self.public_cell_hashes[index] == hash {
+            return true;
+        }
+        let is_kept = self.inspect_cell(findings, name, value, false);
+        if is_kept && findings.mark.is_none() && findings.private_cells.is_empty() {
+            self.public_cell_hashes[index] = hash;
+        }
+        is_kept
+    }
+
+    fn inspect_cell(
+        &mut self,
+        findings: &mut RowFindings,
+        name: &str,
+        value: Value,
+        is_hidden: bool,
+    ) -> bool {
         let Column { key, role, .. } = Column::from_name(name);
         if let Value::Text(text) = value
             && findings.mark.is_none()
@@ -94,10 +128,6 @@ impl<'a> PrivacyFilter<'a> {
         {
             (*is_found, is_dropped) = (true, true);
         }
-        let is_hidden = self
-            .hidden_columns
-            .iter()
-            .any(|hidden_name| hidden_name == name);
         let is_private_column = is_hidden || role.is_private();
         let is_private = !is_dropped
             && match value {
@@ -205,9 +235,9 @@ impl<'a> PrivacyFilter<'a> {
             None => {
                 causes.extend(columns.iter().map(|(name, (location, is_whole))| {
                     let cause = match Column::from_name(name).role {
-                        ColumnRole::Private | ColumnRole::PrivateFlag => {
-                            "has a value, and is marked private"
-                        }
+                        ColumnRole::Private
+                        | ColumnRole::PrivateValueOrFlag
+                        | ColumnRole::PrivateFlag => "has a value, and is marked private",
                         role if !is_whole || role == ColumnRole::Contact => "has contact details",
                         _ => "has a value, and is hidden or marked private",
                     };

@@ -151,6 +151,7 @@ fn content_that_is_no_table_is_refused_by_name() {
 fn tables_that_resemble_other_content_are_read() {
     for content in [
         "a,b\n1,x\0y\n2,z\n",
+        "Spring survey.\nCounted by Ann.\nAll are adults.\nIt rained.\n\na;b\n1;2\n3;4\n",
         "BMI,site\n1,a\n2,b\n",
         "<5 mm,>5 mm\n1,2\n3,4\n",
         "[Spring survey]\n\na,b\n1,2\n3,4\n",

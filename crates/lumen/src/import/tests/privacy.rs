@@ -115,6 +115,7 @@ fn private_rows_need_their_own_decision() {
         ("is_sensitive", "0", "1"),
         ("Embargo until", "", "2030-01-01"),
         ("sensitive location", "", "x"),
+        ("private_location", "0", "1"),
         ("public", "TRUE", "FALSE"),
         ("visibility", "public", " PRIVATE "),
         ("Status", "offen", "vertraulich"),
@@ -149,11 +150,13 @@ fn private_rows_need_their_own_decision() {
         "--skip-lines 2",
         "line 3: column \"b\"",
     );
-    assert_error(
-        "Confidential\n\nspecies,count\nEagle,1\nOwl,2\n",
-        "",
-        "a title is",
-    );
+    for arguments in ["", "--header-line 3"] {
+        assert_error(
+            "Confidential\n\nspecies,count\nEagle,1\nOwl,2\n",
+            arguments,
+            "a title is",
+        );
+    }
 }
 
 #[test]

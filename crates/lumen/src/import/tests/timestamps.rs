@@ -179,11 +179,13 @@ fn timestamp_is_built_from_several_columns() {
             "line 2",
         );
     }
-    assert_error(
-        "year,day\n2014,4\n",
-        "--timestamp-column year,day",
-        "no month",
-    );
+    for names in ["year,day", "year,startDayOfYear", "year,week"] {
+        assert_error(
+            format!("{names}\n2014,4\n"),
+            &format!("--timestamp-column {names}"),
+            "no month",
+        );
+    }
 }
 
 #[test]

@@ -1,0 +1,119 @@
+//! Collects the errors of single rows, and offers the options that resolve them.
+
+use anyhow::ensure;
+
+use super::locations::RowLocations;
+use super::{ImportOptions, Question, QuestionKind, format_names};
+
+/// The validation ends at this many invalid rows, and a message names no more.
+const MAX_ERROR_COUNT: usize = 10;
+/// It ends at this many suspicious rows, so that one choice can cover all those of a long file.
+const MAX_SUSPICIOUS_ROW_COUNT: usize = 500;
+
+/// The error for a row that may not be an observation, which `--keep-lines` overrides.
+#[derive(Debug, thiserror::Error)]
+#[error("the row looks like {0}")]
+pub struct SuspiciousRow(pub &'static str);
+
+impl SuspiciousRow {
+    /// Omitting only this row would merge two tables.
+    pub const OTHER_HEADER: &'static str = "the header of another table";
+}
+
+#[derive(Default)]
+pub struct RowErrors {
+    line_numbers: Vec<u64>,
+    messages: Vec<String>,
+    /// The errors that are no [`SuspiciousRow`].
+    invalid_count: usize,
+    other_header_line: Option<u64>,
+}
+
+impl RowErrors {
+    pub fn is_empty(&self) -> bool {
+        self.line_numbers.is_empty()
+    }
+
+    /// Fails if the validation should not continue.
+    pub fn add_error(&mut self, line_number: u64, error: &anyhow::Error) -> anyhow::Result<()> {
+        match error.downcast_ref() {
+            None => self.invalid_count += 1,
+            Some(SuspiciousRow(SuspiciousRow::OTHER_HEADER)) => {
+                self.other_header_line = self.other_header_line.or(Some(line_number))
+            }
+            Some(_) => {}
+        }
+        self.line_numbers.push(line_number);
+        if self.messages.len() < MAX_ERROR_COUNT {
+            self.messages.push(format!("{error:#}"));
+        }
+        let error_count = self.line_numbers.len();
+        ensure!(
+            self.invalid_count < MAX_ERROR_COUNT && error_count < MAX_SUSPICIOUS_ROW_COUNT,
+            "stopped after {error_count} errors"
+        );
+        Ok(())
+    }
+
+    /// There must be an error. `last_error` ended the validation. `has_lines` says whether the format has line numbers.
+    pub fn into_question(
+        self,
+        last_error: Option<anyhow::Error>,
+        options: &ImportOptions,
+        locations: &RowLocations,
+        has_lines: bool,
+    ) -> Question {
+        let Self {
+            line_numbers,
+            mut messages,
+            invalid_count,
+            other_header_line,
+        } = self;
+        if line_numbers.len() > messages.len() {
+            messages.push(format!("and {} more", line_numbers.len() - messages.len()));
+        }
+        messages.extend(last_error.map(|error| Question::from_error(&error).message));
+        if locations.has_several_tables {
+            let names = format_names(locations.iter_tables().map(|(name, _)| name));
+            messages.push(format!(
+                "To skip or keep rows, import one table at a time with --table: {names}"
+            ));
+        }
+        let mut question = Question::new(QuestionKind::InvalidRows, messages.join("\n"));
+        if locations.has_several_tables || !has_lines {
+            return question;
+        }
+        // Omitting rows is no answer to an error that all of them may have.
+        if other_header_line.is_none()
+            && (invalid_count < MAX_ERROR_COUNT || locations.has_row_before(u64::MAX))
+        {
+            question = question.with_choice(
+                "Omit these rows",
+                "skip_lines",
+                [&options.skip_lines[..], &line_numbers].concat(),
+            );
+        }
+        if invalid_count == 0 {
+            question = question.with_choice(
+                "Publish them as observations",
+                "keep_lines",
+                [&options.keep_lines[..], &line_numbers].concat(),
+            );
+        }
+        if (invalid_count == 0 || other_header_line.is_some())
+            && locations.has_row_before(line_numbers[0])
+        {
+            let label = format!(
+                "Omit everything from {} on",
+                locations.describe_current_line(line_numbers[0])
+            );
+            question = question.with_choice(&label, "last_line", line_numbers[0] - 1);
+        }
+        match other_header_line {
+            Some(line_number) => {
+                question.with_choice("Import only the later table", "header_line", line_number)
+            }
+            None => question,
+        }
+    }
+}
