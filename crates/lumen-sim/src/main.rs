@@ -5,6 +5,7 @@ use std::io::BufWriter;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -33,6 +34,9 @@ enum Command {
         /// The number of threads; 0 is one per core.
         #[arg(long, default_value_t = 0)]
         jobs: usize,
+        /// Start no further seed after the first that fails.
+        #[arg(long)]
+        fail_fast: bool,
         #[command(flatten)]
         selection: FaultSelection,
     },
@@ -92,13 +96,14 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Run {
             seeds,
             jobs,
+            fail_fast,
             selection,
         } => {
             anyhow::ensure!(!seeds.iter().any(Range::is_empty), "a seed range is empty");
             rayon::ThreadPoolBuilder::new()
                 .num_threads(jobs)
                 .build_global()?;
-            run_campaign(seeds, &selection)
+            run_campaign(seeds, &selection, fail_fast)
         }
         Command::History { seed, selection } => {
             write_history(
@@ -164,7 +169,8 @@ fn run_scenario(scenario: Scenario) -> Option<(Scenario, Report)> {
     Some((scenario, report))
 }
 
-fn run_campaign(seeds: Vec<Range<u64>>, selection: &FaultSelection) -> bool {
+fn run_campaign(seeds: Vec<Range<u64>>, selection: &FaultSelection, fail_fast: bool) -> bool {
+    let has_failed = AtomicBool::new(false);
     let start = Instant::now();
     let report_progress = |(index, seed): (usize, u64)| {
         if index > 0 && index.is_multiple_of(PROGRESS_SEED_COUNT) {
@@ -175,10 +181,15 @@ fn run_campaign(seeds: Vec<Range<u64>>, selection: &FaultSelection) -> bool {
     let results: Vec<_> = seeds
         .into_iter()
         .flatten()
+        .take_while(|_| !(fail_fast && has_failed.load(Ordering::Relaxed)))
         .enumerate()
         .map(report_progress)
         .par_bridge()
         .map(|seed| run_scenario(selection.draw_scenario(seed)))
+        .inspect(|run| {
+            let has_passed = (run.as_ref()).is_some_and(|(_, report)| report.violations.is_empty());
+            has_failed.fetch_or(!has_passed, Ordering::Relaxed);
+        })
         .collect();
     let runs: Vec<_> = results.iter().flatten().collect();
     let passed_count = runs
