@@ -41,6 +41,7 @@ impl LastHolders {
             duration: end.saturating_duration_since(self.time),
             last_machine_count: self.machine_count,
             missing_machine_count: count_distinct_machines(awaited_peers),
+            // A store that returns outdated counts as returned, which only widens the exception.
             outdated_machine_count: 0,
         }
     }
@@ -176,6 +177,10 @@ pub(super) fn trace_lineages(
                     restore_count: lineage.restore_count + 1,
                     ..image.unwrap_or_default()
                 };
+                // A founder from before its first neighbor is older than every other store.
+                if lineage.ancestry.keys().all(|(id, _)| id == peer_id) {
+                    lineage.ancestry.clear();
+                }
             }
             Observation::Partitioned { machines } => {
                 tracer.reconcile_stores(time);

@@ -93,7 +93,7 @@ fn last_holders_may_confirm_an_absence_once_all_but_a_brief_minority_have_return
 
 #[test]
 fn old_image_is_exempt_only_until_a_newer_store_returns() {
-    // The image of peer 9 predates its neighbors. Peers 7 and 8 stop just before the save.
+    // The image of peer 9 predates its first holder set. Peers 7 and 8 stop just before the save.
     let create_history = || {
         let (peer_id, image_time) = (get_peer_id(9), get_time(10));
         create_history()
