@@ -36,8 +36,8 @@ pub use disk::{CrashKind, SimulatedDisk};
 pub use listing::{UNFILTERED_QUERY, list_all_pages};
 pub use mock_peer::MockPeer;
 pub use network::{
-    Direction, IDLE_TIMEOUT, LinkProfile, MachineIndex, MessageCounts, PacketFaults,
-    SimulatedNetwork, TRAFFIC_CLASS_NAMES,
+    Direction, HostKind, IDLE_TIMEOUT, LinkProfile, MAPPING_TIMEOUT, MachineIndex, MessageCounts,
+    PacketFaults, SimulatedNetwork, TRAFFIC_CLASS_NAMES,
 };
 pub use peer::{DiskImage, SimulatedPeer, StartError, WRITE_TIMEOUT};
 pub use process::Process;

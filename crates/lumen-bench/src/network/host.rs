@@ -10,47 +10,17 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use clap::ValueEnum;
 use lumen::cluster::PeerSpec;
-use serde::Serialize;
+use lumen_sim::{HostKind, MAPPING_TIMEOUT};
 
 use super::Network;
 use super::addresses::AddressPlan;
 use super::namespace::{Namespace, run_script};
 use super::shaper::{Link, MTU, Shaper};
 
-const MAPPING_TIMEOUT_SECONDS: u32 = 30;
 /// The port of the operator guide.
 const PUBLIC_PORT: u16 = 4711;
 const FIRST_API_NETWORK: Ipv4Addr = Ipv4Addr::new(169, 254, 1, 0);
-
-/// How a host can be reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ValueEnum)]
-#[serde(rename_all = "snake_case")]
-#[value(rename_all = "snake_case")]
-pub enum HostKind {
-    /// No NAT or firewall
-    Public,
-    /// One public port per socket, open only to the addresses and ports that it has sent to
-    PortRestricted,
-    /// A random public port per destination
-    Symmetric,
-    /// Outgoing TCP only
-    NoUdp,
-}
-
-impl HostKind {
-    /// Any run of consecutive values of `index` has nearly the shares of a home network: 20%, 65%,
-    /// 10% and 5%. Index 0 is public.
-    pub fn from_index(index: usize) -> Self {
-        match (index as f64 * std::f64::consts::GOLDEN_RATIO).fract() {
-            ..0.2 => Self::Public,
-            ..0.85 => Self::PortRestricted,
-            ..0.95 => Self::Symmetric,
-            _ => Self::NoUdp,
-        }
-    }
-}
 
 pub struct Host {
     pub kind: HostKind,
@@ -159,6 +129,7 @@ impl Host {
             let port_policy = if is_symmetric { "fully-random" } else { "" };
             // A new conntrack zone hides the mappings of the previous address.
             let set_zone = format!("ct zone set {}", generation as u16);
+            let timeout_seconds = MAPPING_TIMEOUT.as_secs();
             nat_script = format!(
                 "nft 'flush ruleset; table ip router {{
                     chain incoming {{ type filter hook prerouting priority raw; iifname wan {set_zone}; }}
@@ -169,7 +140,7 @@ impl Host {
                     }}
                 }}'
                 for name in timeout timeout_stream; do
-                    echo {MAPPING_TIMEOUT_SECONDS} > /proc/sys/net/netfilter/nf_conntrack_udp_$name
+                    echo {timeout_seconds} > /proc/sys/net/netfilter/nf_conntrack_udp_$name
                 done"
             );
         }

@@ -14,9 +14,10 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::Context;
+pub use lumen_sim::HostKind;
 
 pub use self::addresses::AddressPlan;
-pub use self::host::{Host, HostKind};
+pub use self::host::Host;
 use self::namespace::Namespace;
 use self::shaper::Shaper;
 pub use self::shaper::Tunnel;

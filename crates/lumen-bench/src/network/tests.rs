@@ -108,18 +108,3 @@ fn host_without_udp_opens_tcp_connections() -> Result<()> {
     assert!(host.count_link_bytes() >= 100);
     Ok(())
 }
-
-#[test]
-fn consecutive_hosts_have_the_shares_of_a_home_network() {
-    let kinds = Vec::from_iter((0..100).map(HostKind::from_index));
-    for (kind, expected) in [
-        (HostKind::Public, 20),
-        (HostKind::PortRestricted, 65),
-        (HostKind::Symmetric, 10),
-        (HostKind::NoUdp, 5),
-    ] {
-        let count = kinds.iter().filter(|other| **other == kind).count();
-        assert!(count.abs_diff(expected) <= 1, "{count} hosts of {kind:?}");
-    }
-    assert_eq!(kinds[0], HostKind::Public);
-}

@@ -73,7 +73,7 @@ impl Connection for SimulatedConnection {
     }
 
     fn get_round_trip_time(&self) -> Duration {
-        2 * (self.link.latency + self.link.get_backlog())
+        self.link.state.lock().get_round_trip_time() + 2 * self.link.get_backlog()
     }
 
     fn close(&self) {

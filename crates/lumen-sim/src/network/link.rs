@@ -1,7 +1,6 @@
 //! The state that both sides of a connection share: frame delivery, silence and the idle timeout.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,16 +11,17 @@ use rand::RngExt;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::endpoint::{Endpoint, HANDSHAKE_BYTES_PER_SIDE};
+use super::endpoint::Endpoint;
 use super::stream::{StreamFrame, StreamId, StreamState};
-use super::{IDLE_TIMEOUT, LinkProfile, PACKET_BYTES, SimulatedNetwork};
-use crate::executor::RunState;
+use super::{IDLE_TIMEOUT, PACKET_BYTES, SimulatedNetwork};
 
 /// [`CLIENT`] or [`SERVER`]. The other side is `1 - side`.
 pub(super) type Side = usize;
 pub(super) const CLIENT: Side = 0;
 pub(super) const SERVER: Side = 1;
 
+/// The bytes that each side sends in a handshake. Its first packet is real.
+const HANDSHAKE_BYTES_PER_SIDE: u64 = 5_500;
 const PACKET_OVERHEAD_BYTES: u64 = 30;
 const FRAME_OVERHEAD_BYTES: u64 = 5;
 const ACK_PACKET_BYTES: u64 = 35;
@@ -49,6 +49,10 @@ pub(super) enum LinkEvent {
     KeepAlive {
         side: Side,
     },
+    Probe {
+        side: Side,
+        interval: Duration,
+    },
     IdleTimeout {
         side: Side,
     },
@@ -57,11 +61,8 @@ pub(super) enum LinkEvent {
 pub(super) struct Link {
     pub id: u64,
     pub endpoints: [Arc<Endpoint>; 2],
-    pub latency: Duration,
     pub state: Mutex<LinkState>,
     pub accept_notifies: [Notify; 2],
-    addresses: [SocketAddr; 2],
-    profiles: [LinkProfile; 2],
 }
 
 #[derive(Default)]
@@ -69,6 +70,12 @@ pub(super) struct LinkState {
     pub sides: [SideState; 2],
     pub streams: BTreeMap<StreamId, Box<StreamState>>,
     pub has_carried_stream: bool,
+}
+
+impl LinkState {
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.sides.iter().map(|side| side.latency).sum()
+    }
 }
 
 #[derive(Default)]
@@ -80,13 +87,19 @@ pub(super) struct SideState {
     pub announced_stream_count: u64,
     pub accepted_stream_count: u64,
     /// Whether packets toward this side are lost.
-    is_blocked: bool,
+    pub is_blocked: bool,
+    /// The delay and the forwarder of the latest path toward this side.
+    pub latency: Duration,
+    forwarder: Option<Arc<Endpoint>>,
+    /// When this side last sent a real packet.
+    pub pinged_at: Option<Instant>,
+    pub is_probing: bool,
     /// Since when this side receives no keep-alives.
     silent_since: Option<Instant>,
     /// Frames that wait for a retransmission toward this side.
     lost_frames: Vec<Frame>,
     /// When the latest packet leaves the machine's queue. Until then, further frames can share it.
-    pub last_sent_at: Option<Instant>,
+    last_sent_at: Option<Instant>,
     last_packet_bytes: u64,
 }
 
@@ -110,13 +123,6 @@ impl Link {
         let network = endpoints[CLIENT].network.clone();
         let link = Arc::new(Self {
             id: network.handshake_count.fetch_add(1, Ordering::Relaxed),
-            latency: endpoints[CLIENT].get_latency_to(&endpoints[SERVER]),
-            addresses: endpoints
-                .each_ref()
-                .map(|endpoint| endpoint.state.lock().address),
-            profiles: endpoints
-                .each_ref()
-                .map(|endpoint| network.get_link_profile(endpoint.machine)),
             endpoints,
             state: Mutex::default(),
             accept_notifies: Default::default(),
@@ -125,7 +131,12 @@ impl Link {
             let state = &mut *link.state.lock();
             for side in [CLIENT, SERVER] {
                 link.endpoints[side].state.lock().insert_link(&link, side);
-                link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE);
+                link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE - PACKET_BYTES);
+                let side_state = &mut state.sides[side];
+                side_state.traffic.bytes_sent += PACKET_BYTES;
+                side_state.traffic.bytes_received += PACKET_BYTES;
+                side_state.pinged_at = Some(Instant::now());
+                side_state.latency = link.endpoints[CLIENT].get_latency_to(&link.endpoints[SERVER]);
                 link.schedule_keep_alive(side, Instant::now());
             }
             link.send_frame(state, CLIENT, Frame::HandshakeDone, None);
@@ -148,6 +159,8 @@ impl Link {
             self.close_side(state, sender);
             return now;
         }
+        self.refresh_side(state, receiver);
+        self.send_active_ping(state, sender);
         let payload_bytes = match &frame {
             Frame::Stream(stream_id, StreamFrame::Data(data)) => {
                 self.trace_payload(*stream_id, data.len() as u64);
@@ -159,22 +172,19 @@ impl Link {
         let frame_bytes =
             payload_bytes + FRAME_OVERHEAD_BYTES + packet_count * PACKET_OVERHEAD_BYTES;
         let (fault_delay, fault_bytes) =
-            self.endpoints[sender].draw_fault_cost(frame_bytes, 2 * self.latency);
+            self.endpoints[sender].draw_fault_cost(frame_bytes, state.get_round_trip_time());
         let wire_bytes = frame_bytes + fault_bytes;
         self.count_bytes(state, sender, wire_bytes);
         if packet_count > 0 && state.sides[sender].silent_since.is_none() {
             self.count_bytes(state, receiver, packet_count.div_ceil(2) * ACK_PACKET_BYTES);
         }
-        let mut departed_at = now;
-        if let Some(rate) = self.profiles[sender].upload_bytes_per_second {
-            let free_at = &mut self.endpoints[sender].state.lock().upload_free_at;
-            departed_at = reserve_capacity(free_at, now, wire_bytes, rate);
-        }
-        if let Some(rate) = self.profiles[receiver].download_bytes_per_second {
-            let free_at = &mut self.endpoints[receiver].state.lock().download_free_at;
-            departed_at = departed_at.max(reserve_capacity(free_at, now, wire_bytes, rate));
-        }
         let datagram_count = self.count_datagrams(state, sender, &frame, packet_count);
+        let departed_at = self.endpoints[sender].reserve_uplink(now, wire_bytes);
+        let mut passed_at =
+            departed_at.max(self.endpoints[receiver].reserve_downlink(now, wire_bytes));
+        if let Some(forwarder) = &state.sides[receiver].forwarder {
+            passed_at = forwarder.forward_frame(passed_at, wire_bytes, datagram_count);
+        }
         let queuing_delay = self.endpoints[sender]
             .processor
             .lock()
@@ -182,13 +192,13 @@ impl Link {
         if packet_count > 0 {
             state.sides[sender].last_sent_at = Some(now + queuing_delay);
         }
-        let arrival = (departed_at + queuing_delay + self.latency + fault_delay)
+        let arrival = (passed_at + queuing_delay + state.sides[receiver].latency + fault_delay)
             .max(earliest_arrival.unwrap_or(now));
         self.schedule_event(
             arrival,
             LinkEvent::Arrival {
                 receiver,
-                departed_at,
+                departed_at: passed_at,
                 datagram_count: Some(datagram_count),
                 frame,
             },
@@ -247,6 +257,7 @@ impl Link {
                 let side = &mut state.sides[receiver];
                 if side.is_blocked || !side.lost_frames.is_empty() {
                     side.lost_frames.push(frame);
+                    self.start_probes(state, 1 - receiver);
                 } else {
                     self.deliver_frame(state, receiver, frame);
                 }
@@ -259,6 +270,7 @@ impl Link {
                 }
             }
             LinkEvent::KeepAlive { side } => self.handle_keep_alive(state, side),
+            LinkEvent::Probe { side, interval } => self.handle_probe_timeout(state, side, interval),
             LinkEvent::IdleTimeout { side } => {
                 if state.sides[side]
                     .silent_since
@@ -283,8 +295,8 @@ impl Link {
         self.close_side(&mut self.state.lock(), side);
     }
 
-    /// Starts or cancels the idle timers after a change to a partition or an endpoint. Keep-alives
-    /// are not delivered as frames, so an undisturbed connection has no idle timer.
+    /// Starts or cancels the idle timers after a change to a partition or an endpoint. A connection
+    /// with a path in both directions has no idle timer.
     pub fn refresh_reachability(self: &Arc<Self>) {
         let state = &mut *self.state.lock();
         self.refresh_side(state, CLIENT);
@@ -295,6 +307,7 @@ impl Link {
         let (LinkEvent::Arrival { receiver: side, .. }
         | LinkEvent::Retransmission { receiver: side }
         | LinkEvent::KeepAlive { side }
+        | LinkEvent::Probe { side, .. }
         | LinkEvent::IdleTimeout { side }) = event;
         let link = self.clone();
         self.endpoints[side]
@@ -370,18 +383,18 @@ impl Link {
         self.refresh_side(state, 1 - side);
     }
 
-    fn refresh_side(self: &Arc<Self>, state: &mut LinkState, receiver: Side) {
+    /// Looks up the path toward `receiver`, and starts or cancels its idle timer.
+    pub fn refresh_side(self: &Arc<Self>, state: &mut LinkState, receiver: Side) {
         if state.sides[receiver].closed_at.is_some() {
             return;
         }
         let (source, destination) = (&self.endpoints[1 - receiver], &self.endpoints[receiver]);
-        let is_sender_active = state.sides[1 - receiver].closed_at.is_none()
-            && source.state.lock().run_state == RunState::Running;
+        let is_sender_active = state.sides[1 - receiver].closed_at.is_none() && source.is_running();
         let (now, side) = (Instant::now(), &mut state.sides[receiver]);
-        side.is_blocked = !destination.is_listening_at(self.addresses[receiver])
-            || !self
-                .network()
-                .is_path_open(source.machine, destination.machine);
+        let path = source.find_path(destination);
+        side.is_blocked = path.is_none();
+        side.latency = path.as_ref().map_or(side.latency, |path| path.latency);
+        side.forwarder = path.and_then(|path| path.forwarder);
         match (is_sender_active && !side.is_blocked, side.silent_since) {
             (false, None) => {
                 side.silent_since = Some(now);
@@ -394,7 +407,7 @@ impl Link {
                 side.silent_since = None;
                 // Under exponential backoff, the next probe is due within the length of the outage.
                 let due_at = now
-                    + self.latency
+                    + side.latency
                     + ((now - silent_since) / 2).mul_f64(source.shard.rng.lock().random());
                 self.schedule_event(due_at, LinkEvent::Retransmission { receiver });
             }
@@ -408,8 +421,11 @@ pub(super) fn reserve_capacity(
     free_at: &mut Instant,
     now: Instant,
     byte_count: u64,
-    bytes_per_second: u64,
+    bytes_per_second: Option<u64>,
 ) -> Instant {
+    let Some(bytes_per_second) = bytes_per_second else {
+        return now;
+    };
     let duration = Duration::from_nanos(byte_count * 1_000_000_000 / bytes_per_second);
     *free_at = now.max(*free_at) + duration;
     if byte_count <= MAX_UNQUEUED_FRAME_BYTES {

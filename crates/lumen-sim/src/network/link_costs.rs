@@ -1,16 +1,11 @@
-//! The datagrams that the frames and keep-alives of a link cost.
+//! The datagrams that the frames of a link cost.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use tokio::time::Instant;
-
-use super::endpoint::HANDSHAKE_COMPLETION_DATAGRAM_COUNT;
-use super::link::{Frame, Link, LinkEvent, LinkState, Side};
+use super::link::{Frame, Link, LinkState, Side};
 use super::processor::TRANSPORT_CLASS;
 use super::stream::StreamFrame;
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The datagrams of a handshake, besides the one in each direction that the routers carry.
+const HANDSHAKE_COMPLETION_DATAGRAM_COUNT: u64 = 4;
 
 impl Link {
     /// Counts and returns the datagrams of `frame` in both directions.
@@ -44,31 +39,5 @@ impl Link {
         counts[class].datagram_count += datagram_count;
         counts[TRANSPORT_CLASS].datagram_count += transport_count;
         datagram_count + transport_count
-    }
-
-    pub fn schedule_keep_alive(self: &Arc<Self>, side: Side, idle_since: Instant) {
-        self.schedule_event(
-            idle_since + KEEP_ALIVE_INTERVAL,
-            LinkEvent::KeepAlive { side },
-        );
-    }
-
-    /// If the link is idle, charges the machine of `side` one sent and one received datagram.
-    pub fn handle_keep_alive(self: &Arc<Self>, state: &LinkState, side: Side) {
-        if state.sides[side].closed_at.is_some() {
-            return;
-        }
-        let (now, endpoint) = (Instant::now(), &self.endpoints[side]);
-        let last_sent_at = state
-            .sides
-            .iter()
-            .filter_map(|side| side.last_sent_at)
-            .max();
-        let recently_sent_at = last_sent_at.filter(|time| now < *time + KEEP_ALIVE_INTERVAL);
-        if recently_sent_at.is_none() {
-            endpoint.shard.message_counts.lock()[TRANSPORT_CLASS].datagram_count += 1;
-            endpoint.processor.lock().enqueue_datagrams(now, 2);
-        }
-        self.schedule_keep_alive(side, recently_sent_at.unwrap_or(now));
     }
 }

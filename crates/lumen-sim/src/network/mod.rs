@@ -1,28 +1,36 @@
 //! A network of machines with a transport modelled on QUIC.
 //!
-//! The model delivers frames, not packets. Loss, reordering and duplication appear as they do above
-//! a reliable transport: as delays, as streams that overtake each other, and as extra bytes. It has
-//! flow control and link rates, but no congestion control, stream limit, NAT or relay.
+//! Each endpoint runs the transport's own router behind its own NAT, on real packets. Connections
+//! deliver frames along the routes that it selects. For them, loss, reordering and duplication appear
+//! as they do above a reliable transport: as delays, as streams that overtake each other, and as extra
+//! bytes. They have flow control and link rates, but no congestion control or stream limit.
 
 mod connection;
 mod datagram;
 mod endpoint;
 mod link;
 mod link_costs;
+mod nat;
+mod packet;
+mod probes;
 mod processor;
+mod routing;
 mod shard;
 mod stream;
+mod tcp;
+mod transport;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::Waker;
 use std::time::Duration;
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
-pub(crate) use endpoint::{Endpoint, SimulatedTransport};
+pub(crate) use endpoint::Endpoint;
 use lumen_core::PeerId;
+pub use nat::{HostKind, MAPPING_TIMEOUT};
 use parking_lot::Mutex;
 use processor::Processor;
 pub use processor::{MessageCounts, TRAFFIC_CLASS_NAMES};
@@ -30,6 +38,7 @@ use rand::RngExt;
 use shard::Shard;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
+pub(crate) use transport::SimulatedTransport;
 
 /// A connection closes after this long without a packet from the remote side.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -106,7 +115,9 @@ type StreamBytes = BTreeMap<(u64, stream::StreamId), u64>;
 
 #[derive(Default)]
 struct NetworkState {
-    endpoints: BTreeMap<SocketAddr, Weak<Endpoint>>,
+    /// By public address.
+    endpoints: BTreeMap<IpAddr, Weak<Endpoint>>,
+    host_kinds: BTreeMap<MachineIndex, HostKind>,
     default_profile: LinkProfile,
     profiles: BTreeMap<MachineIndex, LinkProfile>,
     firewalled_machines: BTreeSet<MachineIndex>,
@@ -178,14 +189,38 @@ impl SimulatedNetwork {
         self.write_state().faults = faults;
     }
 
-    /// Sets the link of every machine without a profile of its own, for later connections.
+    /// Sets the link of every machine without a profile of its own.
     pub fn set_default_link_profile(&self, profile: LinkProfile) {
         self.write_state().default_profile = profile;
     }
 
-    /// Sets the link of `machine`, for later connections.
+    /// Sets the link of `machine`.
     pub fn set_link_profile(&self, machine: MachineIndex, profile: LinkProfile) {
         self.write_state().profiles.insert(machine, profile);
+    }
+
+    /// Puts each later endpoint on `machine` behind its own router of `kind`. The default is public.
+    pub fn set_host_kind(&self, machine: MachineIndex, kind: HostKind) {
+        self.write_state().host_kinds.insert(machine, kind);
+        if kind == HostKind::NoUdp {
+            self.block_datagrams(machine);
+        }
+    }
+
+    /// See [`SimulatedNetwork::set_host_kind`].
+    pub fn get_host_kind(&self, machine: MachineIndex) -> HostKind {
+        let kinds = &self.read_state().host_kinds;
+        kinds.get(&machine).copied().unwrap_or_default()
+    }
+
+    /// Silently drops the UDP packets between `machine` and all others. TCP still works.
+    pub fn block_datagrams(&self, machine: MachineIndex) {
+        self.write_state().firewalled_machines.insert(machine);
+    }
+
+    fn is_udp_blocked(&self, source: MachineIndex, destination: MachineIndex) -> bool {
+        let machines = &self.read_state().firewalled_machines;
+        source != destination && (machines.contains(&source) || machines.contains(&destination))
     }
 
     /// Returns a socket address that was never used.
@@ -284,8 +319,8 @@ impl SimulatedNetwork {
             .unwrap_or(&state.default_profile)
     }
 
-    fn find_endpoint(&self, address: &SocketAddr) -> Option<Arc<Endpoint>> {
-        self.read_state().endpoints.get(address)?.upgrade()
+    fn find_endpoint(&self, address: SocketAddr) -> Option<Arc<Endpoint>> {
+        self.read_state().endpoints.get(&address.ip())?.upgrade()
     }
 
     fn refresh_links(&self) {
