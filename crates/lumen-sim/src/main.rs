@@ -69,17 +69,24 @@ struct FaultSelection {
     /// Draw from the first N kinds of faults, to replay a line of `regression_seeds.txt`.
     #[arg(long, value_name = "N", value_parser = 1..=Fault::ALL.len() as i64)]
     kinds: Option<i64>,
+    /// Make every machine public, as a control for the default home network.
+    #[arg(long)]
+    all_public: bool,
 }
 
 impl FaultSelection {
     fn draw_scenario(&self, seed: u64) -> Scenario {
         let kinds =
             (self.kinds).map_or(get_default_faults(), |count| &Fault::ALL[..count as usize]);
-        match self.fault {
+        let scenario = match self.fault {
             Some(fault) => {
                 Scenario::from_first_fault(seed, fault, if self.alone { &[] } else { kinds })
             }
             None => Scenario::from_fault_kinds(seed, kinds),
+        };
+        Scenario {
+            is_all_public: self.all_public,
+            ..scenario
         }
     }
 }

@@ -313,6 +313,11 @@ impl SimulatedPeer {
         }
     }
 
+    /// Whether the peer's machine is not behind NAT.
+    pub fn is_public(&self) -> bool {
+        self.0.simulation.network().get_host_kind(self.machine()) == crate::HostKind::Public
+    }
+
     /// Kills the peer and gives it `image`, from an earlier [`SimulatedDisk::clone_image`].
     pub fn restore_disk(&self, image: SimulatedDisk) {
         self.kill();

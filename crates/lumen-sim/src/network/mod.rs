@@ -213,14 +213,14 @@ impl SimulatedNetwork {
         kinds.get(&machine).copied().unwrap_or_default()
     }
 
-    /// Silently drops the UDP packets between `machine` and all others. TCP still works.
+    /// Silently drops the UDP packets from and to `machine`. TCP still works.
     pub fn block_datagrams(&self, machine: MachineIndex) {
         self.write_state().firewalled_machines.insert(machine);
     }
 
     fn is_udp_blocked(&self, source: MachineIndex, destination: MachineIndex) -> bool {
         let machines = &self.read_state().firewalled_machines;
-        source != destination && (machines.contains(&source) || machines.contains(&destination))
+        machines.contains(&source) || machines.contains(&destination)
     }
 
     /// Returns a socket address that was never used.

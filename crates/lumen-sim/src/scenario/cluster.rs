@@ -22,8 +22,8 @@ use crate::checker::Observation;
 use crate::executor::DEFAULT_DISK_LATENCY;
 use crate::simulation::format_machine_name;
 use crate::{
-    Direction, DiskImage, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer, Simulation,
-    StartError,
+    Direction, DiskImage, HostKind, LinkProfile, MachineIndex, PacketFaults, SimulatedPeer,
+    Simulation, StartError,
 };
 
 /// Lets compaction start, and the observer see the deletions, before a departed peer exits.
@@ -143,10 +143,16 @@ impl<'a> Cluster<'a> {
                 ..LinkProfile::HOME
             },
         );
-        if self.draw_bool(self.scenario.firewalled_fraction) {
-            self.simulation.network().block_datagrams(machine);
-        }
+        self.assign_host_kind(machine);
         machine
+    }
+
+    /// Gives `machine` a kind of a home network. The founder's machine is public.
+    pub fn assign_host_kind(&self, machine: MachineIndex) {
+        if machine > 0 && !self.scenario.is_all_public {
+            let kind = HostKind::from_index(machine + self.scenario.seed as usize % 1000);
+            self.simulation.network().set_host_kind(machine, kind);
+        }
     }
 
     pub fn create_peer(&self, machine: MachineIndex) -> SimulatedPeer {

@@ -3,6 +3,7 @@
 //! Faults can erase or move every peer that a group ever knew. No protocol can reconnect such a
 //! group, so its operator passes a new ticket. An address survives if it is in a contacts file, or
 //! if both peers have kept running since they were neighbors, however long a partition lasted.
+//! Only the address of a public peer counts, because a peer behind NAT cannot be contacted first.
 //! A file with too few addresses is no excuse: a group also gets no ticket if a peer with a
 //! faultless disk should have stored an address outside it.
 
@@ -47,12 +48,14 @@ impl ContactGraph {
             .seen_at
             .get(&peer.peer_id())
             .and_then(|contacts| contacts.get(&(contact.address(), contact_id)));
-        seen_at.is_some_and(|seen_at| {
-            [peer, contact]
-                .iter()
-                .all(|side| side.process().started_at <= *seen_at)
-                || is_contact_stored(peer, contact)
-        })
+        seen_at
+            .filter(|_| contact.is_public())
+            .is_some_and(|seen_at| {
+                [peer, contact]
+                    .iter()
+                    .all(|side| side.process().started_at <= *seen_at)
+                    || is_contact_stored(peer, contact)
+            })
     }
 
     /// Whether the file of `peer` must list one of `others`: they are over a quarter of its last
@@ -192,7 +195,8 @@ fn should_have_address(
     group: &[SimulatedPeer],
     others: &[SimulatedPeer],
 ) -> bool {
-    let contacts = Vec::from_iter(others.iter().map(|peer| (peer.address(), peer.peer_id())));
+    let others = others.iter().filter(|peer| peer.is_public());
+    let contacts = Vec::from_iter(others.map(|peer| (peer.address(), peer.peer_id())));
     group.iter().any(|peer| {
         (cluster.contact_graph.borrow()).should_have_stored_any(peer, &contacts)
             && !has_had_disk_fault(cluster, peer.peer_id())

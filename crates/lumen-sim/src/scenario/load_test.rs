@@ -43,9 +43,9 @@ pub struct LoadTest {
     /// Apply the capacity only from the middle of the idle time, which allows a short join time.
     #[arg(long)]
     pub unlimited_formation: bool,
-    /// The share of the machines that drop datagrams outside connections.
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
-    pub firewalled_percent: u8,
+    /// Make every machine public, as a control for the default home network.
+    #[arg(long)]
+    pub all_public: bool,
     /// The time in which the network grows to its full size with one ticket. The join rate rises linearly.
     #[arg(long, default_value_t = 120)]
     pub join_seconds: u64,
@@ -101,7 +101,7 @@ impl LoadTest {
             replication: NetworkChoice::DEFAULT_REPLICATION,
             is_push_enabled: true,
             log_file_bytes: StoreOptions::default().log_file_bytes,
-            firewalled_fraction: f64::from(self.firewalled_percent) / 100.0,
+            is_all_public: self.all_public,
             faults: Vec::new(),
             fault_duration: Duration::from_secs(self.partition_seconds),
             ..Scenario::from_seed(self.seed)
@@ -265,9 +265,7 @@ impl LoadRun<'_> {
                 .cluster
                 .draw_number(-MAX_CLOCK_OFFSET_US..=MAX_CLOCK_OFFSET_US);
             self.cluster.set_clock_offset(machine, offset_us);
-            if self.cluster.draw_bool(scenario.firewalled_fraction) {
-                simulation.network().block_datagrams(machine);
-            }
+            self.cluster.assign_host_kind(machine);
         }
         for machine in 0..FOUNDING_PEER_COUNT {
             self.cluster.add_peer(machine).await;

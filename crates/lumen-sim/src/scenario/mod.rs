@@ -85,8 +85,8 @@ pub struct Scenario {
     pub is_push_enabled: bool,
     /// Small log files make rotation and compaction frequent.
     pub log_file_bytes: u64,
-    /// The fraction of the machines whose firewall drops every datagram outside a connection.
-    pub firewalled_fraction: f64,
+    /// Whether every machine is public, as a control. Otherwise they form a home network.
+    pub is_all_public: bool,
     /// The faults, which run concurrently.
     pub faults: Vec<Fault>,
     /// The length of the fault phase.
@@ -148,7 +148,7 @@ impl Scenario {
             } else {
                 16 << 10
             },
-            firewalled_fraction: [0.0, 0.0, 0.5, 1.0][rng.random_range(0..4)],
+            is_all_public: false,
             faults,
             fault_duration,
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_net::{Service, encode_batch};
 use lumen_sim::mock_messages::create_direct_request;
-use lumen_sim::{LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{HostKind, LinkProfile, MockPeer, SimulatedPeer, Simulation, run_simulation};
 use lumen_store::Origin;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -124,6 +124,23 @@ fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_write_quorum() {
             assert!(
                 duration + fixture.wait_for_catch_up().await
                     < Duration::from_secs(max_duration_seconds)
+            );
+        });
+    }
+}
+
+#[test]
+fn sources_behind_nat_fill_the_downlink_although_public_ones_connect_first() {
+    for kind in [HostKind::Public, HostKind::PortRestricted] {
+        run_simulation(1, async |simulation| {
+            for machine in 2..SOURCE_COUNT {
+                (simulation.network()).set_host_kind(machine, HostKind::PortRestricted);
+            }
+            simulation.network().set_host_kind(SOURCE_COUNT, kind);
+            let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT).await;
+            fixture.returning.start().await;
+            assert!(
+                fixture.wait_for_catch_up().await < DOWNLINK_TIME + Duration::from_millis(1500)
             );
         });
     }

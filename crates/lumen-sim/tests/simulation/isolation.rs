@@ -302,18 +302,3 @@ fn member_rejoins_within_one_sweep_after_churn_has_evicted_its_address() {
         });
     }
 }
-
-/// The prober's offline contacts exhaust its fallback dials, so only a sweep's dial reaches the member.
-#[test]
-fn firewalled_member_rejoins_within_two_sweeps_after_churn_has_evicted_its_address() {
-    for delay_seconds in [0, 120] {
-        run_simulation(1, async |simulation| {
-            let member = create_evicted_member(&simulation).await;
-            sleep(Duration::from_secs(delay_seconds)).await;
-            simulation.network().block_datagrams(member.machine());
-            member.start().await;
-            let timeout = Duration::from_secs(300);
-            (simulation.wait_until("the member joins", timeout, || has_slice(&member))).await;
-        });
-    }
-}
