@@ -201,10 +201,16 @@ impl Shaper {
     fn receive_from_host(&self, host_index: usize, device: &SyncDevice) {
         let mut buffer = [0; MTU];
         while let Ok(length) = device.recv(&mut buffer) {
-            let packet = &buffer[..length];
+            let packet = &mut buffer[..length];
             let Some(header) = Header::parse_packet(packet) else {
                 continue;
             };
+            if header.is_udp {
+                // On a device without checksum offload, the kernel's NAT corrupts the checksums of
+                // a segmented send. In IPv4, zero means that there is no checksum.
+                let payload_offset = length - header.payload_bytes;
+                packet[payload_offset - 2..payload_offset].fill(0);
+            }
             let state = &mut *self.state.lock();
             let (link, _) = state.hosts.get_mut(&host_index).expect("the host exists");
             link.uplink.count_packet(&header);

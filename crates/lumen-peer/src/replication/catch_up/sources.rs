@@ -20,7 +20,7 @@ use lumen_core::ranges::{clip_chunks, iter_complete_ranges, split_at_boundaries}
 
 /// No holder is dialed while this many are connected or being dialed.
 pub(super) const MAX_SOURCE_COUNT: usize = 64;
-/// Holders are dialed until this many are usable, which fills a downlink from home uplinks.
+/// Holders are dialed until this many major ones are usable, which fills a downlink from home uplinks.
 const TARGET_SOURCE_COUNT: usize = 10;
 /// Further holders are dialed for the addresses with fewer usable sources than this.
 const MIN_SOURCES_PER_ADDRESS: usize = 2;
@@ -58,6 +58,15 @@ pub(super) fn get_median_round_trip_time(sources: &[Source]) -> Duration {
     times.get(times.len() / 2).copied().unwrap_or_default()
 }
 
+/// Whether `source` has enough of `ranges` to keep its uplink busy for the whole transfer.
+fn is_major_source(source: &Source, ranges: &[AddressRange]) -> bool {
+    let chunks = clip_chunks(source.peer.slice.chunks(), ranges);
+    let length: u64 = iter_complete_ranges(&chunks)
+        .map(|range| range.length())
+        .sum();
+    length * TARGET_SOURCE_COUNT as u64 >= ranges.iter().map(|range| range.length()).sum()
+}
+
 fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]) -> bool {
     let covered = Vec::from_iter(
         usable
@@ -65,7 +74,8 @@ fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]
             .flat_map(|other| iter_complete_ranges(other.peer.slice.chunks())),
     );
     let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
-    usable.len() < TARGET_SOURCE_COUNT
+    let major_sources = usable.iter().filter(|other| is_major_source(other, ranges));
+    (is_major_source(source, ranges) && major_sources.count() < TARGET_SOURCE_COUNT)
         || iter_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
             .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
             .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
@@ -188,7 +198,7 @@ impl Sources {
         self.replication
             .environment
             .with_rng(|rng| undialed.shuffle(rng));
-        undialed.sort_by_key(|source| source.penalty);
+        undialed.sort_by_cached_key(|source| (source.penalty, !is_major_source(source, ranges)));
         let hedge_delay = self.get_hedge_delay();
         for source in undialed {
             let is_usable = |source: &&Source| {

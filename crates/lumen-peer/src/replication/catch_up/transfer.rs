@@ -41,6 +41,9 @@ const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 /// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
 const SATURATING_SOURCE_COUNT: usize = 8;
+/// A source keeps its units unless it has this many more than another. Below that, they arrive
+/// sooner than new rounds could deliver them.
+const MIN_LOAD_EXCESS: usize = 3;
 /// Multiplies the stall threshold while that many are active and queue behind each other.
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// Multiplies the stall threshold for a round whose frames arrive without new records.
@@ -127,7 +130,11 @@ impl Transfer<'_> {
     async fn run_rounds(&mut self) -> Result<(), StoreError> {
         loop {
             let slice = self.replication.slice.get_slice();
-            let incomplete = self.replication.slice.get_duties().transfers;
+            // The slice can change between the two reads, and its length sets the size of a unit.
+            let transfers = self.replication.slice.get_duties().transfers;
+            let incomplete = Vec::from_iter(
+                (transfers.into_iter()).flat_map(|range| range.intersect(slice.range())),
+            );
             for unit in &self.running {
                 if !slice.range().contains_range(unit.range) {
                     unit.abort_handle.abort();
@@ -292,25 +299,25 @@ impl Transfer<'_> {
             backlogged_sources.contains(&unit.source.peer_id())
                 && progress.records_received <= progress.remaining_count.into()
         });
-        units.sort_by_key(|(_, progress)| progress.records_received);
-        for (unit, _) in units {
-            let source_id = unit.source.peer_id();
-            let target_id = self
-                .filter_free_sources(sources, unit.range, MAX_ROUNDS_PER_SOURCE)
+        let find_target = |unit: &RunningUnit, loads: &BTreeMap<PeerId, usize>, min_excess| {
+            let source_load = *loads.get(&unit.source.peer_id())?;
+            self.filter_free_sources(sources, unit.range, MAX_ROUNDS_PER_SOURCE)
                 .filter(|source| {
                     !self.is_slow(source) && clip_unit(unit.range, source) == unit.range
                 })
                 .map(|source| source.peer.peer_id())
-                .min_by_key(|peer_id| loads[peer_id]);
-            if let Some((target_id, &source_load)) = target_id.zip(loads.get(&source_id))
-                && loads[&target_id] + 1 < source_load
-            {
+                .min_by_key(|peer_id| loads[peer_id])
+                .filter(|peer_id| loads[peer_id] + min_excess <= source_load)
+        };
+        units.retain(|(unit, _)| find_target(unit, &loads, MIN_LOAD_EXCESS).is_some());
+        units.sort_by_key(|(_, progress)| progress.records_received);
+        for (unit, _) in units {
+            if let Some(target_id) = find_target(unit, &loads, 2) {
+                let source_id = unit.source.peer_id();
                 tracing::debug!(range = ?unit.range, ?source_id, ?target_id, "moving a work unit");
                 unit.abort_handle.abort();
-                loads.extend([
-                    (source_id, source_load - 1),
-                    (target_id, loads[&target_id] + 1),
-                ]);
+                loads.entry(source_id).and_modify(|load| *load -= 1);
+                loads.entry(target_id).and_modify(|load| *load += 1);
             }
         }
     }
