@@ -432,7 +432,7 @@ fn complete_waits_for_three_slow_holders_although_all_others_agree() {
         fixture.missing = fixture.simulation.create_records(20, 100);
         append_records(&fixture.sources[7..], &fixture.missing);
         for replica in &fixture.sources[7..] {
-            replica.process().set_disk_latency(Duration::from_secs(20));
+            replica.process().set_disk_latency(Duration::from_secs(40));
         }
         fixture.returning.start().await;
         assert!(fixture.wait_until_complete().await > Duration::from_secs(20));

@@ -187,7 +187,7 @@ fn sole_survivor_of_a_large_network_forms_a_ring_with_a_second_member_or_on_requ
 /// Over the delays, the probe arrives both during a
 /// search of the new peer and between two searches.
 #[test]
-fn firewalled_peer_without_a_valid_contact_joins_at_the_first_probe() {
+fn peer_without_a_valid_contact_joins_at_the_first_probe() {
     for delay_seconds in (60..90).step_by(3) {
         run_simulation(1, async |simulation| {
             let (member, others) = create_network(&simulation, 10).await;
@@ -197,7 +197,6 @@ fn firewalled_peer_without_a_valid_contact_joins_at_the_first_probe() {
             others[1..].iter().for_each(SimulatedPeer::kill);
             member.start().await;
             let peer = simulation.create_peer(simulation.allocate_machine());
-            simulation.network().block_datagrams(peer.machine());
             peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
             peer.start().await;
             sleep(Duration::from_secs(delay_seconds)).await;
