@@ -18,8 +18,8 @@ use lumen_store::{StateFiles, StoreError};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
-use crate::SimulatedPeer;
 use crate::checker::{Observation, RING_MERGE_TIME};
+use crate::{HostKind, MachineIndex, SimulatedPeer};
 
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 /// The documented capacity of the contacts file.
@@ -227,10 +227,36 @@ pub(super) fn record_unreachable_ring(cluster: &Cluster<'_>, author: &SimulatedP
     }
 }
 
-/// Restarts one peer of each group without a surviving address, with a ticket of the largest group.
+/// If no online peer is public, forwards the port of one, and restarts its machine's peers.
+async fn ensure_public_peer(cluster: &Cluster<'_>) {
+    let (peers, network) = (
+        cluster.simulation.get_online_peers(),
+        cluster.simulation.network(),
+    );
+    let has_udp = |machine: &MachineIndex| network.get_host_kind(*machine) != HostKind::NoUdp;
+    if !peers.iter().any(SimulatedPeer::is_public)
+        && let Some(machine) = peers.iter().map(SimulatedPeer::machine).find(has_udp)
+    {
+        tracing::info!(machine, "no public peer remains");
+        network.set_host_kind(machine, HostKind::Public);
+        for peer in cluster.simulation.get_machine_peers(machine) {
+            peer.kill();
+            peer.change_address();
+            cluster.start_peer(&peer).await;
+        }
+    }
+}
+
+/// Restarts one peer of each group without a surviving address, with a ticket of the largest group
+/// that has a public peer.
 pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
+    ensure_public_peer(cluster).await;
     sample_contacts(cluster);
-    let components = find_groups(cluster);
+    let mut components = find_groups(cluster);
+    components
+        .iter_mut()
+        .for_each(|component| component.sort_by_key(|peer| !peer.is_public()));
+    components.sort_by_key(|component| !component[0].is_public());
     for component in components.iter().skip(1) {
         if should_have_address(cluster, component, &components[0]) {
             continue;
