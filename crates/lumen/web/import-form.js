@@ -4,7 +4,7 @@ import { sendRequest } from "./api.js";
 import { createElement, getElement, markCommands } from "./dom.js";
 
 const MAIN_OPTIONS = ["timestamp_column", "private_columns", "private_rows"];
-/** These suit all files from one source. Any other option may allow what is wrong for the next file. */
+/** These suit all files from one source. Any other option may answer a question that the next file must ask again. */
 const REUSABLE_OPTIONS = ["timestamp_column", "date_order", "time_zone", "drop_columns", "duplicate_check"];
 
 let descriptions = [];
@@ -78,16 +78,15 @@ export function setOptions(options) {
 
 /** Clears the choices that were made for the previous file with `previousOptions`. Returns their labels. */
 export function clearFileOptions(previousOptions) {
-  const isFileOption = ([name, value]) =>
-    !REUSABLE_OPTIONS.includes(name) && value !== "drop" && JSON.stringify(value) === JSON.stringify(previousOptions[name]);
+  const isFileOption = ([name, value]) => !REUSABLE_OPTIONS.includes(name) && JSON.stringify(value) === JSON.stringify(previousOptions[name]);
   const names = Object.entries(readOptions()).filter(isFileOption).map(([name]) => name);
   for (const name of names) setOption(name, null);
   return names.map(formatLabel);
 }
 
-/** Replaces the command line flags in a message by the labels of their controls. */
+/** Replaces the command line flags in a message by the labels of their controls. Text from the file is in quotes, and stays. */
 export function replaceFlags(message) {
-  return message.replace(/(?:([Pp])ass )?--([a-z-]+)/g, (text, initial, flag) => {
+  return message.replace(/"(?:[^"\\\n]|\\.)*"|(?:\b([Pp])ass )?(?<![\w-])--([a-z-]+)/g, (text, initial, flag = "") => {
     const name = flag.replaceAll("-", "_");
     if (!descriptions.some((description) => description.name === name)) return text;
     return `${{ P: "Set ", p: "set " }[initial] ?? ""}“${formatLabel(name)}”`;

@@ -178,8 +178,9 @@ function createQuestion({ kind, message, choices, options }) {
   });
   let nextStep = kind === "other" ? "Correct the cause, then press Preview again." : "Correct the file or the options, then press Preview again.";
   if (!options.dry_run) nextStep = "The import is unfinished. Correct the cause, then press Preview to publish the remaining rows.";
+  if (buttons.length > 0) nextStep = "Choose an answer. It leads to a new preview, and publishes nothing yet.";
   const notice = createNotice("error", replaceFlags(message[0].toUpperCase() + message.slice(1)));
-  return [notice, buttons.length > 0 ? createElement("div", { class: "row choices" }, buttons) : createElement("p", {}, nextStep)];
+  return [notice, createElement("p", {}, nextStep), createElement("div", { class: "row choices" }, buttons)];
 }
 
 function createPreview(preview) {

@@ -48,6 +48,9 @@ def test_private_columns_need_a_choice_and_publication_needs_a_preview(
     expect(preview_file(page)).to_contain_text("0 new, 2 already published")
     expect(publish_button).to_have_count(0)
 
+    choose_file(page, write_file(tmp_path / "next.csv", "species,private_latitude\nOtis,48.5\n"))
+    expect(preview_file(page)).to_contain_text("Choose an answer")
+
 
 def test_changed_input_withdraws_the_preview(page, data_directories, tmp_path):
     open_page(page, data_directories[3])
@@ -90,6 +93,13 @@ def test_choice_of_a_question_sets_its_option(page, data_directories, tmp_path):
     expect(page.locator("#import-result")).to_contain_text("2024-02-01T00:00:00Z")
     expect(page.get_by_label("Date order")).to_be_visible()
     expect(page.get_by_label("Date order")).to_have_value("day-first")
+
+
+def test_cell_that_resembles_a_flag_stays_text(page, data_directories, tmp_path):
+    open_page(page, data_directories[4])
+    choose_file(page, write_file(tmp_path / "rows.csv", "species,date\nArdea,`--source`\n"))
+    page.get_by_label("Timestamp column").fill("date")
+    expect(preview_file(page)).to_contain_text('"`--source`"')
 
 
 def test_options_stay_or_are_refused(page, data_directories, tmp_path):
