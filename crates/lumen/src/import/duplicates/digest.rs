@@ -109,50 +109,59 @@ impl<'a> RowDigester<'a> {
     }
 
     pub fn digest_records(&mut self, records: &[Record]) -> Vec<PublishedRow> {
-        let own_records = records
-            .par_iter()
-            .with_min_len(MIN_ROWS_PER_JOB)
-            .filter(|record| record.author() == self.author);
-        let (rows, mut column_lists): (Vec<_>, Vec<_>) = own_records
-            .filter_map(|record| {
-                let (digest, columns) = self.digest_row(
-                    &ComparableRow::from_payload(record.payload())?,
-                    &self.file.columns,
-                );
-                Some((
-                    PublishedRow {
-                        digest,
-                        timestamp: record.timestamp(),
-                    },
-                    columns,
-                ))
+        let records = Vec::from_iter(
+            records
+                .iter()
+                .filter(|record| record.author() == self.author),
+        );
+        let payloads = Vec::from_iter(records.iter().map(|record| record.payload()));
+        let digests = self.digest_payloads(&payloads, &self.file.columns);
+        let create_row = |(record, digest): (&Record, Option<(RowDigest, u64)>)| {
+            Some(PublishedRow {
+                digest: digest?.0,
+                timestamp: record.timestamp(),
             })
-            .unzip();
-        column_lists.dedup();
-        self.add_shared_columns(column_lists.into_iter().flatten());
-        rows
+        };
+        records
+            .into_iter()
+            .zip(digests)
+            .filter_map(create_row)
+            .collect()
     }
 
     /// Also returns the key of each row in the history.
     pub fn digest_file(&mut self) -> io::Result<(Vec<RowDigest>, Vec<u64>)> {
-        let row_count = self.file.summary.row_count;
+        let (row_count, shared_columns) =
+            (self.file.summary.row_count, self.shared_columns.clone());
         let mut digests = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
         self.file.read_batches(|payloads| {
-            let (batch_digests, mut column_lists): (Vec<_>, Vec<_>) = payloads
-                .par_iter()
-                .with_min_len(MIN_ROWS_PER_JOB)
-                .map(|payload| {
-                    let row = ComparableRow::from_payload(payload)
-                        .expect("a validated payload is a JSON object");
-                    let (digest, columns) = self.digest_row(&row, &self.shared_columns);
-                    ((digest, row.history_key), columns)
-                })
-                .unzip();
-            digests.extend(batch_digests);
-            column_lists.dedup();
-            self.add_shared_columns(column_lists.into_iter().flatten());
+            digests.extend(
+                self.digest_payloads(payloads, &shared_columns)
+                    .into_iter()
+                    .flatten(),
+            )
         })?;
         Ok(digests)
+    }
+
+    /// Returns the digest and the history key of each payload that is a JSON object.
+    fn digest_payloads(
+        &mut self,
+        payloads: &[impl AsRef<[u8]> + Sync],
+        other_columns: &ColumnSet,
+    ) -> Vec<Option<(RowDigest, u64)>> {
+        let digest_payload = |payload: &[u8]| {
+            let row = ComparableRow::from_payload(payload)?;
+            let (digest, columns) = self.digest_row(&row, other_columns);
+            Some(((digest, row.history_key), columns))
+        };
+        let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+        let (digests, mut column_lists): (_, Vec<_>) = payloads
+            .map(|payload| digest_payload(payload.as_ref()).unzip())
+            .unzip();
+        column_lists.dedup();
+        self.add_shared_columns(column_lists.into_iter().flatten().flatten());
+        digests
     }
 
     /// Also returns the columns by which `row` is compared with rows that have `other_columns`.

@@ -20,41 +20,9 @@ pub enum EarlierVersion {
     SamePath,
 }
 
-/// Where a file is. A browser reveals no directory, so the name of an upload identifies only a file
-/// that has not changed.
-pub enum FileIdentity<'a> {
-    Path(&'a Path),
-    Upload {
-        name: &'a Path,
-        modified_ms: Option<i64>,
-    },
-}
-
-impl<'a> FileIdentity<'a> {
-    pub fn new(path: &'a Path, options: &ImportOptions) -> Self {
-        match options.file_name {
-            Some(_) => Self::Upload {
-                name: path,
-                modified_ms: options.file_modified_ms,
-            },
-            None => Self::Path(path),
-        }
-    }
-
-    fn add_to_digest(&self, file_digest: u64) -> u64 {
-        match self {
-            Self::Path(path)
-            | Self::Upload {
-                name: path,
-                modified_ms: None,
-            } => hash_value((file_digest, path)),
-            Self::Upload { name, modified_ms } => hash_value((file_digest, name, modified_ms)),
-        }
-    }
-}
-
 pub struct ImportHistory<'a> {
-    identity: FileIdentity<'a>,
+    file_path: &'a Path,
+    options: &'a ImportOptions,
     path: PathBuf,
     /// The oldest is first.
     file_digests: Vec<[u8; 8]>,
@@ -63,7 +31,8 @@ pub struct ImportHistory<'a> {
 impl<'a> ImportHistory<'a> {
     pub fn from_data_directory(
         data_directory: &Path,
-        identity: FileIdentity<'a>,
+        file_path: &'a Path,
+        options: &'a ImportOptions,
     ) -> io::Result<Self> {
         let path = data_directory.join(HISTORY_FILE);
         let file_digests = match std::fs::read(&path) {
@@ -71,7 +40,8 @@ impl<'a> ImportHistory<'a> {
             content => content?.as_chunks().0.into(),
         };
         Ok(Self {
-            identity,
+            file_path,
+            options,
             path,
             file_digests,
         })
@@ -79,11 +49,18 @@ impl<'a> ImportHistory<'a> {
 
     pub fn record_file(mut self, rows: &[u64]) -> io::Result<()> {
         let file_digest = rows.iter().fold(0, add_row);
-        let digests = [file_digest, self.identity.add_to_digest(file_digest)].map(u64::to_be_bytes);
+        let digests = [file_digest, self.add_path(file_digest)].map(u64::to_be_bytes);
         self.file_digests.retain(|digest| !digests.contains(digest));
         self.file_digests.extend(digests);
         let start_index = self.file_digests.len().saturating_sub(MAX_DIGEST_COUNT);
         std::fs::write(self.path, self.file_digests[start_index..].as_flattened())
+    }
+
+    fn add_path(&self, file_digest: u64) -> u64 {
+        match self.options.file_modified_ms {
+            Some(modified_ms) => hash_value((file_digest, self.file_path, modified_ms)),
+            None => hash_value((file_digest, self.file_path)),
+        }
     }
 
     /// Finds an earlier file that has exactly the rows at the ascending `published_indexes`, or that
@@ -95,10 +72,10 @@ impl<'a> ImportHistory<'a> {
     ) -> Option<EarlierVersion> {
         let file_digests = std::collections::HashSet::<_>::from_iter(&self.file_digests);
         let is_known = |digest: u64| file_digests.contains(&digest.to_be_bytes());
+        // A browser reveals no directory, so the name of an upload identifies only an unchanged file.
         let is_same_file = |digest| {
-            is_known(self.identity.add_to_digest(digest))
-                && (matches!(self.identity, FileIdentity::Path(_))
-                    || digest == rows.iter().fold(0, add_row))
+            is_known(self.add_path(digest))
+                && (self.options.file_name.is_none() || digest == rows.iter().fold(0, add_row))
         };
         let published_rows = published_indexes.iter().map(|&index| &rows[index]);
         let prefix_digests = rows.iter().scan(0, |digest, row| {
@@ -129,12 +106,9 @@ mod tests {
     #[test]
     fn only_extended_and_interrupted_files_have_an_earlier_version() -> io::Result<()> {
         let directory = tempfile::tempdir()?;
-        let open_history = || {
-            ImportHistory::from_data_directory(
-                directory.path(),
-                FileIdentity::Path(Path::new("a.csv")),
-            )
-        };
+        let options = ImportOptions::default();
+        let open_history =
+            || ImportHistory::from_data_directory(directory.path(), Path::new("a.csv"), &options);
         open_history()?.record_file(&[1, 2, 3])?;
         let history = open_history()?;
         for (rows, published_indexes, expected) in [

@@ -31,7 +31,7 @@ use crate::ring_walk::{Listing, RingWalk};
 use candidates::select_candidates;
 pub use comparable_row::ColumnSet;
 use digest::{PublishedRow, RowDigester};
-use history::{EarlierVersion, FileIdentity, ImportHistory};
+use history::{EarlierVersion, ImportHistory};
 pub use outline_cache::OutlineCache;
 use plan::{ImportPlan, plan_import};
 use stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
@@ -96,8 +96,7 @@ pub async fn create_plan(
         commit_stamp(data_directory).context(STAMP_ERROR)?;
     }
     resolve_similar_rows(&mut comparison.plan, file, options.similar_rows)?;
-    let history =
-        ImportHistory::from_data_directory(data_directory, FileIdentity::new(&file.path, options))?;
+    let history = ImportHistory::from_data_directory(data_directory, &file.path, options)?;
     if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
         check_equal_rows(&comparison, file, &history)?;
     }

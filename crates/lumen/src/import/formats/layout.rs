@@ -39,7 +39,18 @@ impl Layout {
         let is_header = |row: &Row| {
             row.get_width() >= min_width && row.iter_values().count() >= min_width.min(2)
         };
-        let mut sample = rows.split_off(rows.iter().position(is_header).unwrap_or(0));
+        // A header can start with `#` too, so such lines are comments only above a recognizable one.
+        let comment_count = rows
+            .iter()
+            .position(|row| !is_comment(row))
+            .filter(|&index| options.header_line.is_none() && has_column_names(&rows[index]));
+        let comment_count = comment_count.unwrap_or(0);
+        let header_index = rows
+            .iter()
+            .skip(comment_count)
+            .position(is_header)
+            .unwrap_or(0);
+        let mut sample = rows.split_off(comment_count + header_index);
         Ok(Self {
             titles: rows,
             header: sample.remove(0),
@@ -146,6 +157,7 @@ impl Layout {
                     || value_count > 2 && next_count == value_count && !row.text.contains(':')
             });
             options.skip_lines.contains(&row.line_number)
+                || is_comment(row) && has_column_names(header)
                 || is_table
                     && !starts_table
                     && (header.blank_line_count > 0 || 2 * value_count <= header.get_width())
@@ -214,4 +226,8 @@ pub fn has_column_names(row: &Row) -> bool {
     name_count > 1
         && 2 * name_count > row.iter_values().count()
         && !row.iter_values().any(is_numeric)
+}
+
+fn is_comment(row: &Row) -> bool {
+    row.text.starts_with('#')
 }

@@ -132,8 +132,7 @@ fn decompress_file<'a>(
             }
             Signature::Gzip => {
                 let source = input.read_from_start()?;
-                copy_to_temporary_file(MultiGzDecoder::new(source))
-                    .context("cannot decompress the gzip file")?
+                copy_to_temporary_file(MultiGzDecoder::new(source)).context("in the gzip file")?
             }
             Signature::Zip => match zip_content::inspect_zip(&input.file, collector)? {
                 ZipContent::Format(format) => return Ok((input, format)),
@@ -185,7 +184,7 @@ fn recognize_signature(prefix: &[u8]) -> anyhow::Result<Signature> {
             || nul_count > MAX_STRAY_NUL_COUNT =>
         {
             bail!(refuse_content(
-                "binary data, or UTF-16 without a byte order mark: it has NUL bytes"
+                "data with NUL bytes, such as a binary file or UTF-16 without a byte order mark"
             ))
         }
         _ => Ok(Signature::Text),

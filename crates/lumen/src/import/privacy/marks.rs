@@ -51,6 +51,7 @@ const MARK_PATTERN: &str = concat!(
     r"[(\[]private[)\]]|confiden[tc]i[ae]l|vertraulich|vertrouwelijk|(do not|don't|don’t) (publish|share|disclose)|",
     r"not (for publi|to be published)|keep (this |it |location )?(private|secret)|niet publiceren|",
     r"nicht veröffentlichen|ne pas (publier|diffuser)|no publicar|非公開|",
+    r"(?-i:\bPRIVATE\b)|\b(is|marked) (private|secret|sensitive)\b|sensitive (location|site|record)|",
     // A name and value inside a cell, as in `dynamicProperties`.
     r#"privacy"? *[:=] *"?(private|obscured)|private"? *[:=] *"?(true|yes|\{)|private[_ ]?(lat|lon|lng|coord)"#,
 );

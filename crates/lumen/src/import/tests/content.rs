@@ -17,7 +17,7 @@ fn invalid_files_name_the_line() {
         "",
         "line 3 is not valid UTF-8: save the file as UTF-8",
     );
-    assert_error(encode_utf16("a,b\n1,2\n"), "", "it has NUL bytes");
+    assert_error(encode_utf16("a,b\n1,2\n"), "", "data with NUL bytes");
     assert_error(
         "{\"a\":1}\n[1]\n",
         "",
@@ -185,7 +185,11 @@ fn compressed_files_give_the_payloads_of_their_content() {
         assert_payloads(content, "", &[r#"{"species":"Heron","count":"1"}"#]);
     }
     let compressed = compress_gzip(table);
-    assert_error(&compressed[..compressed.len() - 4], "", "cannot decompress");
+    assert_error(
+        &compressed[..compressed.len() - 4],
+        "",
+        "in the gzip file: unexpected end",
+    );
     assert_error(
         compress_gzip(&compress_gzip(&compressed)),
         "",

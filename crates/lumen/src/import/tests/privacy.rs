@@ -121,6 +121,8 @@ fn private_rows_need_their_own_decision() {
         ("Status", "offen", "vertraulich"),
         ("remarks", "on private land", "nest - do not publish"),
         ("remarks", "secretive", "[private] nest"),
+        ("remarks", "near a private road", "PRIVATE nest site"),
+        ("remarks", "", "the location is secret"),
         ("dynamicProperties", "", "geoprivacy=private"),
     ] {
         let content = format!(

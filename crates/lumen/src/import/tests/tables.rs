@@ -16,6 +16,7 @@ fn saved_forms_give_the_payloads_of_the_clean_file() {
         "Survey, spring\n\nspecies;count;note\nMöwe;007;a, b\n\n  \n;;\nHeron;1,50;\n;;\n",
         "Survey;;\nspecies ;count;note;\nMöwe;007;a, b;\nHeron;1,50;;\n",
         "Exported;2024-01-31\n\nspecies;count;note\nMöwe;007;a, b\nHeron;1,50;\n",
+        "# Exported by Ann, version 2, build 7\nspecies,count,note\nMöwe,007,\"a, b\"\nHeron,\"1,50\",\n",
         "sep=;\nspecies;count;note\nMöwe;007;a, b\nHeron;1,50;\n",
         "species, count, note\nMöwe, 007, \"a, b\"\nHeron, \"1,50\", \n",
         "\"species\"\t\"count\"\t\"note\"\n\"Möwe\"\t007\t\"a, b\"\n\"Heron\"\t1,50\n",
