@@ -117,7 +117,7 @@ pub type Offer = Vec<(IdPrefix, u32)>;
 pub struct Selection {
     /// The records to send.
     pub requested: Bitmap,
-    /// The records that the receiver lacks and has no room for.
+    /// The records that the receiver lacks, but has no room for or no longer covers.
     pub declined: Bitmap,
 }
 

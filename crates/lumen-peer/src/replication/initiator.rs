@@ -9,7 +9,6 @@ use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter, decode_message, encode_message,
 };
-use lumen_store::StoreError;
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
@@ -348,8 +347,8 @@ impl Initiator<'_> {
                 .exchange_frames(stream, &mut std::iter::empty(), None)
                 .await?;
             *round_trips += end.round_trips;
-            if end.own.has_declined {
-                return Err(StoreError::Full.into());
+            if let Some(error) = end.own.decline_cause {
+                return Err(error);
             }
             if end.own.summary.digest != end.remote_summary.digest {
                 return Err(SyncError::DigestMismatch);

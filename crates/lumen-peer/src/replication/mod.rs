@@ -58,6 +58,9 @@ pub enum SyncError {
     /// A record of the snapshot was damaged or deleted before it was sent.
     #[error("a record to be sent is no longer in the store")]
     RecordMissing,
+    /// The remote peer has records for addresses that this peer has withdrawn or is about to.
+    #[error("the range of the round is being withdrawn")]
+    RangeWithdrawn,
     /// The final digests differed, also in the salted fallback.
     #[error("the final digests differ")]
     DigestMismatch,
@@ -98,7 +101,7 @@ pub(crate) struct RoundOutcome {
     pub remote_claims: Vec<(AddressRange, Claim)>,
     /// Records with later timestamps were not compared.
     pub time_bound: Timestamp,
-    /// The records that the remote peer still lacks, because it has no room for them.
+    /// The records that the remote peer declined, and so still lacks.
     pub declined_ids: Vec<IdPrefix>,
 }
 

@@ -27,6 +27,19 @@ impl SliceManager {
         self.lock_state().surplus_range
     }
 
+    /// The part of the slice that rounds fetch records for. After a merge, it omits a surplus that is
+    /// withdrawn as soon as it is uploaded: an isolated group covers the whole ring.
+    pub fn get_retained_range(&self) -> AddressRange {
+        let state = self.lock_state();
+        let range = state.completeness.range();
+        let mut surplus = range.intersect(state.surplus_range);
+        if surplus.all(|part| state.completeness.is_uploaded(part)) {
+            range
+        } else {
+            state.surplus_range.complement()
+        }
+    }
+
     /// The rounds that a ring merge makes due.
     pub fn list_merge_rounds(&self) -> Vec<(PeerId, AddressRange, MergeLevel)> {
         let state = self.lock_state();

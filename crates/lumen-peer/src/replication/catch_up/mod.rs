@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use lumen_completeness::{Duties, MergeLevel};
+use lumen_core::ChunkState;
 use lumen_store::StoreError;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use self::checks::Checks;
 use self::sources::{Backoff, Sources};
@@ -24,12 +25,15 @@ use crate::replication::Replication;
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a pass waits for a withdrawal. A merge settles and uploads in about 10 s.
+const MAX_WITHDRAWAL_WAIT: Duration = Duration::from_secs(30);
 
 pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
     let (mut sources, mut checks) = (Sources::new(replication.clone()), Checks::default());
     let mut store_backoff = Backoff::default();
     let mut duty_changes = replication.slice.watch_duties();
     loop {
+        let _ = timeout(MAX_WITHDRAWAL_WAIT, wait_for_withdrawal(&replication)).await;
         duty_changes.mark_unchanged();
         let result = run_pass(&replication, &mut sources, &mut checks).await;
         replication.is_catching_up.store(false, Ordering::Relaxed);
@@ -53,6 +57,20 @@ pub(super) async fn run_catch_up_loop(replication: Arc<Replication>) {
                 sleep(2 * store_backoff.record_failure()).await;
             }
         }
+    }
+}
+
+/// After a merge, waits until the slice has shrunk to its length in the merged ring. A `syncing`
+/// chunk acknowledges no writes, so it does not wait.
+async fn wait_for_withdrawal(replication: &Replication) {
+    loop {
+        let slice = replication.slice.get_slice();
+        let may_shrink = replication.membership.get_neighborhood().is_merging
+            || replication.slice.get_retained_range() != slice.range();
+        if !may_shrink || slice.get_lowest_state(slice.range()) != Some(ChunkState::Partial) {
+            return;
+        }
+        sleep(MAX_WITHDRAWAL_WAIT / 100).await;
     }
 }
 

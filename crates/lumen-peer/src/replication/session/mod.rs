@@ -131,9 +131,9 @@ pub(super) struct SessionEnd {
 /// What one side knows when it sends its summary.
 pub(super) struct OwnResult {
     pub summary: Summary,
-    /// Whether this side lacks a record for which it had no room.
-    pub has_declined: bool,
-    /// The records for which the other side had no room. The digest leaves them out.
+    /// Why this side declined a record, which it therefore lacks.
+    pub decline_cause: Option<SyncError>,
+    /// The records that the other side declined. The digest leaves them out.
     pub declined_ids: Vec<IdPrefix>,
 }
 
@@ -195,7 +195,7 @@ impl Session {
         offers: mpsc::Receiver<Offer>,
         version: Option<SliceVersion>,
     ) -> Result<OwnResult, SyncError> {
-        let has_declined = offers::answer_offers(self, offers).await;
+        let decline_cause = offers::answer_offers(self, offers).await;
         self.check_ingest()?;
         if self.send_queue.lock().uses_offers() {
             self.records_ended.notified().await;
@@ -214,7 +214,7 @@ impl Session {
         self.update_send_queue(|queue| queue.add_summary(summary.clone()));
         Ok(OwnResult {
             summary,
-            has_declined,
+            decline_cause,
             declined_ids,
         })
     }

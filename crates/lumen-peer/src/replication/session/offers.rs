@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use lumen_core::IdPrefix;
-use lumen_store::REPLICA_OVERHEAD_BYTES;
+use lumen_core::{AddressRange, IdPrefix};
+use lumen_store::{REPLICA_OVERHEAD_BYTES, StoreError};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
-use crate::replication::Replication;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
+use crate::replication::{Replication, SyncError};
 
 /// How long after the snapshots a gossip round lets pushes arrive before it requests a record.
 const PUSH_GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -119,10 +119,12 @@ pub(super) fn compute_cost(record_count: u32, byte_count: u32) -> u64 {
     u64::from(byte_count) + u64::from(record_count) * REPLICA_OVERHEAD_BYTES
 }
 
-/// Removes from `missing_ids`, and returns, the records that do not fit the store.
+/// Removes from `missing_ids`, and returns, the records that lie outside `accepted_range` or do not
+/// fit the store.
 fn decline_records(
     replication: &Replication,
     offer: &Offer,
+    accepted_range: AddressRange,
     missing_ids: &mut BTreeSet<IdPrefix>,
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
@@ -134,8 +136,10 @@ fn decline_records(
             continue;
         }
         match room_bytes.checked_sub(compute_cost(1, *byte_count)) {
-            Some(remaining_bytes) => room_bytes = remaining_bytes,
-            None => {
+            Some(remaining_bytes) if accepted_range.contains(id.address()) => {
+                room_bytes = remaining_bytes
+            }
+            _ => {
                 declined.insert(index);
                 addresses.push(id.address());
                 missing_ids.remove(id);
@@ -168,15 +172,23 @@ pub(in crate::replication) fn answer_probe(replication: &Replication, offer: &Of
     let index = replication.store.get_index();
     let ids = offer.iter().map(|(id, _)| *id);
     let mut missing_ids = ids.filter(|id| index.get(id).is_none()).collect();
-    let declined = decline_records(replication, offer, &mut missing_ids);
+    let declined = decline_records(
+        replication,
+        offer,
+        replication.slice.get_slice().range(),
+        &mut missing_ids,
+    );
     create_selection(offer, &missing_ids, declined)
 }
 
 /// Answers offers until `offers` closes, then waits until the records that were received, or left
 /// to other sessions, are durable. If one of the latter never arrives, the final digests differ.
-/// Returns whether a record was declined.
-pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<Offer>) -> bool {
-    let mut has_declined = false;
+/// Returns why a record was declined, if one was.
+pub(super) async fn answer_offers(
+    session: &Session,
+    mut offers: mpsc::Receiver<Offer>,
+) -> Option<SyncError> {
+    let mut decline_cause = None;
     let grace_end = Instant::now() + PUSH_GRACE_PERIOD;
     let claims = &session.resources().claims;
     let owner = ClaimOwner::new(claims);
@@ -194,8 +206,19 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
         if deferred_ids.len() >= MAX_CLAIM_COUNT {
             remove_stored_ids(session, &mut deferred_ids).await;
         }
-        let declined = decline_records(&session.replication, &offer, &mut missing_ids);
-        has_declined |= declined.select_items(&offer).next().is_some();
+        let replication = &session.replication;
+        let accepted_range = match session.purpose {
+            Purpose::Handoff => replication.slice.get_slice().range(),
+            _ => replication.slice.get_retained_range(),
+        };
+        let declined = decline_records(replication, &offer, accepted_range, &mut missing_ids);
+        for (id, _) in declined.select_items(&offer) {
+            decline_cause = Some(if accepted_range.contains(id.address()) {
+                StoreError::Full.into()
+            } else {
+                SyncError::RangeWithdrawn
+            });
+        }
         // A handoff has no digest that would reveal a record that another session failed to fetch.
         if session.purpose != Purpose::Handoff && deferred_ids.len() < MAX_CLAIM_COUNT {
             let foreign_ids = owner.claim_ids(&missing_ids, |id| {
@@ -222,7 +245,7 @@ pub(super) async fn answer_offers(session: &Session, mut offers: mpsc::Receiver<
         let _ = timeout(CLAIM_TIMEOUT, owners.wait_for(are_released)).await;
         remove_stored_ids(session, &mut deferred_ids).await;
     }
-    has_declined
+    decline_cause
 }
 
 /// Moves the IDs that the store holds from `ids` into the session's final digest.

@@ -33,7 +33,7 @@ pub(super) struct SendQueue {
     unoffered_entries: VecDeque<IndexEntry>,
     unanswered_offers: VecDeque<Vec<IndexEntry>>,
     unsent_entries: VecDeque<IndexEntry>,
-    /// The offered records that the remote side has no room for.
+    /// The offered records that the remote side declined.
     declined_entries: Vec<IndexEntry>,
     /// The records that this side has selected and not yet received.
     requested_count: usize,
