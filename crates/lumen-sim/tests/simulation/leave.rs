@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lumen_core::VerifiedRecord;
+use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_peer::repair::LeaveProgress;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
@@ -97,4 +97,55 @@ fn author_delivers_the_saves_of_a_partition_before_leaving() {
             assert!(count_copies(main_ring, record) >= 4);
         }
     });
+}
+
+/// Returns one of 6 peers that all store the returned records. Its disk jobs take up to 4 s.
+async fn add_peer_with_slow_disk(simulation: &Simulation) -> (SimulatedPeer, Vec<VerifiedRecord>) {
+    let mut peers = simulation.add_peers(6).await;
+    let records = simulation.create_records(20, 100);
+    peers[0].save_records(&records).await;
+    sleep(Duration::from_secs(60)).await;
+    let peer = peers.remove(5);
+    peer.process().set_disk_latency(Duration::from_secs(2));
+    (peer, records)
+}
+
+#[test]
+fn departure_that_ends_during_a_deletion_leaves_no_complete_slice_without_records() {
+    for timeout_seconds in 4..12 {
+        run_simulation(timeout_seconds, async |simulation| {
+            let (peer, records) = add_peer_with_slow_disk(&simulation).await;
+            (peer
+                .peer()
+                .leave_network(Duration::from_secs(timeout_seconds)))
+            .await;
+            for _ in 0..300 {
+                sleep(Duration::from_millis(100)).await;
+                let is_complete = peer.peer().get_status().state == ChunkState::Complete;
+                assert!(!is_complete || peer.count_missing_records(&records) == 0);
+            }
+        });
+    }
+}
+
+/// After a crash, a stored claim would otherwise vouch for a range whose records are gone.
+#[test]
+fn withdrawal_is_stored_before_its_records_are_deleted() {
+    for seed in 0..8 {
+        run_simulation(seed, async |simulation| {
+            let (peer, records) = add_peer_with_slow_disk(&simulation).await;
+            // The length of the slice follows the 2 bytes of the version, as a varint.
+            let is_withdrawal_stored =
+                || peer.disk().clone_image().read_files()["slice.state"][2] == 0;
+            assert!(!is_withdrawal_stored());
+            let check_first_deletion = async {
+                while records.iter().all(|record| peer.has_record(record.id())) {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                assert!(is_withdrawal_stored());
+            };
+            let handle = peer.peer();
+            tokio::join!(handle.leave_network(TIMEOUT), check_first_deletion);
+        });
+    }
 }
