@@ -6,10 +6,8 @@ use lumen_net::{PeerAddress, Ticket};
 use rand::seq::SliceRandom;
 
 use crate::Membership;
+use crate::public_contacts::FIRST_PUBLIC_SEEDS;
 use crate::record::{is_public, truncate_address};
-
-/// The contacts are drawn from this many public peers with the longest uptimes, which spreads the joins.
-const CANDIDATE_COUNT: usize = 16;
 
 impl Membership {
     /// A ticket of under 300 characters. It lists this peer, unless that is behind NAT and public
@@ -20,18 +18,16 @@ impl Membership {
             let mut routes = Vec::from_iter(state.iter_routes());
             self.environment.with_rng(|rng| {
                 routes.shuffle(rng);
-                // Uptimes within a factor of 2 are equal, or a young network had one set of candidates.
+                // Uptimes within a factor of 2 are equal, which spreads the joins.
                 routes.sort_by_key(|route| {
                     Reverse(route.public_uptime_seconds.map(u32::checked_ilog2))
                 });
-                let public_count = routes.partition_point(|route| is_public(route.address));
-                routes[..public_count.min(CANDIDATE_COUNT)].shuffle(rng);
             });
             let mut others = Vec::from_iter(routes.iter().map(|route| route.address.clone()));
             others.extend(
                 state
                     .contacts
-                    .list_seeds(state.own.position, CANDIDATE_COUNT),
+                    .list_seeds(state.own.position, FIRST_PUBLIC_SEEDS),
             );
             let own_index = match own_address.introducers.is_empty() {
                 true => 0,

@@ -29,6 +29,9 @@ pub struct Options {
     /// The time over which idle traffic is measured.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     idle_minutes: u32,
+    /// Make every peer public, instead of a fifth.
+    #[arg(long)]
+    all_public: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -36,6 +39,7 @@ pub struct Options {
 pub(super) fn run_experiment(options: &Options) {
     run_simulation(options.seed, async |simulation| {
         let mut ring = MembershipRing::new(&simulation, NetworkChoice::DEFAULT_REPLICATION);
+        ring.is_home_network = !options.all_public;
         ring.add_peers(
             options.peers as usize,
             Duration::from_secs(options.join_seconds),

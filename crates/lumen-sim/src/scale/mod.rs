@@ -4,11 +4,13 @@
 mod membership_run;
 mod peer;
 mod rejoin_model;
+mod return_run;
 mod ring;
 mod routing_model;
 mod slice_model;
 
 pub use peer::{MembershipPeer, PeerSetup};
+pub use return_run::{ReturnOptions, ReturnTimes, measure_returns};
 pub use ring::{MembershipRing, TrueRing, wait_until_exact};
 
 /// The fraction of the online peers that leave in an hour.
@@ -23,6 +25,8 @@ pub enum Experiment {
     Routing(routing_model::Options),
     /// Compute how long stored contacts and tickets stay valid, in a model of churn.
     Rejoin(rejoin_model::Options),
+    /// Run the real membership code through returns to a home network of mostly new peers.
+    Returns(ReturnOptions),
     /// Measure coverage and moved data in a model over the real sizing rules.
     Slices(slice_model::Options),
 }
@@ -34,6 +38,7 @@ impl Experiment {
             Self::Membership(options) => membership_run::run_experiment(&options),
             Self::Routing(options) => routing_model::run_experiment(&options),
             Self::Rejoin(options) => rejoin_model::run_experiment(&options),
+            Self::Returns(options) => return_run::run_experiment(&options),
             Self::Slices(options) => slice_model::run_experiment(&options),
         }
     }

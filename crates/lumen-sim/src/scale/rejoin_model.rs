@@ -28,6 +28,8 @@ const MEAN_ADDRESS_HOURS: f64 = 720.0;
 const NEIGHBOR_COUNT: usize = 64;
 /// The oldest route that a routing table is offered.
 const MAX_ROUTE_AGE_SECONDS: i64 = 1800;
+/// A ticket's contacts are drawn from those with nearly the longest uptime, here from this many.
+const TICKET_CANDIDATE_COUNT: usize = 16;
 const ABSENCES: [(&str, f64); 3] = [("week", 168.0), ("month", 720.0), ("year", 8760.0)];
 
 #[derive(clap::Args)]
@@ -159,7 +161,7 @@ fn list_contacts_by_design(
         )
     };
     let public = Vec::from_iter(peers.iter().filter(|peer| peer.uptime_hours.is_some()));
-    let ticket_candidates = find_peers(&mut from_table.iter(), 16);
+    let ticket_candidates = find_peers(&mut from_table.iter(), TICKET_CANDIDATE_COUNT);
     let first_seeds = find_peers(&mut stored.iter_seeds(own_position), FIRST_PUBLIC_SEEDS);
     let version_1_file =
         (neighbors.iter().chain(distant.sample(rng, 24 + 8))).chain(public.sample(rng, 8).copied());

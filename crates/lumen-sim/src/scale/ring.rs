@@ -10,15 +10,18 @@ use lumen_peer::membership::PeerRecord;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{MembershipPeer, PeerSetup};
-use crate::{MachineIndex, Simulation};
+use crate::{HostKind, MachineIndex, Simulation};
 
 /// Peers that all join with the founder's first ticket.
 pub struct MembershipRing {
     /// The latest process of every peer, by index.
     pub peers: Vec<MembershipPeer>,
+    /// The ticket of later peers; at first the founder's.
+    pub ticket: Option<Ticket>,
+    /// Whether [`Self::add_peers`] gives its machines the host kinds of a home network.
+    pub is_home_network: bool,
     simulation: Simulation,
     replication: u8,
-    ticket: Option<Ticket>,
 }
 
 impl MembershipRing {
@@ -29,6 +32,7 @@ impl MembershipRing {
             simulation: simulation.clone(),
             replication,
             ticket: None,
+            is_home_network: false,
         }
     }
 
@@ -58,7 +62,11 @@ impl MembershipRing {
         let start = Instant::now();
         for index in 0..peer_count {
             sleep_until(start + duration.mul_f64(index as f64 / peer_count as f64)).await;
-            self.add_peer(self.simulation.allocate_machine()).await;
+            let machine = self.simulation.allocate_machine();
+            if self.is_home_network {
+                (self.simulation.network()).set_host_kind(machine, HostKind::from_index(self.peers.len()));
+            }
+            self.add_peer(machine).await;
         }
     }
 

@@ -1,5 +1,6 @@
 //! Membership, routing and network time, on peers without stores.
 
+mod home_network;
 mod liveness;
 mod lookup;
 mod network_time;
