@@ -19,7 +19,7 @@ use super::message::{Entry, Query, Reply, Request, Scope};
 use super::persistence::repair_contacts;
 use super::probes::copy_lost_contacts;
 use super::public_contacts::FIRST_PUBLIC_SEEDS;
-use super::record::{is_address_bounded, is_public};
+use super::record::is_address_bounded;
 use super::search::{Referrer, Search, SeedResponse};
 use super::server::MAX_NEAREST_CONTACTS;
 use super::state::{Source, State};
@@ -282,7 +282,7 @@ async fn contact_seed(
         !state.is_discovered && state.contacts.is_likely_source(address.peer_id)
     });
     // The stored address of a peer behind NAT is usually outdated, so it must respond first.
-    if is_likely_source && is_public(&address) {
+    if is_likely_source && address.is_public {
         dial_peer(&address);
     }
     let request = if is_first_attempt {

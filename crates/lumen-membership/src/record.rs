@@ -46,11 +46,6 @@ impl PeerRecord {
         self.address.peer_id.position()
     }
 
-    /// Whether the peer receives unsolicited datagrams.
-    pub fn is_public(&self) -> bool {
-        is_public(&self.address)
-    }
-
     /// Whether every field is within its bound.
     pub(super) fn is_bounded(&self) -> bool {
         is_address_bounded(&self.address)
@@ -153,12 +148,6 @@ pub(super) fn truncate_address(mut address: PeerAddress) -> PeerAddress {
         .retain(|url| url.len() <= MAX_RELAY_URL_BYTES);
     address.relay_urls.truncate(MAX_RELAY_URLS);
     address
-}
-
-/// Whether `address` is reached without a third party.
-pub(super) fn is_public(address: &PeerAddress) -> bool {
-    address.is_public
-        || (address.has_route() && address.introducers.is_empty() && address.relay_urls.is_empty())
 }
 
 /// An address that reaches `peer_id` only while it is a recent peer.

@@ -15,7 +15,7 @@ use super::network_time::{ClockReading, NetworkTime};
 use super::partition::{Departure, MAX_COMPARABLE_FILE_AGE, MachinePositions, PartitionDetector};
 use super::probe_scheduler::ProbeScheduler;
 use super::public_contacts::PublicContact;
-use super::record::{MachineHash, SignedRecord, is_address_bounded, is_public};
+use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{Route, RoutingTable};
 use super::timing::DETECTION_TIME;
 use super::view::{JOINING_PERIOD, Member, Novelty, Transition, Uptime, View};
@@ -127,7 +127,7 @@ impl State {
     fn reset_uptime_at_new_address(&mut self) {
         let address = &self.own.signed.record.address;
         let socket_address = address.socket_addresses.first().copied();
-        if is_public(address) && self.contacts.own_socket_address != socket_address {
+        if address.is_public && self.contacts.own_socket_address != socket_address {
             self.contacts.own_socket_address = socket_address;
             self.own.uptime = Uptime {
                 seconds: 0,
@@ -301,7 +301,7 @@ impl State {
     pub fn store_public_contacts(&mut self, mut contacts: Vec<Contact>) {
         let (time, own_id) = (self.time.get_time(self.now), self.own.peer_id());
         contacts.retain(|Contact { address, .. }| {
-            is_public(address) && is_address_bounded(address) && address.peer_id != own_id
+            address.is_public && is_address_bounded(address) && address.peer_id != own_id
         });
         let contacts = contacts.into_iter().map(|contact| PublicContact {
             address: contact.address,
@@ -532,8 +532,7 @@ impl State {
             self.table.insert_route(Route {
                 position,
                 seen_at_seconds: self.get_elapsed_seconds() - i64::from(contact.age_seconds),
-                public_uptime_seconds: is_public(&contact.address)
-                    .then_some(contact.uptime_seconds),
+                public_uptime_seconds: contact.address.is_public.then_some(contact.uptime_seconds),
                 address: contact.address,
             });
         }
@@ -545,7 +544,11 @@ impl State {
         let members = self.view.iter_online().map(move |member| Route {
             position: member.position,
             seen_at_seconds,
-            public_uptime_seconds: is_public(&member.signed.record.address)
+            public_uptime_seconds: member
+                .signed
+                .record
+                .address
+                .is_public
                 .then(|| member.uptime.get_seconds(self.now)),
             address: &member.signed.record.address,
         });

@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 
 use crate::Membership;
 use crate::public_contacts::FIRST_PUBLIC_SEEDS;
-use crate::record::{is_public, truncate_address};
+use crate::record::truncate_address;
 
 impl Membership {
     /// A ticket of under 300 characters. It lists this peer, unless that is behind NAT and public
@@ -31,7 +31,7 @@ impl Membership {
             );
             let own_index = match own_address.introducers.is_empty() {
                 true => 0,
-                false => routes.partition_point(|route| is_public(route.address)),
+                false => routes.partition_point(|route| route.address.is_public),
             };
             others.iter_mut().for_each(remove_local_addresses);
             state.contacts.prefer_relays(&own_address.relay_urls);

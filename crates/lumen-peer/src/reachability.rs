@@ -51,7 +51,7 @@ pub(crate) fn inspect_reachability(services: &Services) -> (ReachabilityStatus, 
     let own_record = services.membership.get_own_record();
     let reachable = Vec::from_iter(neighborhood.neighbors.iter().filter(|peer| {
         !neighborhood.suspected_ids.contains(&peer.peer_id())
-            && (peer.is_public()
+            && (peer.address.is_public
                 || has_introducer(peer)
                 || services.network.is_recent_peer(&peer.peer_id()))
     }));
@@ -64,7 +64,10 @@ pub(crate) fn inspect_reachability(services: &Services) -> (ReachabilityStatus, 
             Reachability::TcpOnly => ReachabilityState::TcpOnly,
         },
         reachable_neighbor_count: reachable.len(),
-        public_neighbor_count: reachable.iter().filter(|peer| peer.is_public()).count(),
+        public_neighbor_count: reachable
+            .iter()
+            .filter(|peer| peer.address.is_public)
+            .count(),
     };
     let iter_listed = || neighborhood.neighbors.iter().chain([&own_record]);
     let listed_machine_ids = BTreeSet::from_iter(iter_listed().map(|peer| &peer.machine_id));

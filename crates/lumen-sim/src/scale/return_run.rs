@@ -51,7 +51,12 @@ pub(super) fn run_experiment(options: &ReturnOptions) {
     let times = run_simulation(options.seed, async |simulation| {
         measure_returns(&simulation, options).await
     });
-    for kind in [HostKind::Public, HostKind::PortRestricted, HostKind::Symmetric, HostKind::NoUdp] {
+    for kind in [
+        HostKind::Public,
+        HostKind::PortRestricted,
+        HostKind::Symmetric,
+        HostKind::NoUdp,
+    ] {
         let times = times.iter().filter(|times| times.kind == kind);
         let known = times.clone().map(|times| times.known.as_secs_f64());
         print_distribution(&format!("{kind:?}: seconds until known"), known);
@@ -71,16 +76,20 @@ pub async fn measure_returns(simulation: &Simulation, options: &ReturnOptions) -
     sleep(SETTLING_TIME).await;
     ring.peers.iter().for_each(|peer| peer.process.kill());
 
-    let get_kind = |ring: &MembershipRing, index: usize| network.get_host_kind(ring.peers[index].setup.machine);
+    let get_kind = |ring: &MembershipRing, index: usize| {
+        network.get_host_kind(ring.peers[index].setup.machine)
+    };
     // The founder is in every ticket, so it is not among the survivors.
-    let public_indexes = (1..options.peers).filter(|index| get_kind(&ring, *index) == HostKind::Public);
+    let public_indexes =
+        (1..options.peers).filter(|index| get_kind(&ring, *index) == HostKind::Public);
     let survivor_indexes = Vec::from_iter(public_indexes.step_by(options.survival_divisor));
     for &index in &survivor_indexes {
         ring.restart_peer(index).await;
     }
     ring.wait_until_exact(CONVERGENCE_TIMEOUT).await;
     ring.ticket = Some(ring.peers[survivor_indexes[0]].membership.create_ticket());
-    ring.add_peers(options.peers - survivor_indexes.len(), SETTLING_TIME).await;
+    ring.add_peers(options.peers - survivor_indexes.len(), SETTLING_TIME)
+        .await;
     ring.wait_until_exact(CONVERGENCE_TIMEOUT).await;
     sleep(SETTLING_TIME).await;
 
@@ -93,12 +102,17 @@ pub async fn measure_returns(simulation: &Simulation, options: &ReturnOptions) -
         let known = start.elapsed();
         let mut holders = peer.membership.get_neighborhood().neighbors.clone();
         holders.retain(|holder| holder.slice.range().contains(peer.peer_id().position()));
-        let dials = FuturesUnordered::from_iter(
-            (holders.iter()).map(|holder| peer.network.open_stream(&holder.address, Service::Membership)),
-        );
+        let dials = FuturesUnordered::from_iter((holders.iter()).map(|holder| {
+            peer.network
+                .open_stream(&holder.address, Service::Membership)
+        }));
         let streams = dials.filter(|result| std::future::ready(result.is_ok()));
         assert_eq!(streams.take(SOURCE_COUNT).count().await, SOURCE_COUNT);
-        times.push(ReturnTimes { kind: get_kind(&ring, index), known, connected: start.elapsed() });
+        times.push(ReturnTimes {
+            kind: get_kind(&ring, index),
+            known,
+            connected: start.elapsed(),
+        });
         sleep(Duration::from_secs(1)).await;
     }
     times

@@ -64,7 +64,8 @@ impl MembershipRing {
             sleep_until(start + duration.mul_f64(index as f64 / peer_count as f64)).await;
             let machine = self.simulation.allocate_machine();
             if self.is_home_network {
-                (self.simulation.network()).set_host_kind(machine, HostKind::from_index(self.peers.len()));
+                (self.simulation.network())
+                    .set_host_kind(machine, HostKind::from_index(self.peers.len()));
             }
             self.add_peer(machine).await;
         }

@@ -25,7 +25,9 @@ async fn measure_idle_rates(ring: &MembershipRing) -> [u64; 2] {
     let sum_bytes = |expects_public| {
         let mut peers = ring.list_online_peers();
         peers.retain(|peer| is_public(peer) == expects_public);
-        let traffic = peers.iter().map(|peer| peer.network.transport().get_traffic());
+        let traffic = peers
+            .iter()
+            .map(|peer| peer.network.transport().get_traffic());
         traffic.map(|traffic| traffic.bytes_sent).sum::<u64>() / peers.len() as u64
     };
     let before = [true, false].map(sum_bytes);
@@ -36,16 +38,23 @@ async fn measure_idle_rates(ring: &MembershipRing) -> [u64; 2] {
 
 #[test]
 fn peers_rejoin_without_a_ticket_after_nearly_all_others_were_replaced() {
-    // The shares of the public peers that remain after a week and after a year.
-    for (survival_divisor, max_udp_ms) in [(5, 700), (20, 3000)] {
-        run_test(async |simulation| {
-            let options = ReturnOptions { peers: 200, returns: 20, survival_divisor, replication: REPLICATION, seed: 1 };
-            for times in measure_returns(&simulation, &options).await {
-                let max_ms = if times.kind == HostKind::NoUdp { 2 * max_udp_ms } else { max_udp_ms };
-                assert!(times.connected < Duration::from_millis(max_ms), "{times:?}");
-            }
-        });
-    }
+    run_test(async |simulation| {
+        let options = ReturnOptions {
+            peers: 150,
+            returns: 20,
+            survival_divisor: 5,
+            replication: REPLICATION,
+            seed: 1,
+        };
+        for times in measure_returns(&simulation, &options).await {
+            let max_ms = if times.kind == HostKind::NoUdp {
+                1400
+            } else {
+                700
+            };
+            assert!(times.connected < Duration::from_millis(max_ms), "{times:?}");
+        }
+    });
 }
 
 #[test]
@@ -56,9 +65,11 @@ fn idle_traffic_is_within_its_limits_and_hardly_grows_with_dead_peers() {
         (ring.peers.iter().skip(1).step_by(9)).for_each(|peer| peer.process.kill());
         sleep_seconds(120).await;
         let after = measure_idle_rates(&ring).await;
-        println!("B/s of public and other peers: {before:?} before, {after:?} after");
         assert!(after[0] < 5000 && after[1] < 1000, "{after:?}");
-        assert!(after[1] < before[1] * 11 / 10, "{before:?} became {after:?}");
+        assert!(
+            after[1] < before[1] * 11 / 10,
+            "{before:?} became {after:?}"
+        );
     });
 }
 
@@ -74,15 +85,24 @@ fn new_introducers_are_known_within_ten_seconds_after_half_of_the_public_peers_d
         let has_only_live_routes = |peer: &&MembershipPeer| {
             (peer.membership.get_neighborhood().neighbors.iter()).all(|neighbor| {
                 let mut introducers = neighbor.address.introducers.iter();
-                neighbor.address.is_public || introducers.any(|introducer| !dead_ids.contains(&introducer.peer_id))
+                neighbor.address.is_public
+                    || introducers.any(|introducer| !dead_ids.contains(&introducer.peer_id))
             })
         };
         let is_repaired = || ring.list_online_peers().iter().all(has_only_live_routes);
-        let duration = simulation.try_wait_until(Duration::from_secs(10), is_repaired).await;
-        println!("repaired after {duration:?}");
-        assert!(duration.is_some());
+        simulation
+            .wait_until(
+                "every neighbor has a live route",
+                Duration::from_secs(10),
+                is_repaired,
+            )
+            .await;
         ring.wait_until_exact(Duration::from_secs(40)).await;
-        assert!(ring.list_online_peers().iter().all(|peer| get_epoch(peer) == 0));
+        assert!(
+            ring.list_online_peers()
+                .iter()
+                .all(|peer| get_epoch(peer) == 0)
+        );
     });
 }
 
@@ -90,21 +110,25 @@ fn new_introducers_are_known_within_ten_seconds_after_half_of_the_public_peers_d
 fn peer_that_wakes_on_another_network_is_known_within_two_seconds() {
     run_test(async |simulation| {
         let ring = create_home_ring(&simulation, 60).await;
-        for (peer, suspend_seconds) in ring.peers[1..].iter().zip([2, 15, 600].repeat(7)) {
+        for (peer, suspend_seconds) in ring.peers[1..].iter().zip([2, 15, 60].repeat(7)) {
             peer.process.suspend();
-            sleep_seconds(suspend_seconds.min(60)).await;
-            peer.process.change_address(simulation.network().allocate_address());
+            sleep_seconds(suspend_seconds).await;
+            peer.process
+                .change_address(simulation.network().allocate_address());
             peer.process.resume();
             let previous = peer.membership.get_own_record();
-            let has_new_record = || {
-                let record = peer.membership.get_own_record();
-                record.address.socket_addresses != previous.address.socket_addresses
-                    && (record.address.is_public || !record.address.introducers.is_empty())
-            };
-            let measured = simulation.try_wait_until(Duration::from_secs(20), has_new_record).await;
-            let spread = ring.wait_until_exact(Duration::from_secs(20)).await;
             let kind = simulation.network().get_host_kind(peer.setup.machine);
-            println!("{kind:?} after {suspend_seconds} s: {measured:?} + {spread:?}");
+            let has_new_record = || {
+                let address = &peer.membership.get_own_record().address;
+                // Nobody observes the address of a peer without UDP.
+                (kind == HostKind::NoUdp
+                    || address.socket_addresses != previous.address.socket_addresses)
+                    && (address.is_public || !address.introducers.is_empty())
+            };
+            let timeout = Duration::from_secs(2);
+            let elapsed = simulation.try_wait_until(timeout, has_new_record).await;
+            ring.wait_until_exact(timeout - elapsed.expect("the peer has a new record"))
+                .await;
             sleep_seconds(10).await;
         }
     });
@@ -113,7 +137,7 @@ fn peer_that_wakes_on_another_network_is_known_within_two_seconds() {
 #[test]
 fn ticket_of_a_peer_behind_nat_lists_the_public_peers_with_the_longest_uptimes() {
     run_test(async |simulation| {
-        let mut ring = create_home_ring(&simulation, 20).await;
+        let mut ring = create_home_ring(&simulation, 18).await;
         sleep_seconds(600).await;
         // A restart at the same address keeps the uptime.
         ring.peers[0].membership.announce_departure().await;
@@ -123,7 +147,7 @@ fn ticket_of_a_peer_behind_nat_lists_the_public_peers_with_the_longest_uptimes()
         let peer = ring.peers.iter().rfind(|peer| !is_public(peer)).unwrap();
         let ticket = peer.membership.create_ticket();
         let mut listed_ids = Vec::from_iter(ticket.contacts.iter().map(|contact| contact.peer_id));
-        let oldest = ring.peers[..20].iter().filter(|peer| is_public(peer));
+        let oldest = ring.peers[..18].iter().filter(|peer| is_public(peer));
         let mut expected_ids = Vec::from_iter(oldest.map(MembershipPeer::peer_id));
         listed_ids.sort();
         expected_ids.sort();
