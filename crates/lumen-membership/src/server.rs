@@ -9,9 +9,11 @@ use super::gossip::compute_digest;
 use super::message::{Contact, MAX_PUSH_ENTRIES, Query, Reply, Request, Scope};
 use super::record::Fingerprint;
 use super::routing::{
-    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, select_nearest, select_spread,
+    MAX_REFERRAL_CONTACTS, MAX_SAMPLE_CONTACTS, Route, get_ring_distance, select_nearest,
+    select_spread,
 };
 use super::state::{Source, State};
+use super::timing::{SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 
 /// Few, because a returning peer asks all its seeds at once.
 pub(super) const MAX_NEAREST_CONTACTS: usize = 4;
@@ -105,9 +107,26 @@ fn compute_difference(
     }
 }
 
-fn answer_query(state: &State, query: Query) -> Reply {
+/// Counts the reply to `query` if it is a view, and returns whether nearer peers should send it
+/// instead. In a small ring, a ticket's contact would otherwise send a view for every join.
+fn should_delegate_query(state: &mut State, query: Query) -> bool {
+    if !matches!(query.scope, Scope::View { .. }) {
+        return false;
+    }
+    let own_distance = get_ring_distance(state.own.position, query.target);
+    let nearer_members = (state.view.iter_online())
+        .filter(|member| get_ring_distance(member.position, query.target) < own_distance);
+    if state.views_settled_at > state.now + SLOW_ROUND_TRIP / 2 && nearer_members.count() > 1 {
+        return true;
+    }
+    state.views_settled_at = (state.views_settled_at.max(state.now) + TYPICAL_ROUND_TRIP)
+        .min(state.now + SLOW_ROUND_TRIP);
+    false
+}
+
+fn answer_query(state: &mut State, query: Query) -> Reply {
     let known_range = state.view.known_range();
-    if !known_range.contains(query.target) {
+    if !known_range.contains(query.target) || should_delegate_query(state, query) {
         let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
         return Reply::Referral {
             responder: state.own.to_entry(state.now),

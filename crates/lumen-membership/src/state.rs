@@ -56,6 +56,8 @@ pub(super) struct State {
     pub prober_id: Option<PeerId>,
     /// When any peer last sent a membership request or response.
     pub last_message_at: Instant,
+    /// When the views sent so far are paid for, at one per typical round trip.
+    pub views_settled_at: Instant,
     pub epoch: u64,
     /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
     pub view_generation: u64,
@@ -112,6 +114,7 @@ impl State {
             was_in_small_group: false,
             prober_id: None,
             last_message_at: now,
+            views_settled_at: now,
             epoch: 0,
             view_generation: 0,
             is_discovered: false,

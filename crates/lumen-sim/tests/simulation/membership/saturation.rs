@@ -23,7 +23,6 @@ fn limit_peers(simulation: &Simulation, ring: &MembershipRing) {
 }
 
 #[test]
-#[ignore = "the router's pings, dial-backs and registrations exceed the contact's capacity"]
 fn one_ticket_contact_serves_100_joins_per_second() {
     run_test(async |simulation| {
         let mut ring = create_ring(&simulation, 1).await;
