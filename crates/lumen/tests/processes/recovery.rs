@@ -136,3 +136,60 @@ async fn lowered_disk_quota_shrinks_the_slice_by_handoff() -> Result<()> {
     assert_eq!(count_missing_records(peer, &records).await?, 0);
     assert_readable(peer.client(), &records).await
 }
+
+#[tokio::test]
+async fn survivors_of_an_outage_confirm_no_absence_until_an_operator_runs_recover() -> Result<()> {
+    let mut cluster = TestCluster::start(6).await?;
+    let records = create_records(0..2);
+    save_records(cluster.get_client(0), &records[..1]).await?;
+    // Each peer's stored holder set must name all 6.
+    poll_until("the holder sets to be stored", TIMEOUT, || async {
+        let has_all_machines = |index| {
+            let state = std::fs::read(cluster.get_data_directory(index).join("slice.state"));
+            let state = String::from_utf8_lossy(&state.unwrap_or_default()).into_owned();
+            (cluster.peers.iter()).all(|peer| state.contains(&peer.spec.machine_id))
+        };
+        Ok((0..3).all(has_all_machines).then_some(()))
+    })
+    .await?;
+    cluster.peers.iter_mut().for_each(PeerProcess::kill);
+    futures::future::try_join_all(cluster.peers[..3].iter_mut().map(PeerProcess::restart)).await?;
+    let client = cluster.get_client(0);
+    let problem = poll_until(
+        "the status to name the missing holders",
+        TIMEOUT,
+        || async {
+            let problems = client.get_status().await?.problems;
+            Ok(problems
+                .into_iter()
+                .find(|problem| problem.code == "possible_loss"))
+        },
+    )
+    .await?;
+    assert!(problem.message.contains(&cluster.peers[5].spec.machine_id));
+    assert_readable(client, &records[..1]).await?;
+    let absent_id = compute_id(&records[1]);
+    assert_eq!(
+        client.read_record(absent_id).await.unwrap_err().code(),
+        Some("unavailable")
+    );
+    assert_failure(&mut cluster.build_command(0, &["export"]), 4, "");
+
+    let text = get_stdout(&mut cluster.build_command(0, &["recover"]));
+    assert!(
+        text.starts_with("100.000% of the ring is complete again"),
+        "{text}"
+    );
+    cluster.wait_until_complete(TIMEOUT).await?;
+    poll_until("the absence to be confirmed", TIMEOUT, || async {
+        Ok(matches!(client.read_record(absent_id).await, Ok(None)).then_some(()))
+    })
+    .await?;
+    assert_eq!(
+        get_stdout(&mut cluster.build_command(0, &["export"]))
+            .lines()
+            .count(),
+        1
+    );
+    Ok(())
+}
