@@ -28,6 +28,8 @@ Reading the code then found that `year,startDayOfYear` made the day a month, and
 
 About 430 machine-made variants of 7 extracts, in CSV, TSV, XLSX, JSON and JSON Lines, gave no silent misread of the row count, the first 5 rows or their timestamps.
 They showed that a sheet of notes should cause no question. Against a peer whose rows f7c349f had published, all 5 public sample files had 0 new rows.
+The whole bioblitz file with reversed columns had its last row taken for a footer, since it starts with `source:`; a note now has at most 4 values.
+Of 400 random selections of the samples' rows and columns, none was then refused, and one got a needless question about its header.
 
 Still published: a one-word title above short lines, such as a shopping list, which is a valid table of one column.
 

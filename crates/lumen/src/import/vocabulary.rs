@@ -9,7 +9,7 @@ use unicode_normalization::char::is_combining_mark;
 const OBSERVATION_WORDS: &str = "species taxon taxa scientific* vernacular* name count number \
     quantity abundance date time year site place station plot location locality habitat observer lat \
     latitude lon lng longitude note notes remarks comment comments id sex stage weather \
-    temperature soort* aantal datum tijd locatie art anzahl ort uhrzeit espece nom nombre lieu \
+    temperature soort* naam aantal datum tijd locatie art anzahl ort uhrzeit espece nom nombre lieu \
     heure especie fecha cantidad lugar specie gatunek";
 
 const MISSING_VALUES: [&str; 7] = ["", "-", "?", "na", "n/a", "nan", "null"];

@@ -41,6 +41,8 @@ const SUMMARY_WORDS: &str =
 const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
 const MIN_WORDS_IN_NOTE: usize = 4;
+/// A note is split at its commas.
+const MAX_VALUES_IN_NOTE: usize = 4;
 /// In a table whose other rows all have this many values, a row with one is a heading or a note.
 const MIN_VALUES_IN_DENSE_ROW: usize = 3;
 
@@ -165,6 +167,7 @@ impl Deviation<'_> {
         }
         let is_unusual = self.is_sparser || self.misplaced_count > 0;
         (self.starts_block && (is_unusual || self.ends_block) || self.ends_block && is_unusual)
+            && self.value_count <= MAX_VALUES_IN_NOTE
             && has_note_text()
     }
 }

@@ -216,6 +216,10 @@ fn sparse_and_spaced_observations_are_not_suspicious() {
         ("species,site\nHeron,North pond\n\nStork,South wood\n", 2),
         ("species,count\nHeron,1\n\nStork,2\n", 2),
         (
+            "note,a,b,c,d,e\nsource: x,1,2,3,4,5\nsource: y,1,2,3,4,\n",
+            2,
+        ),
+        (
             "parameter,value\nTotal nitrogen,5\nTotal phosphorus,2\npH,7\n",
             3,
         ),
