@@ -61,6 +61,7 @@ machines now never expires. Smaller losses still do. At 100% churn per hour a 20
 |---|---|---|
 | An old directed test, with 2.2 s round trips | A restarted replica advertised an empty slice until it knew its neighbors. It was online, but no holder, so the 3 replicas became "2 that can be skipped". The old code passed by timing. | The first record has the previous slice, as `syncing`. |
 | The model, at 5 peers after 700,000 states | A peer stayed `partial` behind 3 slow holders. When they and its source had gone, the source's old report completed it. | A report of being complete counts only while its peer is. |
+| The checker's campaign, 1 seed in 200 | After a restart of all, a range stayed `partial` for good. Its holder set named peers that had withdrawn just before, and were online outside the view. | A withdrawal leaves the set at once, and awaited holders are looked up. |
 | The checker's campaign | Comparing claims took over 55% of a 125-peer run after a mass suspend. | Claims are compared only once the quorum is decided. |
 
 Two further counterexamples were errors of the model's own record of events: it forgot departed holders at once, and ordered simultaneous stores differently.

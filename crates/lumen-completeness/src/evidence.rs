@@ -70,7 +70,8 @@ pub struct Duties {
     pub transfers: Vec<AddressRange>,
     /// The ranges to compare with all of their holders.
     pub checked_ranges: Vec<AddressRange>,
-    /// The peers whose comparison is outstanding, each with its part of `checked_ranges`.
+    /// The peers whose comparison is outstanding, each with its part of `checked_ranges`. Former
+    /// holders among them may be offline, or outside the view.
     pub checks: BTreeMap<PeerId, Vec<AddressRange>>,
     /// The parts of `checked_ranges` that cannot become complete without an outstanding check.
     pub ranges_without_quorum: Vec<AddressRange>,
@@ -95,7 +96,7 @@ pub(crate) struct Judgment<'a> {
     pub has_quorum: bool,
     /// Another store's claim that is better informed than the own one.
     pub inherited_claim: Option<&'a Claim>,
-    /// The online peers that the address concerns, and whether each needs a check.
+    /// The peers that the address concerns, and whether each needs a check.
     pub peers: Vec<(PeerId, bool)>,
 }
 
@@ -140,10 +141,10 @@ impl<'a> Situation<'a> {
         let awaited = open_claims
             .iter()
             .flat_map(|claim| self.iter_last_holders(claim));
-        let awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
+        let mut awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
         let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
         for peer in self.neighbors {
-            if is_holder(peer) || awaited_ids.contains(&peer.peer_id) {
+            if awaited_ids.remove(&peer.peer_id) || is_holder(peer) {
                 let check = self.find_check(peer.peer_id);
                 let is_due = check.is_none_or(|check| {
                     !open_claims.is_empty()
@@ -154,6 +155,11 @@ impl<'a> Situation<'a> {
                 unreconciled.extend(check.is_none().then_some(peer));
             }
         }
+        // A former holder can be online outside the view.
+        let missing_ids = awaited_ids
+            .into_iter()
+            .filter(|peer_id| self.find_claim(*peer_id).is_none());
+        peers.extend(missing_ids.map(|peer_id| (peer_id, true)));
         let has_quorum = has_quorum_without(&unreconciled);
         let progress = if !self.have_failed(&unreconciled) {
             Progress::Checking

@@ -24,6 +24,10 @@ impl RecentHolders {
             departures.update_range(AddressRange::FULL, |time| *time = time.or(Some(now)));
         }
         for peer in view.neighbors.iter().chain([own]) {
+            // A withdrawal is no departure: the peer hands off what it has acknowledged.
+            if let Some((_, departures)) = self.0.get_mut(&peer.peer_id) {
+                departures.remove(peer.slice.range().complement());
+            }
             let ranges = iter_acknowledging_ranges(peer.slice.chunks());
             for range in ranges.filter(|range| range.overlaps(own.slice.range())) {
                 let new_entry = || (peer.machine_id.clone(), RingMap::default());

@@ -165,6 +165,41 @@ fn newer_claim_is_inherited_and_outlasts_its_peer() {
 }
 
 #[test]
+fn last_holder_outside_the_view_is_checked() {
+    let claim = create_claim(Timestamp(0), &[0, 1, 2]);
+    let mut peer = Peer::start(
+        RingMap::from_iter([(FULL, claim.clone())]),
+        HOUR,
+        create_view(&[1], ChunkState::Syncing),
+    );
+    peer.finish_round(1, claim.clone(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+    assert_eq!(
+        Vec::from_iter(peer.machine.duties().checks.keys()),
+        [&get_id(2)]
+    );
+    peer.finish_round(2, claim, None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn holder_leaves_the_set_at_once_where_it_is_seen_to_withdraw() {
+    let mut peer = Peer::found_network();
+    let mut view = create_view(&[1, 2], ChunkState::Complete);
+    peer.send_event(Event::ViewChanged(view.clone()));
+    peer.send_event(Event::Tick);
+    view.neighbors.pop();
+    view.neighbors[0].slice = Slice::with_state(FIRST_HALF, ChunkState::Syncing);
+    peer.send_event(Event::ViewChanged(view));
+    peer.send_event(Event::Tick);
+    let holders = &peer.get_claim(0).last_holders.holders;
+    assert_eq!(
+        Vec::from_iter(holders.iter().map(|holder| holder.range)),
+        [FULL, FIRST_HALF, FULL]
+    );
+}
+
+#[test]
 fn withdrawn_range_keeps_its_holders_and_not_its_records() {
     let mut peer = Peer::found_network();
     peer.send_event(Event::ViewChanged(create_view(

@@ -205,7 +205,11 @@ impl Membership {
     pub async fn find_peer(self: &Arc<Self>, peer_id: PeerId) -> Option<Arc<PeerRecord>> {
         let lookup = async {
             let neighborhood = self.wait_until_known().await;
-            if neighborhood.known_range.contains(peer_id.position()) {
+            let is_neighbor = neighborhood
+                .neighbors
+                .iter()
+                .any(|peer| peer.peer_id() == peer_id);
+            if is_neighbor || neighborhood.known_range.contains(peer_id.position()) {
                 return Some(neighborhood.neighbors.clone());
             }
             Some(self.search_records(peer_id.position()).await.ok()?.1)

@@ -299,8 +299,10 @@ impl World {
             self.send_event(index, Event::Tick);
             let holders = (self.get_neighbors(index).with(index))
                 .filter(|it| self.get_state(it) >= Some(ChunkState::Partial));
+            let withdrawn =
+                (self.get_neighbors(index).with(index)).filter(|it| self.peers[it].has_left);
             let peer = &mut self.peers[index];
-            peer.recent_holders = peer.recent_holders.union(holders);
+            peer.recent_holders = peer.recent_holders.union(holders).subtract(withdrawn);
             if peer.was_complete {
                 let (period, time) = (self.period, self.now);
                 peer.disk.ancestry.complete_periods |= 1 << period;

@@ -94,11 +94,7 @@ impl Checks {
             pass.ranges_without_quorum.send_if_modified(|ranges| {
                 std::mem::replace(ranges, duties.ranges_without_quorum) != *ranges
             });
-            for holder in &replication.membership.get_neighborhood().neighbors {
-                let peer_id = holder.peer_id();
-                let Some(due) = duties.checks.get(&peer_id) else {
-                    continue;
-                };
+            for (&peer_id, due) in &duties.checks {
                 let backoff = self.0.entry(peer_id).or_default();
                 let finished = finished_ranges.get(&peer_id);
                 let remove_finished = |ranges: &[AddressRange]| {
@@ -118,11 +114,8 @@ impl Checks {
                 let covered =
                     merge_ranges(ranges.iter().chain(finished.into_iter().flatten()).copied());
                 finished_ranges.insert(peer_id, vec![AddressRange::FULL]);
-                let check = pass.check_holder(
-                    holder.clone(),
-                    ranges,
-                    backoff.scale_duration(PROGRESS_TIMEOUT),
-                );
+                let check =
+                    pass.check_holder(peer_id, ranges, backoff.scale_duration(PROGRESS_TIMEOUT));
                 running.push(check.map(move |result| (peer_id, covered, result)));
             }
             tokio::select! {
@@ -155,12 +148,16 @@ impl Pass<'_> {
     /// Reports the result to the slice state, and returns whether every round succeeded.
     async fn check_holder(
         &self,
-        holder: Arc<PeerRecord>,
+        peer_id: PeerId,
         ranges: Vec<AddressRange>,
         progress_timeout: Duration,
     ) -> Result<bool, StoreError> {
-        let (slice, peer_id) = (&self.replication.slice, holder.peer_id());
+        let (slice, membership) = (&self.replication.slice, &self.replication.membership);
         let initial_version = slice.get_version().sequence_number;
+        let Some(holder) = membership.find_peer(peer_id).await else {
+            slice.handle_event(Event::CheckFailed(peer_id, initial_version));
+            return Ok(false);
+        };
         for &range in &ranges {
             let (version, monitor) = (slice.get_version(), RoundMonitor::new());
             // A range that was added or reset during the pass also needs the records saved since its start.
