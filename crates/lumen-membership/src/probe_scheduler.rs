@@ -63,7 +63,7 @@ pub(super) struct ProbeScheduler {
     max_interval: Duration,
     next_tick_at: Option<Instant>,
     /// Whether the next tick pings every unlisted contact, beyond the rate limit.
-    is_burst_requested: bool,
+    pub is_burst_requested: bool,
     /// The epoch, the known length and the time of the last refresh of all sectors.
     full_refresh: Option<(u64, u64, Instant)>,
     next_sector_at: Option<Instant>,

@@ -86,7 +86,11 @@ fn select_probes(membership: &Membership, state: &mut State) -> Vec<Probe> {
 
 /// The stored contacts that are not online in the view, and the `recent_ids` that belong in it.
 fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentContact> {
-    let stored = (state.contacts).list_seeds(state.own.position, FIRST_PUBLIC_SEEDS);
+    let max_public_count = match state.probes.is_burst_requested {
+        true => usize::MAX,
+        false => FIRST_PUBLIC_SEEDS,
+    };
+    let stored = (state.contacts).list_seeds(state.own.position, max_public_count);
     let unlisted_ids = recent_ids.iter().filter(|id| state.is_unlisted(**id));
     (stored.into_iter())
         .filter(|address| !state.view.is_online(address.peer_id))
