@@ -12,6 +12,7 @@ use super::workload::write_large_records;
 use crate::SimulatedPeer;
 use crate::checker::CONVERGENCE_DEADLINE;
 
+const SLOW_PEER_COUNT: usize = 3;
 const BATCH_COUNT: usize = 12;
 const BATCH_RECORD_COUNT: usize = 20;
 /// Lets every peer of the growth phase become complete.
@@ -23,7 +24,7 @@ pub(super) const FULL_QUOTAS_DURATION: Duration = Duration::from_mins(15);
 pub(super) async fn limit_links(cluster: &Cluster<'_>) {
     sleep(SETTLING_TIME).await;
     let peers = cluster.simulation.get_online_peers();
-    let peers = cluster.choose_items(peers, cluster.draw_number(1..=3));
+    let peers = cluster.choose_items(peers, SLOW_PEER_COUNT);
     peers.iter().for_each(SimulatedPeer::kill);
     let payload_bytes = cluster.draw_number(2000..8000);
     let write_batch = async |_| {
@@ -35,7 +36,7 @@ pub(super) async fn limit_links(cluster: &Cluster<'_>) {
         let bytes_per_second = cluster.draw_number(5_000_f64.ln()..50_000_f64.ln()).exp() as u64;
         cluster.limit_link(peer, bytes_per_second);
         cluster
-            .start_peers(std::slice::from_ref(peer), 0.01..10.0)
+            .start_peers(std::slice::from_ref(peer), 0.01..2.0)
             .await;
     };
     join_all(peers.iter().map(return_slowly)).await;

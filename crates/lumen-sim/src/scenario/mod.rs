@@ -142,7 +142,8 @@ impl Scenario {
             } else {
                 NetworkChoice::MIN_REPLICATION
             },
-            is_push_enabled: rng.random_bool(0.8),
+            // With push, any one source of a slow catch-up would have every record.
+            is_push_enabled: rng.random_bool(0.8) && first_fault != Fault::SlowLink,
             log_file_bytes: if rng.random_bool(0.25) {
                 StoreOptions::default().log_file_bytes
             } else {
