@@ -148,15 +148,27 @@ impl AbsenceClaim<'_> {
         // A peer that has just returned, or has just fetched its copy across a healed partition, may
         // be in a ring that has yet to find the reader's.
         let merge_interval = self.interval.extend_backward(RING_MERGE_TIME);
-        let (online_interval, copy_interval) = match is_partitioned {
-            true => (self.interval, merge_interval),
-            false => (merge_interval, self.interval),
+        let copy_interval = if is_partitioned {
+            merge_interval
+        } else {
+            self.interval
+        };
+        let is_online = |peer: &PeerTimeline| {
+            let is_known_to_its_side = is_partitioned
+                && peer.is_online_during(Interval::from_end(
+                    merge_interval.start,
+                    CONVERGENCE_DEADLINE,
+                ));
+            peer.is_online_throughout(if is_known_to_its_side {
+                self.interval
+            } else {
+                merge_interval
+            })
         };
         (original_ids.chain(self.timeline.iter_intact_copies(self.id, copy_interval))).find(
             |peer_id| {
                 **peer_id == self.reader_id
-                    || (!self.is_unaware_of(peer_id)
-                        && (self.timeline.get_peer(peer_id)).is_online_throughout(online_interval))
+                    || (!self.is_unaware_of(peer_id) && is_online(self.timeline.get_peer(peer_id)))
             },
         )
     }
