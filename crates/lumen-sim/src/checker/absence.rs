@@ -23,6 +23,8 @@ const NO_LINEAGE: Outage = Outage {
 const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
 /// How long a holder must be online before every reader is sure to ask it.
 const DISCOVERY_TIME: Duration = Duration::from_secs(30);
+/// A peer that returns with a younger image catches up from holders that have kept running.
+const MAX_RECENT_IMAGE_AGE: Duration = Duration::from_secs(120);
 /// Machines that stop within this time of each other stop at once.
 const SIMULTANEITY_MARGIN: Duration = Duration::from_secs(1);
 
@@ -366,9 +368,15 @@ impl AbsenceClaim<'_> {
                 ..Miss::default()
             };
         }
+        // The holders may descend from images that were taken before the record had spread.
+        let spread_at = self.save.time.saturating_add(CONVERGENCE_DEADLINE);
+        let is_forgotten = self.timeline.rollbacks.iter().any(|rollback| {
+            rollback.start < spread_at
+                && rollback.end < self.interval.end
+                && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
+        });
         Miss {
-            has_due_ancestor: start.saturating_duration_since(self.save.time)
-                > CONVERGENCE_DEADLINE,
+            has_due_ancestor: start > spread_at && !is_forgotten,
             mass_losses: Vec::from_iter(self.get_seen_loss(
                 start,
                 far_machine_count,

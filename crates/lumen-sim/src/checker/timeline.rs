@@ -230,6 +230,8 @@ pub(super) struct Timeline<'a> {
     pub clock_offsets: BTreeMap<&'a str, Series<i64>>,
     pub load_ended_at: Option<Timestamp>,
     pub faults_ended_at: Option<Timestamp>,
+    /// The intervals that restored disks have forgotten.
+    pub rollbacks: Vec<Interval>,
     /// When operators accepted the loss of machines.
     pub acceptance_times: Vec<Timestamp>,
     pub is_truncated: bool,
@@ -478,6 +480,9 @@ impl<'a> Timeline<'a> {
                 .set_value(time, *offset_us),
             Observation::LoadEnded => self.load_ended_at = Some(time),
             Observation::FaultsEnded => self.faults_ended_at = self.faults_ended_at.or(Some(time)),
+            Observation::DiskRestored { image_time, .. } => {
+                self.rollbacks.push(Interval::new(*image_time, time))
+            }
             Observation::LossAccepted { .. } => self.acceptance_times.push(time),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {
@@ -512,7 +517,6 @@ impl<'a> Timeline<'a> {
             | Observation::Read { .. }
             | Observation::Listing { .. }
             | Observation::Left { .. }
-            | Observation::DiskRestored { .. }
             | Observation::Round { .. }
             | Observation::CaughtUp { .. }
             | Observation::SaveInspected { .. }

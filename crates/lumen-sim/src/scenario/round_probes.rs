@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
+use crate::SimulatedPeer;
 use crate::checker::Observation;
 
 const PROBE_COUNT_UNDER_LOAD: u32 = 8;
@@ -39,11 +40,33 @@ async fn probe_round(cluster: &Cluster<'_>) {
     // The report counts the whole connection, so it measures the round only if that was alone.
     let stream_bytes = network.finish_stream_trace([peer_id, report.peer_id]);
     tracing::info!(?report, ?stream_bytes, "requested round");
-    if stream_bytes.len() <= 1 {
+    let remote_peer = cluster.simulation.find_peer(report.peer_id);
+    if stream_bytes.len() <= 1
+        && !remote_peer.is_some_and(|remote| has_declined_records(cluster, [&peer, &remote]))
+    {
         cluster.simulation.record_observation(Observation::Round {
             peer_id,
             record_count: report.records_sent + report.records_received,
             byte_count: report.bytes_sent + report.bytes_received,
         });
     }
+}
+
+/// Whether a peer with an impaired disk lacks a record that the other has in both slices. Their
+/// round then moves no record although they do not agree.
+fn has_declined_records(cluster: &Cluster<'_>, [first, second]: [&SimulatedPeer; 2]) -> bool {
+    let lacks_records = |peer: &SimulatedPeer, source: &SimulatedPeer| {
+        let [(slice, index), (source_slice, source_index)] = [peer, source].map(|peer| {
+            (
+                peer.peer().get_status().slice,
+                peer.peer().store().get_index(),
+            )
+        });
+        let mut entries =
+            (slice.intersect(source_slice)).flat_map(|range| source_index.iter_range(range));
+        cluster.is_disk_impaired(peer) && entries.any(|entry| index.get(&entry.id).is_none())
+    };
+    first.is_online()
+        && second.is_online()
+        && (lacks_records(first, second) || lacks_records(second, first))
 }
