@@ -25,6 +25,8 @@ const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
 const DISCOVERY_TIME: Duration = Duration::from_secs(30);
 /// A peer that returns with a younger image catches up from holders that have kept running.
 const MAX_RECENT_IMAGE_AGE: Duration = Duration::from_secs(120);
+/// See [`MassLoss`].
+const MASS_LOSS_WINDOW: Duration = Duration::from_mins(5);
 /// Machines that stop within this time of each other stop at once.
 const SIMULTANEITY_MARGIN: Duration = Duration::from_secs(1);
 
@@ -161,11 +163,12 @@ impl AbsenceClaim<'_> {
                     merge_interval.start,
                     CONVERGENCE_DEADLINE,
                 ));
-            peer.is_online_throughout(if is_known_to_its_side {
-                self.interval
-            } else {
-                merge_interval
-            })
+            self.timeline.has_introducer(self.reader, self.interval)
+                && peer.is_online_throughout(if is_known_to_its_side {
+                    self.interval
+                } else {
+                    merge_interval
+                })
         };
         (original_ids.chain(self.timeline.iter_intact_copies(self.id, copy_interval))).find(
             |peer_id| {
@@ -192,6 +195,7 @@ impl AbsenceClaim<'_> {
             let interval = Interval::new(interval.start, time.saturating_sub(SIMULTANEITY_MARGIN));
             holder.is_holder_throughout(address, interval)
                 && holder.is_healthy_throughout(interval)
+                && timeline.has_introducer(holder, interval)
                 && !holder.has_lost_data_during(Interval::new(interval.start, self.interval.end))
                 && !timeline.are_separated(holder, source, interval)
                 && source.is_online_throughout(interval)
@@ -368,6 +372,13 @@ impl AbsenceClaim<'_> {
                 ..Miss::default()
             };
         }
+        // Machines that stopped shortly before the partition and have returned remain neighbors.
+        let remaining_machine_count = self.timeline.count_machines(|_, peer| {
+            !partition.separates(self.reader, peer)
+                && peer.is_online_during(Interval::from_end(start, MASS_LOSS_WINDOW))
+                && (peer.is_online_throughout(Interval::from_instant(start))
+                    || peer.is_online_during(self.interval))
+        });
         // The holders may descend from images that were taken before the record had spread.
         let spread_at = self.save.time.saturating_add(CONVERGENCE_DEADLINE);
         let is_forgotten = self.timeline.rollbacks.iter().any(|rollback| {
@@ -380,7 +391,7 @@ impl AbsenceClaim<'_> {
             mass_losses: Vec::from_iter(self.get_seen_loss(
                 start,
                 far_machine_count,
-                near_machine_count,
+                remaining_machine_count,
             )),
             ..Miss::default()
         }

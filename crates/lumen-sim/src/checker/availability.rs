@@ -110,7 +110,7 @@ fn can_join(timeline: &Timeline, author: &PeerTimeline, interval: Interval) -> b
     false
 }
 
-/// Whether, throughout `interval`, there is no partition, the author can join, and it and
+/// Whether, throughout `interval`, there is no partition, a public peer is online, the author can join, and it and
 /// acknowledging holders on 3 other machines are online with working disks and links.
 fn is_savable(
     timeline: &Timeline,
@@ -131,6 +131,7 @@ fn is_savable(
     let holders = timeline.iter_possible_holders(address);
     is_usable(author)
         && !timeline.is_partitioned_during(interval)
+        && timeline.has_introducer(author, interval)
         && can_join(timeline, author, interval)
         && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
             >= REQUIRED_MACHINE_COUNT

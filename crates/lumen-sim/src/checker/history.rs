@@ -168,6 +168,12 @@ pub enum Observation {
     FaultsEnded,
     /// An operator ran `lumen recover` at the peer, which accepts the loss of absent machines.
     LossAccepted { peer_id: PeerId },
+    /// Peers on `machine` can now be contacted only through a public peer, or again directly.
+    /// Optional: machines are public by default.
+    NatChanged {
+        machine: MachineName,
+        is_behind_nat: bool,
+    },
 }
 
 /// The records for which a response to a listing accounts.

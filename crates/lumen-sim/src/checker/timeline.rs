@@ -17,6 +17,9 @@ pub(crate) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 /// How much later than a change of a slice or an index its sample may be.
 pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
 
+/// How long peers behind NAT take to register with a public peer that has become a member.
+const REGISTRATION_TIME: Duration = Duration::from_secs(15);
+
 /// Holders are indexed by the address without this many low bits.
 const ADDRESS_BUCKET_BITS: u32 = 22;
 
@@ -237,6 +240,8 @@ pub(super) struct Timeline<'a> {
     pub is_truncated: bool,
     /// When each record was in which peer's index.
     indexed_copies: BTreeMap<IdPrefix, Vec<(PeerId, Interval)>>,
+    /// Whether each machine is behind NAT.
+    nat_states: BTreeMap<&'a str, Series<bool>>,
     rings: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
@@ -337,6 +342,22 @@ impl<'a> Timeline<'a> {
         interval: Interval,
     ) -> bool {
         (self.get_partitions(interval)).any(|partition| partition.separates(first, second))
+    }
+
+    /// Whether a public member is online on the side of `peer`, without which peers behind NAT cannot
+    /// contact each other.
+    pub fn has_introducer(&self, peer: &PeerTimeline, interval: Interval) -> bool {
+        let interval = interval.extend_backward(REGISTRATION_TIME);
+        let is_introducer = |other: &PeerTimeline| {
+            (self.nat_states.get(other.machine)).is_none_or(|states| {
+                states
+                    .get_values(interval)
+                    .all(|is_behind_nat| !is_behind_nat)
+            }) && other.is_online_throughout(interval)
+                && (other.slices.get_values(interval)).all(|slice| !slice.range().is_empty())
+                && !self.are_separated(peer, other, interval)
+        };
+        self.nat_states.is_empty() || self.peers.values().any(is_introducer)
     }
 
     /// Whether one partition, without its merge, separates the two peers throughout `interval`.
@@ -483,6 +504,10 @@ impl<'a> Timeline<'a> {
             Observation::DiskRestored { image_time, .. } => {
                 self.rollbacks.push(Interval::new(*image_time, time))
             }
+            Observation::NatChanged {
+                machine,
+                is_behind_nat,
+            } => (self.nat_states.entry(machine).or_default()).set_value(time, *is_behind_nat),
             Observation::LossAccepted { .. } => self.acceptance_times.push(time),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {

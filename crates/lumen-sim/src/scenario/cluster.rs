@@ -151,8 +151,16 @@ impl<'a> Cluster<'a> {
     pub fn assign_host_kind(&self, machine: MachineIndex) {
         if machine > 0 && !self.scenario.is_all_public {
             let kind = HostKind::from_index(machine + self.scenario.seed as usize % 1000);
-            self.simulation.network().set_host_kind(machine, kind);
+            self.set_host_kind(machine, kind);
         }
+    }
+
+    pub fn set_host_kind(&self, machine: MachineIndex, kind: HostKind) {
+        self.simulation.network().set_host_kind(machine, kind);
+        self.simulation.record_observation(Observation::NatChanged {
+            machine: format_machine_name(machine),
+            is_behind_nat: kind != HostKind::Public,
+        });
     }
 
     pub fn create_peer(&self, machine: MachineIndex) -> SimulatedPeer {

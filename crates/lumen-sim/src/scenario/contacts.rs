@@ -238,7 +238,7 @@ async fn ensure_public_peer(cluster: &Cluster<'_>) {
         && let Some(machine) = peers.iter().map(SimulatedPeer::machine).find(has_udp)
     {
         tracing::info!(machine, "no public peer remains");
-        network.set_host_kind(machine, HostKind::Public);
+        cluster.set_host_kind(machine, HostKind::Public);
         for peer in cluster.simulation.get_machine_peers(machine) {
             peer.kill();
             peer.change_address();

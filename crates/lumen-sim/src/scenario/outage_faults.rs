@@ -8,6 +8,7 @@ use futures::future::join_all;
 use lumen_core::RecordId;
 use tokio::time::sleep;
 
+use super::Fault;
 use super::cluster::Cluster;
 use super::listings::probe_records;
 use super::workload::write_random_batch;
@@ -118,10 +119,12 @@ pub(super) async fn stagger_outage(cluster: &Cluster<'_>) {
 /// A third of the runs restore only the founder, to the image from before its first neighbor.
 pub(super) async fn restore_images_after_outage(cluster: &Cluster<'_>) {
     sleep(SETTLING_TIME).await;
+    // That image has no contacts, so at a new address no newer store could ever find it.
+    let can_be_found = !cluster.scenario.faults.contains(&Fault::NewAddress);
     let images = match cluster
         .founder_image
         .take()
-        .filter(|_| cluster.draw_bool(1.0 / 3.0))
+        .filter(|_| can_be_found && cluster.draw_bool(1.0 / 3.0))
     {
         Some(image) => vec![image],
         None => take_images(&choose_machine_fraction(cluster)),

@@ -93,3 +93,24 @@ fn unreachable_ring_excuses_only_the_delay_of_a_concurrent_write_of_that_peer() 
         history.assert_violations(&[Property::Availability]);
     }
 }
+
+#[test]
+fn write_is_savable_only_while_a_public_peer_is_online() {
+    let count_late_writes = |offline_index| {
+        let mut history = History::new().stop_peers(500, &[offline_index]);
+        for machine in (0..9).map(|index: u8| index.to_string()) {
+            let is_behind_nat = true;
+            history = history.add_event(
+                0,
+                Observation::NatChanged {
+                    machine,
+                    is_behind_nat,
+                },
+            );
+        }
+        let history = history.add_write(create_record(1).bytes(), WriteOutcome::Pending);
+        check_history(&history.events).late_write_count
+    };
+    assert_eq!(count_late_writes(8), 1);
+    assert_eq!(count_late_writes(9), 0);
+}
