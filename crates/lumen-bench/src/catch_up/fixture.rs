@@ -9,14 +9,14 @@ use lumen_core::RecordId;
 use lumen_store::Origin;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::corpus::Corpus;
 use super::live_writer::{WriteHistory, Writer};
 use super::pair::{load_store, open_store};
-use super::population::{MAX_HOST_COUNT, Member, Population};
+use super::population::{MAX_HOST_COUNT, Member, Population, RETURNING_KINDS};
 use super::{Arguments, Case};
-use crate::network::Network;
+use crate::network::{HostKind, Network};
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 /// Lets a peer store its contacts and its index snapshot before it is killed.
@@ -25,14 +25,16 @@ pub const SETTLING_TIME: Duration = Duration::from_secs(6);
 pub struct Fixture {
     _live_writes: JoinSet<()>,
     pub sources: Vec<Member>,
-    /// One for each kind of host, in the order of the kinds.
+    /// In the order of [`RETURNING_KINDS`].
     pub returning_peers: Vec<Member>,
+    /// When each of them last stopped.
+    pub stop_times: [Option<Instant>; RETURNING_KINDS.len()],
     _bystanders: Vec<Member>,
     /// The one source that churn currently keeps offline.
     pub offline_index: usize,
     pub writer: Writer,
     pub corpus: Corpus,
-    _network: Option<Network>,
+    network: Option<Network>,
     corpus_directory: PathBuf,
     _directory: TempDir,
 }
@@ -76,9 +78,10 @@ impl Fixture {
             offline_index: population.sources.len() - 1,
             sources: population.sources,
             returning_peers: population.returning_peers,
+            stop_times: Default::default(),
             _bystanders: population.bystanders,
             corpus,
-            _network: network,
+            network,
             corpus_directory,
             _directory: directory,
         };
@@ -105,6 +108,18 @@ impl Fixture {
     pub fn iter_online_sources(&self) -> impl Iterator<Item = &PeerProcess> {
         let processes = self.sources.iter().map(|member| &member.process);
         processes.filter(|process| process.is_running())
+    }
+
+    /// Returns the index of the returning peer of `kind` that has been stopped the longest, once the
+    /// others' mappings and routes to it have expired.
+    pub async fn select_returning_peer(&self, kind: HostKind) -> usize {
+        let indexes = (0..RETURNING_KINDS.len()).filter(|index| RETURNING_KINDS[*index] == kind);
+        let index =
+            (indexes.min_by_key(|index| self.stop_times[*index])).expect("each kind has a peer");
+        if let Some(time) = self.stop_times[index].filter(|_| self.network.is_some()) {
+            sleep_until(time + lumen_sim::MAPPING_TIMEOUT).await;
+        }
+        index
     }
 
     /// Gives a stopped returning peer the contacts that it had when it was killed, the records of

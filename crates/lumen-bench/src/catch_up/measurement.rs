@@ -20,6 +20,7 @@ use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// At the start of one run in this many, a source is killed and another restarts.
 const RUNS_PER_CHURN_EVENT: usize = 5;
+const MASS_RETURN_COUNT: usize = 4;
 const SLOW_SOURCE_FACTOR: f64 = 20.0;
 
 /// The conditions of one catch-up.
@@ -72,11 +73,12 @@ impl Cost {
 }
 
 pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result<Measurement> {
-    let (case, disturbance, peer_index) = (run.case, run.disturbance, run.kind as usize);
-    let returning_indexes = match disturbance {
-        Disturbance::MassReturn => 0..fixture.returning_peers.len(),
-        _ => peer_index..peer_index + 1,
-    };
+    let (case, disturbance) = (run.case, run.disturbance);
+    let mut peer_index = fixture.select_returning_peer(run.kind).await;
+    let mut returning_indexes = peer_index..peer_index + 1;
+    if disturbance == Disturbance::MassReturn {
+        (peer_index, returning_indexes) = (run.kind as usize, 0..MASS_RETURN_COUNT);
+    }
     for index in returning_indexes.clone() {
         fixture.returning_peers[index].process.spec.binary = run.binary.clone();
         fixture.prepare_return(index, case)?;
@@ -91,7 +93,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         fixture.offline_index = get_next_source_index(fixture);
         fixture.sources[fixture.offline_index].process.kill();
     }
-    set_link_disturbance(fixture, &run, true)?;
+    set_link_disturbance(fixture, peer_index, disturbance, true)?;
     fixture.writer.take_latencies_ms();
     let (saved_count, saved_bytes) = {
         let write_history = fixture.writer.write_history.lock();
@@ -110,7 +112,8 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
     try_join_all(starting.map(|member| member.process.restart())).await?;
     let (mut cost, record_count) = observe_catch_up(
         fixture,
-        &run,
+        peer_index,
+        disturbance,
         started_at,
         saved_count - missing_record_count / 2,
     )
@@ -125,7 +128,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         record_count >= saved_count,
         "the peer reported `complete` with {record_count} of {saved_count} records"
     );
-    set_link_disturbance(fixture, &run, false)?;
+    set_link_disturbance(fixture, peer_index, disturbance, false)?;
     if !exclusive_ids.is_empty() {
         wait_for_replication(fixture, exclusive_ids, exclusive_bytes).await?;
     }
@@ -138,6 +141,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         );
         // A clean exit tells the sources, so the next run again starts as an offline peer.
         fixture.returning_peers[index].process.terminate().await?;
+        fixture.stop_times[index] = Some(tokio::time::Instant::now());
     }
     for (index, Member { process, .. }) in fixture.sources.iter_mut().enumerate() {
         if index != fixture.offline_index {
@@ -161,14 +165,15 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
 /// Polls the returning peer until it is complete, and returns its cost and its record count then.
 async fn observe_catch_up(
     fixture: &mut Fixture,
-    run: &Run,
+    peer_index: usize,
+    disturbance: Disturbance,
     started_at: Instant,
     halfway_count: u64,
 ) -> anyhow::Result<(Cost, u64)> {
     let mut cost = Cost::default();
-    let mut pending_disturbance = Some(run.disturbance);
+    let mut pending_disturbance = Some(disturbance);
     let sources = &mut fixture.sources[1..];
-    let peer = &mut fixture.returning_peers[run.kind as usize].process;
+    let peer = &mut fixture.returning_peers[peer_index].process;
     let initial_bytes_sent = read_bytes_sent(sources).await?;
     loop {
         let status = peer.client().get_status().await?;
@@ -272,9 +277,14 @@ fn count_link_bytes(fixture: &Fixture, peer_index: usize) -> Option<u64> {
     host.map(Host::count_link_bytes)
 }
 
-fn set_link_disturbance(fixture: &Fixture, run: &Run, is_active: bool) -> anyhow::Result<()> {
+fn set_link_disturbance(
+    fixture: &Fixture,
+    peer_index: usize,
+    disturbance: Disturbance,
+    is_active: bool,
+) -> anyhow::Result<()> {
     const MESSAGE: &str = "this --disturbance conflicts with --unshaped";
-    match run.disturbance {
+    match disturbance {
         Disturbance::SlowSource => {
             let factor = SLOW_SOURCE_FACTOR.powi(if is_active { -1 } else { 1 });
             let host = fixture.sources[get_next_source_index(fixture)]
@@ -284,7 +294,7 @@ fn set_link_disturbance(fixture: &Fixture, run: &Run, is_active: bool) -> anyhow
                 .with_link(|link| link.uplink.bits_per_second *= factor);
         }
         Disturbance::PacketLoss => {
-            let host = fixture.returning_peers[run.kind as usize].host.as_ref();
+            let host = fixture.returning_peers[peer_index].host.as_ref();
             host.context(MESSAGE)?
                 .with_link(|link| link.loss_probability = if is_active { 0.01 } else { 0.0 });
         }

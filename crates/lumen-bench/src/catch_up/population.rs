@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use clap::ValueEnum;
 use futures::future::try_join_all;
 use lumen::cluster::{ClusterSpec, PeerProcess, PeerSpec, start_peers};
 use lumen_core::ChunkState;
@@ -21,6 +20,17 @@ use crate::network::{Host, HostKind, Network};
 pub const MAX_HOST_COUNT: usize = 256;
 /// One in this many of the peers that a returning peer remembers is still online.
 const SURVIVOR_PERIOD: usize = 5;
+/// The first four return together. The common kinds have more peers, which take turns.
+pub const RETURNING_KINDS: [HostKind; 8] = [
+    HostKind::Public,
+    HostKind::PortRestricted,
+    HostKind::Symmetric,
+    HostKind::NoUdp,
+    HostKind::Public,
+    HostKind::PortRestricted,
+    HostKind::PortRestricted,
+    HostKind::PortRestricted,
+];
 const CONCURRENT_JOIN_COUNT: usize = 8;
 
 /// A peer process and its host, which it lacks on loopback.
@@ -32,7 +42,7 @@ pub struct Member {
 pub struct Population {
     /// One more than are online at any time.
     pub sources: Vec<Member>,
-    /// Stopped, one for each [`HostKind`], in its order.
+    /// Stopped, in the order of [`RETURNING_KINDS`].
     pub returning_peers: Vec<Member>,
     pub bystanders: Vec<Member>,
 }
@@ -71,7 +81,7 @@ impl Population {
                 .start_mixed_members(Role::Bystander, bystander_count - 1)
                 .await?,
         );
-        let roles = (HostKind::value_variants().iter()).map(|kind| (Role::Returning, *kind));
+        let roles = RETURNING_KINDS.map(|kind| (Role::Returning, kind));
         let mut returning_peers = builder.start_members(roles).await?;
         wait_for_neighbors(sources.iter().chain(&bystanders).chain(&returning_peers)).await?;
         // The copy is what SIGKILL leaves. The clean exit keeps the others from suspecting a
@@ -182,7 +192,7 @@ impl<'a> Builder<'a> {
             arguments,
             network,
             spec: ClusterSpec {
-                replication: 2 * online_count + HostKind::value_variants().len() as u8,
+                replication: 2 * online_count + RETURNING_KINDS.len() as u8,
                 ..ClusterSpec::new(&arguments.binary, directory)
             },
             corpus_directory,

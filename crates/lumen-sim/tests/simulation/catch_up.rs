@@ -431,11 +431,18 @@ fn complete_waits_for_three_slow_holders_although_all_others_agree() {
         let mut fixture = Fixture::create(simulation, 0).await;
         fixture.missing = fixture.simulation.create_records(20, 100);
         append_records(&fixture.sources[7..], &fixture.missing);
-        for replica in &fixture.sources[7..] {
-            replica.process().set_disk_latency(Duration::from_secs(40));
-        }
-        fixture.returning.start().await;
-        assert!(fixture.wait_until_complete().await > Duration::from_secs(20));
+        let set_disk_latency = |latency| {
+            for replica in &fixture.sources[7..] {
+                replica.process().set_disk_latency(latency);
+            }
+        };
+        // A job's delay is random up to twice this, so a lower mean lets some finish at once.
+        set_disk_latency(Duration::from_hours(24));
+        let peer = fixture.returning.start().await;
+        sleep(Duration::from_secs(20)).await;
+        assert_ne!(peer.get_status().state, ChunkState::Complete);
+        set_disk_latency(Duration::ZERO);
+        fixture.wait_until_complete().await;
     });
 }
 

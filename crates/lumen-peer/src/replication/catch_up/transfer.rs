@@ -48,7 +48,8 @@ const MIN_LOAD_EXCESS: usize = 3;
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// Multiplies the stall threshold for a round whose frames arrive without new records.
 const UNPRODUCTIVE_STALL_FACTOR: u32 = 4;
-/// With two round trips, how long a unit waits for a dial before it shares a busy source.
+/// With two round trips, how long a unit waits for the dial to a public source before it shares a
+/// busy one. A dial through NAT takes longer than a small unit.
 const DIAL_WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// With four round trips, the estimated time until a new round delivers records.
 const RESTART_MARGIN: Duration = Duration::from_millis(200);
@@ -98,6 +99,8 @@ struct Transfer<'a> {
     longest_unit_duration: Duration,
     /// They get work only if no other source can take it, and never cause a preemption for speed.
     slow_sources: BTreeSet<PeerId>,
+    /// For a while after this, the rates of the remaining rounds reflect the earlier load.
+    rebalanced_at: Option<Instant>,
     bytes_received: u64,
     /// When the bytes received so far would have arrived at half of the download limit.
     throttled_until: Instant,
@@ -117,6 +120,7 @@ pub(super) async fn transfer_ranges(
         finished: Vec::new(),
         longest_unit_duration: Duration::ZERO,
         slow_sources: BTreeSet::new(),
+        rebalanced_at: None,
         bytes_received: replication.network.transport().get_traffic().bytes_received,
         throttled_until: Instant::now(),
     };
@@ -194,6 +198,7 @@ impl Transfer<'_> {
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
             let has_recent_dial = filter_candidates(sources, unit)
+                .filter(|source| source.peer.address.is_public)
                 .any(|source| matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_dial_wait));
             let max_round_count = if has_recent_dial {
                 1
@@ -206,6 +211,7 @@ impl Transfer<'_> {
                     let round_count = self.count_rounds(source);
                     (
                         self.is_slow(source),
+                        !has_half_of_unit(source, unit),
                         round_count + source.penalty as usize,
                         round_count,
                         clip_unit(unit, source) != unit,
@@ -281,7 +287,8 @@ impl Transfer<'_> {
     /// Cancels every round that a source with a lower load would get if it were assigned now,
     /// provided that its source has a backlog and that most of the unit remains.
     fn rebalance_units(&mut self, sources: &[Source]) {
-        if self.count_active_sources() >= SATURATING_SOURCE_COUNT || self.is_preempting() {
+        // Later, units differ in size, and rounds are no measure of a source's load.
+        if !self.finished.is_empty() || self.boundaries.has_preemptions() || self.is_preempting() {
             return;
         }
         let mut loads = BTreeMap::from_iter(sources.iter().map(|source| {
@@ -320,6 +327,9 @@ impl Transfer<'_> {
                 loads.entry(target_id).and_modify(|load| *load += 1);
             }
         }
+        if self.is_preempting() {
+            self.rebalanced_at = Some(Instant::now());
+        }
     }
 
     fn is_preempting(&self) -> bool {
@@ -352,7 +362,9 @@ impl Transfer<'_> {
                 .count();
             let has_fast_idle_source = self
                 .filter_free_sources(sources, self.running[index].range, 1)
-                .any(|source| !self.is_slow(source));
+                .any(|source| {
+                    !self.is_slow(source) && has_half_of_unit(source, self.running[index].range)
+                });
             let unit = &mut self.running[index];
             if idle_count == 0 || unit.abort_handle.is_aborted() {
                 // The parts of one outlier occupy every idle source, which must not delay the next.
@@ -390,6 +402,9 @@ impl Transfer<'_> {
         }
         if let Some((remaining_wait, index, idle_count)) = slowest
             && !self.is_preempting()
+            && self
+                .rebalanced_at
+                .is_none_or(|time| time.elapsed() > 2 * restart_time)
         {
             let unit = &self.running[index];
             let is_outlier = is_outlier(unit);
@@ -517,6 +532,11 @@ fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<It
         !source.is_backing_off
             && source.peer.slice.get_state_at(unit.start()) == Some(ChunkState::Complete)
     })
+}
+
+/// A candidate with less would only divide the unit.
+fn has_half_of_unit(source: &Source, unit: AddressRange) -> bool {
+    2 * clip_unit(unit, source).length() >= unit.length()
 }
 
 /// The prefix of `unit` in which its candidate `source` is complete.

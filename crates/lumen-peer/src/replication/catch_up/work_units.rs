@@ -38,6 +38,10 @@ impl UnitBoundaries {
         self.preempted_ranges.push(unit);
     }
 
+    pub fn has_preemptions(&self) -> bool {
+        !self.preempted_ranges.is_empty()
+    }
+
     /// How often `unit`, or a unit that contained it, was preempted.
     pub fn count_preemptions(&self, unit: AddressRange) -> u32 {
         self.preempted_ranges
