@@ -22,6 +22,8 @@ const UDP_HEADER_BYTES: usize = 8;
 /// A queue drops a packet that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
+/// A packet may be this early, which saves the sleep for its passage through an idle downlink.
+const TIMER_TOLERANCE: Duration = Duration::from_micros(200);
 /// The nice value of the shaper's threads, so that busy peers do not add to the delay.
 const THREAD_PRIORITY: i32 = -15;
 
@@ -261,7 +263,7 @@ impl Shaper {
                 continue;
             };
             let (due_at, _) = *entry.key();
-            if due_at > Instant::now() {
+            if due_at > Instant::now() + TIMER_TOLERANCE {
                 self.packet_added.wait_until(&mut state, due_at);
                 continue;
             }
