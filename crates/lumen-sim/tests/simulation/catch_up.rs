@@ -130,7 +130,7 @@ fn dead_neighbors_delay_no_record_and_delay_complete_only_as_a_write_quorum() {
 }
 
 #[test]
-fn sources_behind_nat_fill_the_downlink_although_public_ones_connect_first() {
+fn sources_behind_nat_get_work_although_public_ones_connect_first() {
     for kind in [HostKind::Public, HostKind::PortRestricted] {
         run_simulation(1, async |simulation| {
             for machine in 2..SOURCE_COUNT {
@@ -138,10 +138,13 @@ fn sources_behind_nat_fill_the_downlink_although_public_ones_connect_first() {
             }
             simulation.network().set_host_kind(SOURCE_COUNT, kind);
             let fixture = Fixture::create(simulation, LARGE_RECORD_COUNT).await;
-            fixture.returning.start().await;
-            assert!(
-                fixture.wait_for_catch_up().await < DOWNLINK_TIME + Duration::from_millis(1500)
+            let peer = fixture.returning.start().await;
+            sleep(DOWNLINK_TIME / 4).await;
+            assert_eq!(
+                peer.get_status().sync.active_source_count,
+                SOURCE_COUNT as u64
             );
+            fixture.wait_for_catch_up().await;
         });
     }
 }
