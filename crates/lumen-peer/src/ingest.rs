@@ -16,8 +16,8 @@ use crate::disk_monitor::DiskMonitor;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 
-/// Arrivals up to this age are proposed for exclusion from a round.
-const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
+/// A record up to this age may still be in flight to other holders, so rounds can leave it out.
+pub(crate) const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(3);
 const MAX_ARRIVAL_COUNT: usize = 1 << 16;
 /// Up to this many records are verified without a switch to a compute thread.
 const MAX_INLINE_RECORD_COUNT: usize = 4;

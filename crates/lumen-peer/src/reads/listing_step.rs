@@ -18,9 +18,9 @@ use tokio::time::timeout;
 use super::Reads;
 use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
-use super::is_future_record;
 use super::message::{Request, ScanRequest, ScanResponse, send_request};
 use super::scan::{compute_id_digest, get_last_address, get_last_id, scan_local_records};
+use super::{LAST_ANSWERS_TIMEOUT, is_future_record};
 use crate::holder_selection::{rank_holders, report_failure};
 use crate::ingest::verify_records;
 use crate::membership::{Freshness, Holders, PeerRecord};
@@ -29,8 +29,6 @@ use crate::membership::{Freshness, Holders, PeerRecord};
 const SCAN_TRANSFER_TIME: Duration = Duration::from_millis(1500);
 /// The comparison ends after this long without an answer.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(4);
-/// The wait for the last 2 machines, which matter only if other replicas have failed.
-const LAST_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The verified records from a request's `first_id` to `last_id`, distinct and in ID order.
 pub(super) struct Scan {

@@ -35,6 +35,9 @@ const MAX_LISTING_COUNT: usize = 64;
 /// How long a reader waits for its own disk before it counts itself as a silent holder.
 const LOCAL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How long silent holders are awaited once the others have given a proof. It allows one retransmission.
+const LAST_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// Why a read returned no record.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {

@@ -16,26 +16,22 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Reads;
 use super::hedging::ask_hedged;
 use super::is_future_record;
-use super::message::{Absence, GetResponse, Request, send_request};
+use super::message::{Absence, GetResponse, REQUEST_TIMEOUT, Request, send_request};
 use super::server::read_local_record;
-use super::{LOCAL_READ_TIMEOUT, ReadError};
+use super::{LAST_ANSWERS_TIMEOUT, LOCAL_READ_TIMEOUT, ReadError};
 use crate::holder_selection::{get_saturation_margin, rank_holders, report_failure};
 use crate::membership::{Freshness, PeerRecord};
 
-/// After this time a read is `Unavailable`.
+/// After this time a read is `Unavailable`. While responses arrive late, which shows that other
+/// peers are slow rather than unreachable, it gets the whole [`REQUEST_TIMEOUT`].
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
-/// Added while responses arrive late, which shows that other peers are slow rather than unreachable.
-const SATURATED_TIMEOUT_EXTENSION: Duration = Duration::from_secs(12);
 /// Under saturation, a request can fail at once because of the limit on dials.
 const MAX_SATURATED_RETRY_COUNT: usize = 2;
 const SATURATED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long cached holders are tried before a fresh look-up.
 const CACHED_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long silent holders are awaited even if the others prove the absence.
+/// Replaces [`LAST_ANSWERS_TIMEOUT`] for a holder whose old records may be on no other holder yet.
 const SILENT_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for holders whose old records are on other holders, from the proof of the absence. It
-/// allows one retransmission.
-const SETTLED_HOLDER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns the first copy of the record that verifies.
 pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
@@ -64,7 +60,7 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
     let mut reading = pin!(reading);
     let mut result = timeout(READ_TIMEOUT, &mut reading).await;
     if result.is_err() && reads.network.is_saturated() {
-        result = timeout(SATURATED_TIMEOUT_EXTENSION, reading).await;
+        result = timeout(REQUEST_TIMEOUT - READ_TIMEOUT, reading).await;
     }
     result.unwrap_or(Err(ReadError::Unavailable))
 }
@@ -144,7 +140,7 @@ async fn ask_all_holders(reads: &Reads, id: RecordId) -> Result<Record, ReadErro
                 .all(|(id, _)| settled_positions.contains(&id.position()))
             {
                 deadline =
-                    deadline.min(proven_at + SETTLED_HOLDER_TIMEOUT + get_saturation_margin(reads));
+                    deadline.min(proven_at + LAST_ANSWERS_TIMEOUT + get_saturation_margin(reads));
             }
             timeout_at(deadline, requests.next()).await.unwrap_or(None)
         } else {

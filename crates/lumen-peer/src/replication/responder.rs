@@ -1,7 +1,6 @@
 //! The responder's side of a round.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lumen_core::{ChunkState, Slice, Timestamp};
 use lumen_net::{FairQuota, NetError, Stream, decode_message, encode_message};
@@ -13,8 +12,8 @@ use super::frame::{Acceptance, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Res
 use super::monitor::RoundMonitor;
 use super::session::{Role, Session, answer_probe, create_round_input, is_low_on_space};
 use crate::replication::Replication;
+use crate::services::REQUEST_TIMEOUT;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SERVED_ROUNDS: usize = 64;
 /// Enough for one source to serve all work units of a catch-up at once.
 pub(super) const MAX_SERVED_ROUNDS_PER_PEER: usize = 24;

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::SliceManager;
 use super::handoff::is_deliverable_replica;
 use super::protocol::{request_handoff_state, send_announcement};
+use super::resizing::UPDATE_INTERVAL;
 use crate::membership::{Freshness, PeerRecord};
 use lumen_completeness::{ANNOUNCEMENT_LIFETIME, Announcement, Event};
 use lumen_core::RingMap;
@@ -25,8 +26,6 @@ use rand::RngExt;
 
 /// How often the holders are looked up again and every announcement is repeated.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(ANNOUNCEMENT_LIFETIME.as_secs() / 3);
-/// How often delivered ranges are removed from the announcements.
-const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const CONCURRENT_LOOKUP_COUNT: usize = 16;
 const CONCURRENT_REQUEST_COUNT: usize = 64;
 /// The age at which a holder may verify an announcement, and the pause between two verifications.

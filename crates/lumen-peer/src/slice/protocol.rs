@@ -1,7 +1,5 @@
 //! The requests that slice management sends to neighbors.
 
-use std::time::Duration;
-
 use lumen_completeness::{Announcement, Event};
 use lumen_core::AddressRange;
 use lumen_net::{NetError, Service, Stream};
@@ -12,9 +10,9 @@ use super::SliceManager;
 use super::announcer::has_undelivered_replicas;
 use super::resizing::estimate_density;
 use crate::membership::PeerRecord;
+use crate::services::REQUEST_TIMEOUT;
 
 const MAX_REQUEST_BYTES: usize = 1024;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 enum Request {

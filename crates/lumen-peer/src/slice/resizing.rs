@@ -17,17 +17,13 @@ use crate::membership::Neighborhood;
 use crate::placement::{Snapshot, compute_max_slice_length, round_outward};
 use lumen_core::ranges::iter_complete_ranges;
 
-/// Coalesces bursts of neighborhood changes.
-const MIN_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
-/// The same while the slice is unsettled or catching up.
-const MIN_UNSETTLED_RESIZE_INTERVAL: Duration = Duration::from_millis(250);
-/// The interval while the slice has yet to reach its required or target length.
-const UNSETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(1);
+/// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
+/// A slice that is unsettled or catching up reacts 4 times as fast.
+pub(super) const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 /// How long after `max_slice_length` falls no history is withdrawn. Peers whose values fall at the
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
-const MIN_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the progress of the sizing timers that a crash loses.
 const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(600);
 const DENSITY_SOURCE_COUNT: usize = 3;
@@ -49,13 +45,13 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
                 .map_or(Duration::ZERO, |time| time.elapsed());
             let is_settled = resize_slice(&slice, &neighborhood, elapsed);
             if !is_settled {
-                interval = UNSETTLED_RESIZE_INTERVAL;
+                interval = UPDATE_INTERVAL;
             }
             let is_syncing = get_lowest_state(&slice.lock_state()) == Some(ChunkState::Syncing);
             let delay = if is_settled && !is_syncing {
-                MIN_RESIZE_INTERVAL
+                UPDATE_INTERVAL
             } else {
-                MIN_UNSETTLED_RESIZE_INTERVAL
+                UPDATE_INTERVAL / 4
             };
             sleep(delay).await;
         } else {
@@ -75,7 +71,7 @@ pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
         if let Err(error) = slice.persist_state().await {
             tracing::warn!(%error, "the slice state was not stored");
         }
-        sleep(MIN_PERSISTENCE_INTERVAL).await;
+        sleep(UPDATE_INTERVAL).await;
     }
 }
 

@@ -12,11 +12,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
+use crate::ingest::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
 
-/// How long after the snapshots a gossip round lets pushes arrive before it requests a record.
-const PUSH_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// How long a round waits at its end for records that other rounds requested.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 /// Past this number, records are requested without a claim and can arrive twice.
@@ -189,7 +188,7 @@ pub(super) async fn answer_offers(
     mut offers: mpsc::Receiver<Offer>,
 ) -> Option<SyncError> {
     let mut decline_cause = None;
-    let grace_end = Instant::now() + PUSH_GRACE_PERIOD;
+    let grace_end = Instant::now() + MAX_ARRIVAL_AGE;
     let claims = &session.resources().claims;
     let owner = ClaimOwner::new(claims);
     let mut deferred_ids = BTreeSet::new();
