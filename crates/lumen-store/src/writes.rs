@@ -88,6 +88,8 @@ impl Store {
         drop(id_guard);
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}
+            // A few records can still fit into a full store.
+            Ok(_) if self.is_full() => {}
             Ok(_) => *self.append_failure.lock() = None,
             Err(error) => {
                 let get_cost = |record: &VerifiedRecord| get_record_cost(record.bytes(), origin);

@@ -103,7 +103,7 @@ async fn save_group(
     if ids.is_empty() {
         return records;
     }
-    let mut saved_ids = BTreeSet::new();
+    let (sent_count, mut saved_ids) = (ids.len(), BTreeSet::new());
     if let Err(error) = run_attempt(writes, holders, ids, &mut saved_ids).await {
         tracing::warn!(%error, "writes stay pending because the store failed");
     }
@@ -118,7 +118,8 @@ async fn save_group(
         if is_saturated || byte_count > MAX_SHORT_BATCH_BYTES || latency < TARGET_SAVE_LATENCY {
             queue.adjust_window(byte_count, latency, records.is_empty());
         }
-        queue.adjust_retry_budget(saved_ids.len(), latency, is_saturated);
+        let counts = (saved_ids.len(), sent_count - saved_ids.len());
+        queue.adjust_retry_budget(counts, latency, is_saturated);
     });
     records
 }

@@ -45,8 +45,10 @@ impl Obstacles {
     }
 
     pub fn find_problems(&self, store: &Store, network_time: Timestamp) -> Vec<Problem> {
-        let current = (self.examples.iter()).filter(|(_, (id, time))| {
-            time.elapsed() > ATTEMPT_TIMEOUT && store.is_write_pending(id)
+        // Holders are often unavailable for a moment, but they announce that they are full.
+        let current = self.examples.iter().filter(|(obstacle, (id, time))| {
+            (**obstacle == Obstacle::FullHolders || time.elapsed() > ATTEMPT_TIMEOUT)
+                && store.is_write_pending(id)
         });
         let future = (self.future_timestamp)
             .and_then(|timestamp| describe_future_writes(timestamp, network_time));

@@ -43,7 +43,7 @@ pub(super) struct SendQueue {
     window_bytes: usize,
     /// The queued or in-flight records that are not on their first submission.
     retried_ids: BTreeSet<IdPrefix>,
-    /// Bounds `retried_ids`. It halves after a slow attempt and doubles per round trip of saves, so
+    /// Bounds `retried_ids`. It halves after a failed or slow attempt and doubles per round trip of saves, so
     /// that the outboxes of all authors together do not saturate the network after a partition.
     retry_budget: usize,
     /// Pages proceed around the ring from here, so each spans few holders and no record starves.
@@ -106,14 +106,15 @@ impl SendQueue {
         }
     }
 
-    /// Adapts the retry budget after an attempt that took `latency`.
+    /// Adapts the retry budget after an attempt that took `latency`. A quick failure also halves it,
+    /// so that holders with room for a few records do not get the whole outbox.
     pub fn adjust_retry_budget(
         &mut self,
-        saved_count: usize,
+        (saved_count, unsaved_count): (usize, usize),
         latency: Duration,
         is_saturated: bool,
     ) {
-        if latency > TARGET_SAVE_LATENCY && (saved_count == 0 || is_saturated) {
+        if unsaved_count > saved_count || latency > TARGET_SAVE_LATENCY && is_saturated {
             self.retry_budget = (self.retry_budget / 2).max(MIN_RETRY_BUDGET);
         } else if !is_saturated {
             // An unused budget does not grow beyond the initial one.
@@ -246,7 +247,7 @@ mod tests {
     }
 
     #[test]
-    fn retry_budget_shrinks_after_slow_failures_and_grows_with_saves() {
+    fn retry_budget_shrinks_after_failures_and_grows_with_saves() {
         let mut queue = SendQueue::default();
         let count_admitted_retries = |queue: &mut SendQueue| {
             for id in (0..100).map(|number| IdPrefix([number; 16])) {
@@ -255,12 +256,12 @@ mod tests {
             queue.get_record_count()
         };
         for _ in 0..10 {
-            queue.adjust_retry_budget(0, 2 * TARGET_SAVE_LATENCY, false);
+            queue.adjust_retry_budget((0, 1), Duration::ZERO, false);
         }
         assert_eq!(count_admitted_retries(&mut queue), MIN_RETRY_BUDGET);
-        queue.adjust_retry_budget(2, Duration::ZERO, true);
+        queue.adjust_retry_budget((2, 0), Duration::ZERO, true);
         assert_eq!(count_admitted_retries(&mut queue), MIN_RETRY_BUDGET);
-        queue.adjust_retry_budget(2, Duration::ZERO, false);
+        queue.adjust_retry_budget((2, 0), Duration::ZERO, false);
         assert_eq!(count_admitted_retries(&mut queue), MIN_RETRY_BUDGET + 2);
     }
 

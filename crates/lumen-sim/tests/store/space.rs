@@ -282,6 +282,8 @@ fn lack_of_space_is_reported_only_until_space_is_free() {
         let store = Store::open(disk.mount(), create_quota_options(quota_bytes)).unwrap();
         let records = fill_store(&store, 0, Origin::Replica);
         store.run_maintenance().unwrap();
+        // A record that still fits does not end the report.
+        let _ = store.append_records(&create_records(-1..0, 0), Origin::Replica);
         assert!(store.is_full() && store.get_statistics().append_error.is_some());
         let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
         store.delete_records(&ids[..ids.len() / 2]).unwrap();
