@@ -144,7 +144,7 @@ impl<const MAX_BYTES: usize> BodyBudget<MAX_BYTES> {
 #[derive(Default)]
 pub(super) struct BodyBudgets {
     pub requests: BodyBudget<{ 4 * MAX_BATCH_BODY_BYTES }>,
-    pub responses: BodyBudget<{ 8 * MAX_BATCH_BODY_BYTES }>,
+    pub responses: BodyBudget<{ 4 * MAX_BATCH_BODY_BYTES }>,
 }
 
 /// Counts against its budget until it is dropped.

@@ -57,7 +57,7 @@ async fn unread_responses_are_bounded_and_do_not_block_other_listings() -> Resul
     let records = create_records_of_size(0..10_000, 100);
     client.write_records(&records, Duration::ZERO).await?;
     let page_bytes = client.get_bytes(PAGE_PATH).await?.len();
-    let max_page_count = (128 << 20) / page_bytes;
+    let max_page_count = (64 << 20) / page_bytes;
     let mut stalled_streams = Vec::new();
     let stall_readers = async {
         while stalled_streams.len() < max_page_count + 4 {
