@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 pub const TIME_RESOLUTION: Duration = Duration::from_mins(15);
 /// A claim keeps only its latest gaps.
 const MAX_GAP_COUNT: usize = 32;
-const MAX_HOLDER_COUNT: usize = 4096;
+/// Bounds the work that one remote peer can cause.
+const MAX_REMOTE_HOLDER_COUNT: usize = 4096;
 
 /// A peer that acknowledged writes in a range.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -179,8 +180,15 @@ impl Claim {
             ..self.clone()
         }
     }
+}
 
-    pub(crate) fn is_within_limits(&self) -> bool {
-        self.gaps.len() <= MAX_GAP_COUNT && self.last_holders.holders.len() <= MAX_HOLDER_COUNT
-    }
+/// The longest prefix of a remote peer's `claims` that is within the limits.
+pub(crate) fn truncate_claims(
+    claims: Vec<(AddressRange, Claim)>,
+) -> impl Iterator<Item = (AddressRange, Claim)> {
+    let mut holder_count = 0;
+    claims.into_iter().take_while(move |(_, claim)| {
+        holder_count += claim.last_holders.holders.len().max(1);
+        holder_count <= MAX_REMOTE_HOLDER_COUNT && claim.gaps.len() <= MAX_GAP_COUNT
+    })
 }

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{MAX_CHUNK_COUNT, iter_complete_ranges};
+use lumen_core::ranges::iter_complete_ranges;
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::announcements::Announcements;
+use crate::claim::truncate_claims;
 use crate::evidence::{Evidence, Report};
 use crate::holders::RecentHolders;
 use crate::merge::MergeProgress;
@@ -248,8 +249,7 @@ impl Completeness {
             }
         }
         let is_valid = |status: &Status| status.is_pending() && status.reset_at <= round.version;
-        let claims = round.remote_claims.into_iter().take(MAX_CHUNK_COUNT);
-        for (range, claim) in claims.filter(|(_, claim)| claim.is_within_limits()) {
+        for (range, claim) in truncate_claims(round.remote_claims) {
             let report = Report {
                 checked_at: round.level.is_none().then_some(round.started_at),
                 claim,
