@@ -93,23 +93,25 @@ impl Introducers {
         (self.candidates).retain(|candidate| candidate.introducer.peer_id != peer_id);
     }
 
-    pub fn handle_acceptance(&mut self, now: Instant, peer_id: PeerId, is_crowded: bool) {
+    /// Returns the introducer that `peer_id` replaces, if that one is silent.
+    fn accept_registration(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        is_crowded: bool,
+    ) -> Option<Introducer> {
         let mut registrations = self.registrations.iter_mut();
-        let Some(registration) = registrations.find(|entry| entry.introducer.peer_id == peer_id)
-        else {
-            return;
-        };
+        let registration = registrations.find(|entry| entry.introducer.peer_id == peer_id)?;
         (registration.is_accepted, registration.is_crowded) = (true, is_crowded);
         (registration.unanswered_since, registration.backoff) = Default::default();
+        self.schedule_maintenance(now);
         let accepted =
             (self.registrations.iter().enumerate()).filter(|(_, entry)| entry.is_accepted);
-        if accepted.clone().count() > PeerAddress::MAX_INTRODUCERS
-            && let Some((index, _)) =
-                accepted.max_by_key(|(_, entry)| (!entry.is_working(now), entry.is_crowded))
-        {
-            self.registrations.remove(index);
-        }
-        self.schedule_maintenance(now);
+        (accepted.clone().count() > PeerAddress::MAX_INTRODUCERS).then_some(())?;
+        let (index, _) =
+            accepted.max_by_key(|(_, entry)| (!entry.is_working(now), entry.is_crowded))?;
+        let replaced = self.registrations.remove(index);
+        (!replaced.is_working(now)).then_some(replaced.introducer)
     }
 }
 
@@ -132,6 +134,18 @@ impl Router {
                     self.introducers.insert_candidate(now, introducer);
                 }
             }
+        }
+    }
+
+    /// The silence of a replaced introducer may have been an outage of the own link, and other peers
+    /// still know only that one. So a last ping renews its route to this peer.
+    pub(super) fn handle_acceptance(&mut self, now: Instant, peer_id: PeerId, is_crowded: bool) {
+        if let Some(replaced) = self
+            .introducers
+            .accept_registration(now, peer_id, is_crowded)
+        {
+            let link = self.links.select_link(replaced.socket_address);
+            self.send_direct_ping(now, replaced.peer_id, link);
         }
     }
 

@@ -22,6 +22,9 @@ const SEND_QUEUE_LENGTH: usize = 512;
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The time to connect, and then again to deliver the first packet that the router accepts.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
+/// A new connection recovers from an outage sooner than TCP's exponential backoff.
+#[cfg(target_os = "linux")]
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Exceeds the lifetime of a route.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_OUTGOING_LINKS: usize = 256;
@@ -115,6 +118,9 @@ impl Driver {
     ) {
         if let Ok(Ok(mut stream)) = timeout(SETUP_TIMEOUT, connecting).await {
             stream.set_nodelay(true).ok();
+            #[cfg(target_os = "linux")]
+            (socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT)))
+                .ok();
             let (reader, writer) = stream.split();
             tokio::select! {
                 _ = self.receive_packets(link, reader) => {}

@@ -135,22 +135,21 @@ fn requested_round_in_agreement_stays_small_through_an_outage() {
 }
 
 #[test]
-fn requested_round_counts_an_unanswered_probe_and_the_handshake() {
+fn requested_round_outlasts_an_outage_of_14_seconds_without_a_handshake() {
     run_simulation(7, async |simulation| {
         let peers = simulation.add_peers(24).await;
         sleep(Duration::from_secs(120)).await;
         let (network, initiator) = (simulation.network(), peers[0].peer());
         network.partition_machines([peers[0].machine()], Direction::Both);
         let heal = async {
-            // The probe's last retransmission is at 8.8 s, and its timeout at 10 s.
-            sleep(Duration::from_millis(9500)).await;
+            sleep(Duration::from_secs(14)).await;
             network.heal_partitions();
         };
         let report = tokio::join!(initiator.sync_with_peer(None), heal)
             .0
             .unwrap();
         let byte_count = report.bytes_sent + report.bytes_received;
-        assert!((8000..16_000).contains(&byte_count), "{report:?}");
+        assert!((2000..8000).contains(&byte_count), "{report:?}");
     });
 }
 
