@@ -81,12 +81,12 @@ impl Exchange {
         }
     }
 
-    /// The packets that answer the request.
-    fn create_replies(&mut self) -> Vec<Reply> {
+    /// The packets that answer the request, of a response only the fragments in `set`.
+    fn create_replies(&mut self, set: FragmentSet) -> Vec<Reply> {
         match self {
             Exchange::Receiving(_) => Vec::new(),
             Exchange::Replying(reply) => vec![reply.clone()],
-            Exchange::Responding(response) => response.create_replies(FragmentSet::MAX),
+            Exchange::Responding(response) => response.create_replies(set),
         }
     }
 }
@@ -254,7 +254,8 @@ impl Exchanges {
         let message = self.incoming.lock().update_exchange(key, |exchange| {
             let Exchange::Receiving(reassembly) = exchange else {
                 if expects_response && fragment.index == fragment.count.wrapping_sub(1) {
-                    replies = exchange.create_replies();
+                    // The response may only be late. Its first fragment lets the requester ask for the rest.
+                    replies = exchange.create_replies(1);
                 }
                 return None;
             };
@@ -313,7 +314,7 @@ impl Exchanges {
     fn finish_exchange(&self, key: ExchangeKey, origin: Origin, outcome: Exchange) {
         let replies = self.incoming.lock().update_exchange(key, |exchange| {
             *exchange = outcome;
-            exchange.create_replies()
+            exchange.create_replies(FragmentSet::MAX)
         });
         self.send_replies(key, origin, replies);
     }

@@ -179,13 +179,15 @@ impl Router {
         if is_quic {
             self.challenge_link(now, link);
         }
-        let packet = encode_forwarded(sender_id.into(), inner);
-        if let Some(Route::Direct(link)) = self.get_route(now, target)
-            && self
-                .forwarder
-                .try_charge(now, sender_id, packet.len(), is_quic)
-        {
-            self.send_to_source(now, Transmit { link, packet });
+        for route in self.list_current_routes(now, target) {
+            let packet = encode_forwarded(sender_id.into(), inner);
+            if let Route::Direct(link) = route
+                && self
+                    .forwarder
+                    .try_charge(now, sender_id, packet.len(), is_quic)
+            {
+                self.send_to_source(now, Transmit { link, packet });
+            }
         }
         Some(())
     }

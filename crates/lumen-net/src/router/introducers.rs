@@ -6,6 +6,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
+use super::first_contact::{FIRST_REQUEST_DELAY, FirstContact};
 use super::links::is_local_address;
 use super::packet::Frame;
 use super::routes::Backoff;
@@ -118,6 +119,9 @@ impl Introducers {
 impl Router {
     /// Considers the public peers and the introducers in `addresses`, the best first.
     pub fn offer_introducers(&mut self, now: Instant, addresses: &[PeerAddress]) {
+        if matches!(self.first_contact, FirstContact::Unknown) && !addresses.is_empty() {
+            (self.introducers.next_trial_at).get_or_insert(now + FIRST_REQUEST_DELAY);
+        }
         for address in addresses.iter().take(MAX_CANDIDATES).rev() {
             let public_peer = (address.socket_addresses.first())
                 .filter(|_| address.is_public)
@@ -301,6 +305,7 @@ impl Router {
                     && (own.is_ipv6() || address.is_ipv4())
             });
             is_in_scope
+                && !self.first_contact.is_exempt(peer_id)
                 && self.measurement.has_family(address)
                 && candidate.backoff.is_due(now)
                 && !(introducers.registrations.iter())

@@ -25,6 +25,8 @@ const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const UDP_SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 /// While UDP may be blocked, a packet is repeated over TCP after this long without any datagram.
 const TCP_FALLBACK_DELAY: Duration = Duration::from_millis(150);
+/// The same for the first contact, whose silence alone more likely means that it is overloaded.
+const FIRST_CONTACT_FALLBACK_DELAY: Duration = Duration::from_secs(1);
 
 /// One hop to or from a remote socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -88,7 +90,7 @@ pub(super) struct Links {
     states: Table<Link, LinkState>,
     /// Packets beyond the allowance of their link, oldest first.
     unvalidated_packets: VecDeque<(Instant, Transmit)>,
-    /// Packets to repeat over TCP, oldest first.
+    /// Packets to repeat over TCP unless a datagram arrives first, ordered by when they are due.
     fallback_packets: VecDeque<(Instant, Transmit)>,
     /// Indexed by [`is_local_address`].
     udp_states: [UdpState; 2],
@@ -98,7 +100,8 @@ fn postpone_packet(queue: &mut VecDeque<(Instant, Transmit)>, time: Instant, tra
     if queue.len() >= MAX_POSTPONED_PACKETS {
         queue.pop_front();
     }
-    queue.push_back((time, transmit));
+    let index = queue.partition_point(|(other, _)| *other <= time);
+    queue.insert(index, (time, transmit));
 }
 
 impl Links {
@@ -153,7 +156,10 @@ impl Links {
                 *state = UdpState {
                     received_at: Some(now),
                     ..UdpState::default()
-                }
+                };
+                let is_local = is_local_address(link.remote_address());
+                (self.fallback_packets)
+                    .retain(|(_, other)| is_local_address(other.link.remote_address()) != is_local);
             }
             Link::TcpOutgoing(_) => state.is_blocked |= state.is_suspected,
             _ => {}
@@ -185,13 +191,18 @@ impl Links {
     }
 
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        Some(self.fallback_packets.front()?.0 + TCP_FALLBACK_DELAY)
+        Some(self.fallback_packets.front()?.0)
     }
 }
 
 impl Router {
     /// Sends to an address that a peer advertises or that a ticket or an option names.
-    pub(super) fn send_to_advertised(&mut self, now: Instant, transmit: Transmit) {
+    pub(super) fn send_to_advertised(
+        &mut self,
+        now: Instant,
+        transmit: Transmit,
+        is_first_contact: bool,
+    ) {
         if let Link::Udp(address) = transmit.link
             && (self.links.get_udp_state(address).received_at)
                 .is_none_or(|time| now - time >= UDP_SILENCE_TIMEOUT)
@@ -200,20 +211,24 @@ impl Router {
                 link: Link::TcpOutgoing(address),
                 packet: transmit.packet.clone(),
             };
-            postpone_packet(&mut self.links.fallback_packets, now, copy);
+            let delay = if is_first_contact {
+                FIRST_CONTACT_FALLBACK_DELAY
+            } else {
+                TCP_FALLBACK_DELAY
+            };
+            postpone_packet(&mut self.links.fallback_packets, now + delay, copy);
         }
         self.queue_transmit(transmit);
     }
 
     pub(super) fn send_fallback_packets(&mut self, now: Instant) {
-        while let Some((sent_at, transmit)) = (self.links.fallback_packets)
-            .pop_front_if(|(sent_at, _)| now >= *sent_at + TCP_FALLBACK_DELAY)
+        while let Some((_, transmit)) =
+            (self.links.fallback_packets).pop_front_if(|(time, _)| now >= *time)
         {
-            let state = self.links.get_udp_state(transmit.link.remote_address());
-            if state.received_at.is_none_or(|time| time < sent_at) {
-                state.is_suspected = true;
-                self.queue_transmit(transmit);
-            }
+            self.links
+                .get_udp_state(transmit.link.remote_address())
+                .is_suspected = true;
+            self.queue_transmit(transmit);
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The protocol is specified in `docs/protocol/reachability.md`.
 
+mod first_contact;
 mod forwarding;
 mod introducers;
 mod links;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
+use self::first_contact::FirstContact;
 pub use self::forwarding::ForwardingLimits;
 use self::forwarding::{Forwarder, compute_forward_proof};
 use self::introducers::Introducers;
@@ -113,6 +115,7 @@ pub struct Router {
     started_at: Instant,
     links: Links,
     peers: Table<ShortId, Peer>,
+    first_contact: FirstContact,
     measurement: Measurement,
     introducers: Introducers,
     relays: Relays,
@@ -138,6 +141,7 @@ impl Router {
             started_at: now,
             links: Links::new(),
             peers: Table::new(),
+            first_contact: FirstContact::default(),
             measurement,
             introducers: Introducers::default(),
             relays: Relays::default(),
@@ -216,6 +220,7 @@ impl Router {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let times = [
             self.links.get_next_timeout(),
+            self.first_contact.get_next_timeout(),
             self.measurement.next_request_at,
             self.introducers.next_maintenance_at,
             self.relays.get_next_timeout(),
@@ -227,6 +232,9 @@ impl Router {
     pub fn handle_timeout(&mut self, now: Instant) {
         let is_due = |time: Option<Instant>| time.is_some_and(|time| now >= time);
         self.send_fallback_packets(now);
+        if is_due(self.first_contact.get_next_timeout()) {
+            self.end_exemption(now);
+        }
         if is_due(self.measurement.next_request_at) {
             self.continue_check(now);
         }
@@ -296,6 +304,7 @@ impl Router {
     fn record_link_arrival(&mut self, now: Instant, link: Link, peer_id: PeerId, bytes: usize) {
         self.links.insert_link(now, link, peer_id, bytes);
         self.links.record_activity(now, link);
+        self.first_contact.record_arrival(now);
     }
 
     fn handle_quic<'a>(
@@ -487,6 +496,7 @@ impl Router {
             }
         }
         if let Some(source) = udp_source
+            && !self.first_contact.is_exempt(sender_id)
             && ((!answers.is_empty() && self.start_challenge(now, route.link()))
                 || self.start_observation(now, source))
         {
@@ -565,7 +575,7 @@ impl Router {
                     self.links.insert_link(now, link, forwarder_id, 0);
                     self.links.insert_link(now, fallback_link, forwarder_id, 0);
                 }
-                self.send_to_advertised(now, transmit);
+                self.send_to_advertised(now, transmit, self.first_contact.is_exempt(peer_id));
             }
             (Some(transmit), Trust::Source) => self.send_to_source(now, transmit),
             (None, _) => {}

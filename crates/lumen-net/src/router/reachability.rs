@@ -19,7 +19,8 @@ const MAX_OBSERVERS: usize = 4;
 /// A check fails once this many of its requests were received and caused no dial-back. A public
 /// peer needs twice as many.
 const FAILED_REQUEST_COUNT: u32 = 3;
-const MAX_REQUEST_COUNT: u32 = 12;
+/// A check is abandoned after this many unconfirmed requests, whose intervals double.
+const MAX_UNCONFIRMED_COUNT: u32 = 4;
 /// The interval of checks doubles from this value, and is the maximum for a public peer.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
@@ -207,13 +208,14 @@ impl Router {
             measurement.finish_check(now);
             return self.introducers.schedule_maintenance(now);
         }
-        if check.request_count >= MAX_REQUEST_COUNT || measurement.observers.is_empty() {
+        let unconfirmed_count = check.request_count - check.confirmed_count;
+        if unconfirmed_count >= MAX_UNCONFIRMED_COUNT || measurement.observers.is_empty() {
             return measurement.finish_check(now);
         }
         let index = check.request_count as usize % measurement.observers.len();
         let (peer_id, observer) = measurement.observers[index];
         (check.request_count, check.pending_observer) = (check.request_count + 1, Some(observer));
-        measurement.next_request_at = Some(now + RESPONSE_TIMEOUT);
+        measurement.next_request_at = Some(now + RESPONSE_TIMEOUT * (1 << unconfirmed_count));
         let (route, token) = (Route::Direct(Link::Udp(observer)), check.token);
         let ping = self.create_ping(now, peer_id, route);
         let frames = [ping, Frame::RequestDialBack { token }];

@@ -157,7 +157,7 @@ impl Router {
             let packet = encode_relay_query(compute_query_proof(&relay.secret).into());
             for address in relay.socket_addresses.clone() {
                 let (link, packet) = (self.links.select_link(address), packet.clone());
-                self.send_to_advertised(now, Transmit { link, packet });
+                self.send_to_advertised(now, Transmit { link, packet }, false);
             }
         }
     }

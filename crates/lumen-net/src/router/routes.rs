@@ -94,6 +94,8 @@ pub(super) struct Peer {
     address: PeerAddress,
     /// The route in use, and when it last delivered a packet.
     selection: Option<(Route, Instant)>,
+    /// A route that will replace the silent `selection` once it is validated. It gets copies meanwhile.
+    successor: Option<Route>,
     /// Which of the advertised routes comes first. It is random, which spreads the forwarding load.
     route_offset: u32,
     /// Whether a QUIC packet was sent since the selected route last delivered a packet.
@@ -138,6 +140,7 @@ impl Router {
         self.peers.get_or_insert(now, peer_id.into(), || Peer {
             address: PeerAddress::new(peer_id, Vec::new()),
             selection: None,
+            successor: None,
             route_offset,
             has_unanswered_packet: false,
             probe_backoff: Backoff::default(),
@@ -153,6 +156,19 @@ impl Router {
         self.peers.get(&peer.into())?.get_route(now)
     }
 
+    /// The selected route to `peer` and its successor.
+    pub(super) fn list_current_routes(
+        &self,
+        now: Instant,
+        peer: ShortId,
+    ) -> impl Iterator<Item = Route> + use<> {
+        let routes = self
+            .peers
+            .get(&peer)
+            .and_then(|peer| Some([Some(peer.get_route(now)?), peer.successor]));
+        routes.into_iter().flatten().flatten()
+    }
+
     /// Records a packet on `route`, which replaces the selected one if that is worse or silent.
     /// Only a validated route does, so a replay from a forged source diverts nothing.
     pub(super) fn record_arrival(&mut self, now: Instant, peer_id: PeerId, route: Route) {
@@ -166,13 +182,14 @@ impl Router {
                 return;
             }
             if !is_validated {
+                peer.successor = (now - received_at >= RESPONSE_TIMEOUT).then_some(route);
                 return self.challenge_link(now, route.link());
             }
         }
         if route.is_direct_udp() {
             peer.punch_backoff = Backoff::default();
         }
-        peer.selection = Some((route, now));
+        (peer.selection, peer.successor) = (Some((route, now)), None);
         (peer.has_unanswered_packet, peer.probe_backoff) = Default::default();
     }
 
@@ -273,7 +290,8 @@ impl Router {
             }
         });
         if selected.is_some() && attempt == 0 {
-            return Vec::from_iter(selected);
+            let successor = peer.successor.map(|route| (route, Trust::Source));
+            return selected.into_iter().chain(successor).collect();
         }
         let expired = peer.selection.map(|(route, _)| (route, Trust::Source));
         let advertised = self
@@ -377,6 +395,7 @@ impl Router {
         payload: &[u8],
     ) -> u64 {
         let peer_id = address.peer_id;
+        self.first_contact.record_request(now, peer_id);
         self.record_address(now, address);
         if attempt == 1 && self.get_route(now, peer_id).is_some() {
             self.verify_introducers(now);
@@ -461,14 +480,18 @@ impl Router {
         self.maintain_route(now, peer_id);
         let peer = self.get_peer(now, peer_id);
         let attempt = peer.probe_backoff.attempt_count.saturating_sub(1);
+        let has_successor = peer.successor.is_some();
         let routes = match peer.get_route(now) {
-            Some(Route::Direct(link @ Link::Udp(address))) if self.links.is_validated(link) => {
+            Some(Route::Direct(link @ Link::Udp(address)))
+                if self.links.is_validated(link) && !has_successor =>
+            {
                 self.count_quic_overhead(peer_id, initial_bytes);
                 return Some(address);
             }
             Some(route) => {
                 self.challenge_link(now, route.link());
-                vec![(route, Trust::Source)]
+                let routes = self.list_current_routes(now, peer_id.into());
+                routes.map(|route| (route, Trust::Source)).collect()
             }
             None => self.select_routes(now, peer_id, attempt),
         };

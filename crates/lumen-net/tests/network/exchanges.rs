@@ -48,7 +48,7 @@ async fn start_measured_peer(switch: &Arc<Switch>, peer_number: u16) -> Arc<Netw
     let (observer, _) = serve_bytes(switch.start_peer(100 + peer_number), Duration::ZERO);
     let peer = switch.start_peer(peer_number);
     request_bytes(&peer, &observer, [0; 3]).await.unwrap();
-    sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_secs(2)).await;
     peer
 }
 

@@ -91,7 +91,7 @@ impl Fixture {
         for (peer, other) in peers.iter().zip(peers.iter().cycle().skip(1)) {
             peer.time_request(&other.get_address()).await;
         }
-        sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(2)).await;
         fixture.public_peers = peers;
         fixture
     }
@@ -159,7 +159,7 @@ async fn peer_measures_its_reachability_and_has_introducers_unless_it_is_public(
     ] {
         let peer = fixture.join_network(kind);
         assert_eq!(peer.get_reachability(), Reachability::Unknown);
-        sleep(Duration::from_millis(400)).await;
+        sleep(Duration::from_millis(450)).await;
         let address = peer.get_address();
         assert_eq!(peer.get_reachability(), expected);
         assert_eq!(address.is_public, kind == HostKind::Public);
@@ -352,6 +352,29 @@ async fn peer_on_another_network_sends_within_2_seconds_and_is_reached_at_its_ol
             let has_moved = laptop.get_address().socket_addresses != old_address.socket_addresses;
             assert!(has_moved || *new_kind == HostKind::TcpOnly);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_restarts_at_another_address_loses_no_packet() {
+    for kind in [HostKind::Public, HostKind::Symmetric] {
+        let (_fixture, [client, server]) = create_pair([HostKind::PortRestricted, kind]).await;
+        client.run_round(&server).await;
+        sleep(Duration::from_secs(1)).await;
+        client.host.change_gateway(HostKind::PortRestricted);
+        let address = server.get_address();
+        assert!(
+            client
+                .host
+                .with_router(|router, now| router.prepare_dial(now, &address))
+        );
+        client.host.send_quic(server.host.peer_id, &[0x40; 1200]);
+        while server.host.quic_packets.lock().is_empty() {
+            sleep(LATENCY / 10).await;
+        }
+        server.host.send_quic(client.host.peer_id, &[0x40; 1200]);
+        sleep(3 * LATENCY).await;
+        assert_eq!(client.host.quic_packets.lock().len(), 1, "{kind:?}");
     }
 }
 

@@ -21,6 +21,8 @@ use crate::replication::Replication;
 use lumen_core::ranges::{MAX_CHUNK_COUNT, clip_chunks, merge_ranges};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A user waits for this probe, and no other holder can replace its peer.
+const REQUESTED_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 /// The offer of this many records fits in a request.
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
@@ -91,8 +93,8 @@ impl Initiator<'_> {
         result.map(|result| self.record_result(result)).transpose()
     }
 
-    /// Compares the root digests in datagrams, and dials for a round only if they differ or no answer
-    /// arrives. On a stalled link, the retransmissions of a handshake alone can exceed 16 kB.
+    /// Compares the root digests in datagrams, and dials for a round only if they differ. A dial would
+    /// take the route of an unanswered probe, and on a stalled link its retransmissions can exceed 16 kB.
     pub async fn probe_before_dialing(&self) -> Result<RoundOutcome, SyncError> {
         let (round, request) = self.create_probe(Vec::new()).await;
         let (response, traffic): (Result<Response, _>, _) = (self.replication.network)
@@ -101,12 +103,13 @@ impl Initiator<'_> {
                 Service::Sync,
                 &request,
                 EXPECTED_PROBE_RESPONSE_BYTES,
-                PROBE_TIMEOUT,
+                REQUESTED_PROBE_TIMEOUT,
             )
             .await;
         let has_response = response.is_ok();
         let result = match response {
             Ok(response) => self.evaluate_probe(round, &request, response).await,
+            Err(NetError::Timeout) => Err(NetError::Timeout.into()),
             Err(_) => Ok(None),
         };
         let mut outcome = match result.transpose() {
