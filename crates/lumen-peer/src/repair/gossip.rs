@@ -53,12 +53,13 @@ fn choose_round(
     compared_ranges: &[AddressRange],
     failed_peers: &[PeerId],
 ) -> Option<(Arc<PeerRecord>, AddressRange)> {
-    let slice = repair.slice.get_slice();
+    let (slice, retained_range) = (repair.slice.get_slice(), repair.slice.get_retained_range());
     let own_chunks = slice
         .chunks()
         .iter()
         .filter(|chunk| repair.replication.allows_gossip(chunk));
-    let own_ranges = merge_ranges(own_chunks.map(|chunk| chunk.range));
+    let own_ranges =
+        merge_ranges(own_chunks.flat_map(|chunk| chunk.range.intersect(retained_range)));
     let remaining = subtract_ranges(own_ranges.clone(), compared_ranges.iter().copied());
     if remaining.is_empty() {
         return None;

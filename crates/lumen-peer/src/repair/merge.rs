@@ -21,6 +21,7 @@ pub(super) async fn run_merge_job(repair: &Repair) -> Progress {
             MergeLevel::Reconciled => RoundKind::Full,
         };
         run_background_round(&repair.replication, &peer, range, kind).await;
+        repair.slice.withdraw_uploaded_ranges();
         let mut due_rounds = repair.slice.list_merge_rounds().into_iter();
         if due_rounds.any(|(peer_id, part, _)| peer_id == peer.peer_id() && part.overlaps(range)) {
             failed_ids.insert(peer.peer_id());

@@ -40,6 +40,11 @@ impl SliceManager {
         }
     }
 
+    /// Withdraws what a merge round has uploaded, before another round fetches records for it.
+    pub fn withdraw_uploaded_ranges(&self) {
+        resize_now(self);
+    }
+
     /// The rounds that a ring merge makes due.
     pub fn list_merge_rounds(&self) -> Vec<(PeerId, AddressRange, MergeLevel)> {
         let state = self.lock_state();

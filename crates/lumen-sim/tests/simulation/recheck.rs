@@ -5,7 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::VerifiedRecord;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
+use lumen_store::Origin;
 use tokio::time::sleep;
+
+use crate::catch_up::append_records;
 
 /// Long enough for the checkpoint to pass a finished save.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1200);
@@ -264,5 +267,71 @@ fn recheck_of_many_records_in_the_own_slice_sends_no_ids() {
         let sent_bytes = peer.get_status().bytes_sent - initial_bytes;
         println!("the recheck sent {sent_bytes} bytes");
         assert!(sent_bytes < 16_000, "sent_bytes is {sent_bytes}");
+    });
+}
+
+#[test]
+fn recheck_alone_restores_a_save_that_only_its_quorum_acknowledged() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation
+            .add_configured_peers(30, |config| config.is_push_enabled = false)
+            .await;
+        // The audits of the start have ended.
+        sleep(Duration::from_secs(180)).await;
+        let author = &peers[29];
+        let records = &create_records_outside_slice(&simulation, author, 100)[..1];
+        for replica in &author.save_records(records).await[0].replicas {
+            simulation.find_peer(replica.peer_id).unwrap().erase_disk();
+        }
+        let count_copies = || {
+            let peers = simulation.get_online_peers().into_iter();
+            peers
+                .filter(|peer| peer.has_record(records[0].id()))
+                .count()
+        };
+        assert_eq!(count_copies(), 1);
+        simulation
+            .wait_until("5 machines have it", Duration::from_secs(600), || {
+                count_copies() >= 5
+            })
+            .await;
+    });
+}
+
+/// The full audit alone needs about 8 minutes for these saves.
+#[test]
+fn sample_that_the_ring_lacks_accelerates_the_audit_of_older_saves() {
+    run_simulation(2, async |simulation| {
+        simulation.set_replication(5);
+        let mut peers = simulation.add_peers(24).await;
+        let author = peers.pop().unwrap();
+        sleep(CHECKPOINT_DELAY).await;
+        let records = create_records_outside_slice(&simulation, &author, 12_000);
+        // The latest save is a sample, and the 3rd and 5th to 7th latest are not.
+        let (latest_records, older_records) = records.split_at(8);
+        let store = author.peer().store().clone();
+        store.append_records(&records, Origin::Own).unwrap();
+        let batches = latest_records.chunks(1).chain([older_records]);
+        for (minutes, batch) in (60..).zip(batches) {
+            let ids = batch.iter().map(|record| record.id().prefix()).collect();
+            let saved_at =
+                (simulation.get_true_time()).saturating_sub(Duration::from_mins(minutes));
+            store.mark_saved(&[(ids, Vec::new())], saved_at).unwrap();
+        }
+        for peer in &peers {
+            let (slice, mut held) = (peer.peer().get_status().slice, older_records.to_vec());
+            held.retain(|record| slice.contains(record.address()));
+            append_records(std::slice::from_ref(peer), &held);
+        }
+        drop(store);
+
+        author.start().await;
+        let has_holder =
+            |record: &VerifiedRecord| peers.iter().any(|peer| peer.has_record(record.id()));
+        sleep(Duration::from_secs(45)).await;
+        assert!(has_holder(&latest_records[0]) && has_holder(&latest_records[1]));
+        sleep(Duration::from_secs(60)).await;
+        assert!(latest_records.iter().all(has_holder));
     });
 }
