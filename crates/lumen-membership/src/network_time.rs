@@ -61,10 +61,23 @@ struct Sample {
 
 struct Jump {
     length_us: i64,
+    /// The part of `length_us` whose deadline had passed at a further jump. It still counts as a suspend.
+    expired_us: i64,
     detected_at: Instant,
     /// From then on, the jump counts as a suspend until a sample explains it.
     /// A further jump does not extend it, because writes wait only that long.
     deadline: Instant,
+}
+
+impl Jump {
+    /// How much of the jump counts as a suspend while no sample explains it.
+    fn get_suspend_us(&self, now: Instant) -> i64 {
+        if now >= self.deadline {
+            self.length_us
+        } else {
+            self.expired_us
+        }
+    }
 }
 
 /// The majority vote on whether a jump was a suspend. One machine cannot decide that, because its
@@ -138,6 +151,9 @@ impl NetworkTime {
             let earlier_us = earlier_jump.as_ref().map_or(0, |jump| jump.length_us);
             self.unexplained_jump = Some(Jump {
                 length_us: jump_us.saturating_add(earlier_us),
+                expired_us: earlier_jump
+                    .as_ref()
+                    .map_or(0, |jump| jump.get_suspend_us(now)),
                 detected_at: now,
                 deadline: earlier_jump
                     .filter(|jump| now < jump.deadline)
@@ -292,9 +308,8 @@ impl NetworkTime {
 
     /// The lower median of the known clocks; the own clock with fewer than 2 samples.
     pub fn get_time(&self, now: Instant) -> Timestamp {
-        let suspend_us = (self.unexplained_jump.as_ref())
-            .filter(|jump| now >= jump.deadline)
-            .map_or(0, |jump| jump.length_us);
+        let suspend_us =
+            (self.unexplained_jump.as_ref()).map_or(0, |jump| jump.get_suspend_us(now));
         // The jump may instead have corrected a slow clock, so it counts only up to the own clock.
         let median_us = self.compute_median_us(self.own_offset_us.saturating_sub(suspend_us));
         let offset_us = (self.own_offset_us).clamp(median_us, median_us.saturating_add(suspend_us));

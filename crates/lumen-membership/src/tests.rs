@@ -217,3 +217,19 @@ fn record_with_a_field_of_a_later_revision_is_accepted_and_forwarded_unchanged()
         }
     }
 }
+
+#[test]
+fn further_jump_does_not_undo_a_suspend_whose_wait_has_ended() {
+    const HOUR_US: i64 = 3_600_000_000;
+    let mut state = create_state();
+    let start = state.now;
+    for machine_id in ["a", "b", "c"] {
+        let machine = MachineHash::from_machine_id(machine_id);
+        state.time.add_sample(machine, Timestamp(0), start, start);
+    }
+    state.time.observe_own_clock(Timestamp(HOUR_US), start);
+    // A write that has waited since the first jump ends its wait now.
+    let now = start + Duration::from_secs(11);
+    state.time.observe_own_clock(Timestamp(2 * HOUR_US), now);
+    assert_eq!(state.time.get_time(now), Timestamp(HOUR_US + 11_000_000));
+}
