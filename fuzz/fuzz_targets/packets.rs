@@ -1,4 +1,4 @@
-//! Packets for a router that has an introducer, a relay and a running request.
+//! Packets for a router that has an introducer, a relay and a running dial.
 //!
 //! Each part of the input is: flags, link, bytes. With [`SEALED_FLAG`], the bytes are the frames of a
 //! packet that the harness seals, after replacing [`TOKEN_PLACEHOLDER`] by the latest ping's token.
@@ -11,7 +11,7 @@ use lumen_core::PeerId;
 use lumen_fuzz::{SEPARATOR, split_parts, write_seeds};
 use lumen_net::{
     Link, MAX_PACKET_BYTES, NetworkSecret, NullCipher, PeerAddress, Received, RelayUrl, Router,
-    RouterOptions, WIRE_VERSION,
+    RouterOptions, ShortId, WIRE_VERSION,
 };
 use tokio::time::Instant;
 
@@ -65,7 +65,7 @@ fn send_packets(input: &[u8]) -> (PeerAddress, usize) {
         is_public: true,
         ..PeerAddress::new(PeerId([1; 32]), vec![get_socket_address(1)])
     };
-    router.send_request(now, &public_peer, 0, b"request");
+    router.prepare_dial(now, &public_peer);
     let (mut token, mut datagram_count) = (TOKEN_PLACEHOLDER, 0);
     for part in split_parts(input).into_iter().take(MAX_PACKET_COUNT) {
         let [flags, link_code, bytes @ ..] = part else {
@@ -100,7 +100,10 @@ fn send_packets(input: &[u8]) -> (PeerAddress, usize) {
             packet = seal_frames(sender_id, &packet);
         }
         if flags & FORWARD_FLAG != 0 {
-            let (purpose, target) = (b"lumen-forward-proof-v1", [1; 8]);
+            let (purpose, target) = (
+                b"lumen-forward-proof-v1",
+                ShortId::from(public_peer.peer_id).0,
+            );
             let proof = compute_proof(&[purpose, &sender_id.0, &TARGET_ID.0, &target, &packet]);
             packet = [&[0x20][..], &target, &proof, &packet].concat();
         }
@@ -127,7 +130,7 @@ fn create_seeds() -> Vec<Vec<u8>> {
     let pong = [&[2][..], &TOKEN_PLACEHOLDER, &[1], &address].concat();
     let delegation = [&[7][..], &[0; 8], &[2; 32], &address].concat();
     let parts = [
-        create_part(SEALED_FLAG, 1, &[&pong, &[5, 0], &[0, 2, 1, 2]]),
+        create_part(SEALED_FLAG | 1, 1, &[&pong, &[5, 0], &[0, 2, 1, 2]]),
         create_part(
             SEALED_FLAG,
             2,
@@ -140,8 +143,13 @@ fn create_seeds() -> Vec<Vec<u8>> {
         ),
         create_part(SEALED_FLAG, 2, &[&[&[8; 9][..], &address].concat()]),
         create_part(SEALED_FLAG | FORWARD_FLAG, 2, &[&[0, 0]]),
-        [&[1, 1 << 2, 0x21][..], &[2; 8], &[0x40; 20]].concat(),
-        [&[1, 3 << 2, 0x23][..], &[3; 32]].concat(),
+        [
+            &[1, 1 << 2, 0x21][..],
+            &ShortId::from(PeerId([2; 32])).0,
+            &[0x40; 20],
+        ]
+        .concat(),
+        [&[1, 3 << 2, 0x22][..], &[3; 68]].concat(),
     ];
     let seed = parts.join(SEPARATOR);
     let (address, datagram_count) = send_packets(&seed);

@@ -14,14 +14,11 @@ mod executor;
 
 static FRAME: [u8; 64 << 10] = [0; _];
 
-pub async fn start_peer(
-    ip_address: IpAddr,
-    relay_urls: Vec<String>,
-) -> Result<Arc<Network>, NetError> {
+pub async fn start_peer(ip_address: IpAddr) -> Result<Arc<Network>, NetError> {
     let options = SocketOptions {
         peer_key: SecretKey::from_bytes(rand::random()),
         listen_address: (ip_address, 0).into(),
-        relay_urls,
+        relay_urls: Vec::new(),
         public_ip: None,
         limits: Default::default(),
     };

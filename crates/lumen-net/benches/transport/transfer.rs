@@ -52,7 +52,7 @@ async fn measure_transfer(arguments: &Arguments) -> anyhow::Result<()> {
     } else {
         Ipv6Addr::LOCALHOST.into()
     };
-    let receiver = start_peer(receiver_ip, Vec::new()).await?;
+    let receiver = start_peer(receiver_ip).await?;
     let receiver_socket = receiver.transport().get_local_address().socket_addresses[0];
     let (mut tasks, delay) = (
         JoinSet::new(),
@@ -62,7 +62,7 @@ async fn measure_transfer(arguments: &Arguments) -> anyhow::Result<()> {
     let uplink = Link::start(&mut tasks, arguments.uplink_mbit, delay, None);
     let (mut sources, mut addresses) = (Vec::new(), Vec::new());
     for _ in 0..arguments.sources {
-        let source = start_peer(Ipv4Addr::LOCALHOST.into(), Vec::new()).await?;
+        let source = start_peer(Ipv4Addr::LOCALHOST.into()).await?;
         let mut address = source.transport().get_local_address();
         if !arguments.unshaped {
             let source_uplink = Link::start(

@@ -7,10 +7,13 @@ mod forwarding;
 mod introducers;
 mod links;
 mod packet;
+mod quic;
 mod reachability;
+mod receiving;
 mod relay_url;
 mod relays;
 mod routes;
+mod sending;
 mod table;
 
 use std::collections::VecDeque;
@@ -21,8 +24,8 @@ use lumen_core::PeerId;
 use tokio::time::Instant;
 
 use self::first_contact::FirstContact;
+use self::forwarding::Forwarder;
 pub use self::forwarding::ForwardingLimits;
-use self::forwarding::{Forwarder, compute_forward_proof};
 use self::introducers::Introducers;
 pub(crate) use self::links::AMPLIFICATION_FACTOR;
 pub use self::links::Link;
@@ -30,10 +33,6 @@ use self::links::Links;
 pub use self::packet::{
     Cipher, CipherContext, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce, NullCipher, ShortId,
     WIRE_VERSION,
-};
-use self::packet::{
-    FORWARDED_OVERHEAD_BYTES, Frame, HEADER_BYTES, Header, MAX_FRAMES_BYTES, Packet, Token,
-    are_tokens_equal, decode_frames, encode_forward,
 };
 use self::reachability::Measurement;
 #[cfg(feature = "sockets")]
@@ -244,54 +243,6 @@ impl Router {
         self.query_relays(now);
     }
 
-    /// Handles a packet from `link`. `None` if it is malformed or its sender is not admitted, and
-    /// then nothing is sent or stored.
-    pub fn handle_packet<'a>(
-        &mut self,
-        now: Instant,
-        link: Link,
-        bytes: &'a [u8],
-    ) -> Option<Received<'a>> {
-        if bytes.len() > MAX_PACKET_BYTES {
-            return None;
-        }
-        let was_udp_blocked = self.links.is_udp_blocked();
-        let arrival = (Route::Direct(link), bytes.len());
-        let received = match Packet::decode(bytes)? {
-            Packet::Quic => self.handle_quic(now, arrival, self.links.get_peer_id(link)?, bytes),
-            Packet::Sealed { .. } => self.handle_sealed(now, arrival, bytes),
-            Packet::Forwarded { sender, inner } => {
-                let forwarder_id = self.links.get_peer_id(link)?;
-                let arrival = (Route::Forwarded { forwarder_id, link }, bytes.len());
-                match Packet::decode(inner)? {
-                    Packet::Quic => {
-                        self.handle_quic(now, arrival, self.peers.get(&sender)?.peer_id(), inner)
-                    }
-                    _ => self.handle_sealed(now, arrival, inner),
-                }
-            }
-            Packet::Forward {
-                target,
-                proof,
-                inner,
-            } => (self.forward_packet(now, (link, bytes.len()), (target, proof), inner))
-                .map(|()| Received::Control),
-            Packet::RelayQuery { proof } => {
-                (self.answer_relay_query(link, proof)).map(|()| Received::Control)
-            }
-            Packet::RelayIdentity { peer_id } => {
-                (self.handle_relay_identity(now, link, peer_id)).map(|()| Received::Control)
-            }
-        };
-        if self.links.is_udp_blocked() != was_udp_blocked {
-            self.peers
-                .values_mut()
-                .for_each(|peer| peer.reset_route_if(|route| route.link() != link));
-            self.restart_registrations(now);
-        }
-        received
-    }
-
     /// Whether this endpoint and `peer_id` belong to one network, which a relay does not.
     fn is_member(&self, peer_id: PeerId) -> bool {
         !self.is_relay && self.relays.get_secret(peer_id).is_none()
@@ -301,307 +252,9 @@ impl Router {
         self.relays.get_secret(peer_id).or(self.secret)
     }
 
-    fn record_link_arrival(&mut self, now: Instant, link: Link, peer_id: PeerId, bytes: usize) {
-        self.links.insert_link(now, link, peer_id, bytes);
-        self.links.record_activity(now, link);
-        self.first_contact.record_arrival(now);
-    }
-
-    fn handle_quic<'a>(
-        &mut self,
-        now: Instant,
-        (route, byte_count): (Route, usize),
-        sender_id: PeerId,
-        packet: &'a [u8],
-    ) -> Option<Received<'a>> {
-        self.is_member(sender_id).then_some(())?;
-        self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
-        self.record_arrival(now, sender_id, route);
-        let peer = self.get_peer(now, sender_id);
-        let forwarding_bytes = route.count_wire_bytes(packet.len()) - packet.len() as u64;
-        peer.quic_overhead.bytes_received +=
-            forwarding_bytes + peer.traversal_bytes.take().unwrap_or(0);
-        Some(Received::Quic { sender_id, packet })
-    }
-
-    fn handle_sealed(
-        &mut self,
-        now: Instant,
-        (route, byte_count): (Route, usize),
-        bytes: &[u8],
-    ) -> Option<Received<'static>> {
-        let Packet::Sealed { header, ciphertext } = Packet::decode(bytes)? else {
-            return None;
-        };
-        let (sender_id, secret) = (header.sender_id, self.get_secret(header.sender_id)?);
-        let expected_proof = header.compute_proof(&secret, self.local_id);
-        if !are_tokens_equal(header.proof, expected_proof) || sender_id == self.local_id {
-            return None;
-        }
-        if header.version != WIRE_VERSION {
-            self.handle_incompatible_packet(now, route, header, ciphertext);
-            return Some(Received::Control);
-        }
-        let context = CipherContext {
-            remote_id: sender_id,
-            secret,
-            nonce: header.nonce,
-            header: &bytes[..HEADER_BYTES],
-        };
-        let mut plaintext = ciphertext.to_vec();
-        self.cipher.open(&context, &mut plaintext)?;
-        let frames = decode_frames(&plaintext);
-        if let [
-            Frame::DialBack {
-                token,
-                socket_address,
-            },
-            ..,
-        ] = frames[..]
-        {
-            // Its source only sends, so it is no route.
-            self.measurement
-                .handle_dial_back(now, token, socket_address);
-            return Some(Received::Control);
-        }
-        self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
-        let initial_bytes = self.caused_bytes;
-        let payload = self.handle_frames(now, sender_id, route, &frames);
-        let wire_bytes = route.count_wire_bytes(bytes.len()) + self.caused_bytes - initial_bytes;
-        let traversal_bytes = &mut self.get_peer(now, sender_id).traversal_bytes;
-        let Some(payload) = payload else {
-            *traversal_bytes = traversal_bytes.map(|total| total + wire_bytes);
-            return Some(Received::Control);
-        };
-        Some(Received::Datagram(Datagram {
-            remote_id: sender_id,
-            route,
-            payload: payload.to_vec(),
-            wire_bytes: wire_bytes + traversal_bytes.take().unwrap_or(0),
-        }))
-    }
-
-    /// Tells the own version. A version is reported only with an echo of a recent own token, so
-    /// that a replay reports none. The body is a token to echo, empty, or a longer ciphertext.
-    fn handle_incompatible_packet(
-        &mut self,
-        now: Instant,
-        route: Route,
-        header: Header,
-        body: &[u8],
-    ) {
-        let peer_id = header.sender_id;
-        let is_fresh = self.is_recent_token(now, peer_id, route, header.nonce.as_chunks().0[0]);
-        if is_fresh
-            && self.is_member(peer_id)
-            && Some(header.version) >= self.get_incompatible_version(now)
-        {
-            self.incompatible_version = Some((header.version, now));
-        }
-        let mut nonce = Nonce::default();
-        if body.len() == size_of::<Token>() {
-            nonce[..body.len()].copy_from_slice(body);
-        }
-        if body.len() >= size_of::<Token>()
-            && let Some(mut answer) = self.encode_header(peer_id, nonce)
-        {
-            answer.extend(
-                (!is_fresh)
-                    .then(|| self.create_token(now, peer_id, route))
-                    .iter()
-                    .flatten(),
-            );
-            if let Some(transmit) = self.wrap_packet(peer_id, route, answer) {
-                self.queue_transmit(transmit);
-            }
-        }
-    }
-
-    /// Acts on the frames of one packet, of each kind at most once, and returns its datagram.
-    fn handle_frames<'a>(
-        &mut self,
-        now: Instant,
-        sender_id: PeerId,
-        route: Route,
-        frames: &[Frame<'a>],
-    ) -> Option<&'a [u8]> {
-        let is_member = self.is_member(sender_id);
-        let udp_source = match route {
-            Route::Direct(Link::Udp(source)) => Some(source),
-            _ => None,
-        };
-        let (mut payload, mut answers, mut kinds) = (None, Vec::new(), Vec::new());
-        let mut is_fresh = false;
-        for frame in frames {
-            let kind = std::mem::discriminant(frame);
-            if kinds.contains(&kind) {
-                continue;
-            }
-            kinds.push(kind);
-            match (frame, route) {
-                (Frame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
-                (&Frame::Ping { token }, _) => answers.push(Frame::Pong {
-                    token,
-                    observed_address: udp_source,
-                }),
-                (
-                    &Frame::Pong {
-                        token,
-                        observed_address,
-                    },
-                    Route::Direct(link),
-                ) => {
-                    is_fresh = self.validate_link(now, sender_id, link, token);
-                    if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
-                        self.handle_observation(now, (sender_id, source), report);
-                    }
-                }
-                (Frame::Punch { socket_addresses }, _)
-                    if is_member
-                        && !self.links.is_udp_blocked()
-                        && self.start_requested_punch(now, sender_id) =>
-                {
-                    self.punch_holes(now, sender_id, socket_addresses);
-                }
-                (Frame::Register, Route::Direct(_)) => {
-                    let result = self.register_client(now, sender_id);
-                    answers.extend(result.map(|is_crowded| Frame::Registered { is_crowded }));
-                }
-                (&Frame::Registered { is_crowded }, _) if is_fresh => {
-                    self.handle_acceptance(now, sender_id, is_crowded);
-                }
-                (&Frame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
-                    self.handle_dial_back_request(now, (sender_id, source), token);
-                }
-                (
-                    &Frame::DelegateDialBack {
-                        token,
-                        peer_id,
-                        socket_address,
-                    },
-                    _,
-                ) if is_member => {
-                    self.send_dial_back(peer_id, socket_address, token);
-                }
-                (
-                    &Frame::Introduce {
-                        peer_id,
-                        socket_address,
-                    },
-                    _,
-                ) if is_member => {
-                    self.handle_introduction(now, peer_id, socket_address);
-                }
-                _ => {}
-            }
-        }
-        if let Some(source) = udp_source
-            && !self.first_contact.is_exempt(sender_id)
-            && ((!answers.is_empty() && self.start_challenge(now, route.link()))
-                || self.start_observation(now, source))
-        {
-            answers.push(self.create_ping(now, sender_id, route));
-        }
-        self.record_arrival(now, sender_id, route);
-        self.send_frames(now, sender_id, route, Trust::Source, &answers);
-        payload
-    }
-
     fn generate_random<const LENGTH: usize>(&mut self) -> [u8; LENGTH] {
         let mut bytes = [0; LENGTH];
         self.random.fill(&mut bytes);
         bytes
-    }
-
-    fn encode_header(&self, peer_id: PeerId, nonce: Nonce) -> Option<Vec<u8>> {
-        let mut header = Header {
-            version: WIRE_VERSION,
-            sender_id: self.local_id,
-            nonce,
-            proof: Default::default(),
-        };
-        header.proof = header.compute_proof(&self.get_secret(peer_id)?, peer_id);
-        postcard::to_vec(&header).ok()
-    }
-
-    fn seal_frames(&mut self, peer_id: PeerId, mut frames: Vec<u8>) -> Option<Vec<u8>> {
-        let nonce = self.generate_random();
-        let header = self.encode_header(peer_id, nonce)?;
-        let context = CipherContext {
-            remote_id: peer_id,
-            secret: self.get_secret(peer_id)?,
-            nonce,
-            header: &header,
-        };
-        self.cipher.seal(&context, &mut frames)?;
-        Some([header, frames].concat())
-    }
-
-    /// Sends `frames` in as few packets as hold them.
-    fn send_frames(
-        &mut self,
-        now: Instant,
-        peer_id: PeerId,
-        route: Route,
-        trust: Trust,
-        frames: &[Frame],
-    ) {
-        let mut frames = frames.iter().map(Frame::encode).peekable();
-        while let Some(mut bytes) = frames.next() {
-            while let Some(next) =
-                frames.next_if(|next| bytes.len() + next.len() <= MAX_FRAMES_BYTES)
-            {
-                bytes.extend(next);
-            }
-            if let Some(packet) = self.seal_frames(peer_id, bytes) {
-                self.send_on_route(now, peer_id, route, trust, packet);
-            }
-        }
-    }
-
-    fn send_on_route(
-        &mut self,
-        now: Instant,
-        peer_id: PeerId,
-        route: Route,
-        trust: Trust,
-        packet: Vec<u8>,
-    ) {
-        match (self.wrap_packet(peer_id, route, packet), trust) {
-            (Some(transmit), Trust::Advertised) => {
-                // A forwarder's answers carry no ID of its own.
-                if let Route::Forwarded { forwarder_id, link } = route {
-                    let fallback_link = Link::TcpOutgoing(link.remote_address());
-                    self.links.insert_link(now, link, forwarder_id, 0);
-                    self.links.insert_link(now, fallback_link, forwarder_id, 0);
-                }
-                self.send_to_advertised(now, transmit, self.first_contact.is_exempt(peer_id));
-            }
-            (Some(transmit), Trust::Source) => self.send_to_source(now, transmit),
-            (None, _) => {}
-        }
-    }
-
-    /// Puts `packet` in the envelope that `route` needs.
-    fn wrap_packet(
-        &mut self,
-        peer_id: PeerId,
-        route: Route,
-        mut packet: Vec<u8>,
-    ) -> Option<Transmit> {
-        if let Route::Forwarded { forwarder_id, .. } = route {
-            let (secret, target) = (self.get_secret(forwarder_id)?, peer_id.into());
-            let proof =
-                compute_forward_proof(&secret, [self.local_id, forwarder_id], target, &packet);
-            self.caused_bytes += (FORWARDED_OVERHEAD_BYTES + packet.len()) as u64;
-            packet = encode_forward(target, proof, &packet);
-        }
-        let link = route.link();
-        Some(Transmit { link, packet })
-    }
-
-    fn queue_transmit(&mut self, transmit: Transmit) {
-        self.caused_bytes += transmit.packet.len() as u64;
-        self.transmits.push_back(transmit);
     }
 }

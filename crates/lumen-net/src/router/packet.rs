@@ -18,7 +18,6 @@ const MAX_VERSION: u8 = 0x1f;
 const FORWARD_KIND: u8 = 0x20;
 const FORWARDED_KIND: u8 = 0x21;
 const RELAY_QUERY_KIND: u8 = 0x22;
-const RELAY_IDENTITY_KIND: u8 = 0x23;
 /// Set in the first byte of every QUIC packet.
 const QUIC_FIXED_BIT: u8 = 0x40;
 
@@ -29,6 +28,7 @@ pub(super) const FORWARD_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>() + size
 pub(super) const FORWARDED_OVERHEAD_BYTES: usize = 1 + size_of::<ShortId>();
 pub(super) const MAX_FRAMES_BYTES: usize =
     MAX_PACKET_BYTES - FORWARD_OVERHEAD_BYTES - HEADER_BYTES - AEAD_TAG_BYTES;
+const RELAY_QUERY_BYTES: usize = HEADER_BYTES + AEAD_TAG_BYTES;
 const DATAGRAM_FRAME_OVERHEAD_BYTES: usize = 5;
 
 /// The random nonce of a sealed packet.
@@ -36,13 +36,13 @@ pub type Nonce = [u8; 12];
 /// A truncated keyed hash, or a random value.
 pub(super) type Token = [u8; 8];
 
-/// The part of a peer ID that forwarded packets carry.
+/// Stands for a peer ID in forwarded packets. It is a hash, so no other ID can be made to match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShortId(pub [u8; 8]);
 
 impl From<PeerId> for ShortId {
     fn from(peer_id: PeerId) -> Self {
-        Self(peer_id.0.as_chunks().0[1])
+        Self(blake3::hash(&peer_id.0).as_bytes().as_chunks().0[0])
     }
 }
 
@@ -132,12 +132,10 @@ pub(super) enum Packet<'a> {
         sender: ShortId,
         inner: &'a [u8],
     },
-    /// Asks a relay for its peer ID. It is as long as the answer.
+    /// Asks a relay for an empty sealed packet, which proves its key. It is as long as that answer.
     RelayQuery {
         proof: [u8; 32],
-    },
-    RelayIdentity {
-        peer_id: PeerId,
+        sender_id: PeerId,
     },
 }
 
@@ -163,12 +161,10 @@ impl<'a> Packet<'a> {
                 let (sender, inner) = postcard::take_from_bytes(body).ok()?;
                 Self::Forwarded { sender, inner }
             }
-            RELAY_QUERY_KIND => Self::RelayQuery {
-                proof: *body.first_chunk()?,
-            },
-            RELAY_IDENTITY_KIND => Self::RelayIdentity {
-                peer_id: PeerId(*body.first_chunk()?),
-            },
+            RELAY_QUERY_KIND if bytes.len() >= RELAY_QUERY_BYTES => {
+                let (proof, sender_id) = postcard::from_bytes(body).ok()?;
+                Self::RelayQuery { proof, sender_id }
+            }
             _ => return None,
         })
     }
@@ -182,12 +178,10 @@ pub(super) fn encode_forwarded(sender: ShortId, inner: &[u8]) -> Vec<u8> {
     [&[FORWARDED_KIND][..], &sender.0, inner].concat()
 }
 
-pub(super) fn encode_relay_query(proof: [u8; 32]) -> Vec<u8> {
-    [&[RELAY_QUERY_KIND][..], &proof].concat()
-}
-
-pub(super) fn encode_relay_identity(peer_id: PeerId) -> Vec<u8> {
-    [&[RELAY_IDENTITY_KIND][..], &peer_id.0].concat()
+pub(super) fn encode_relay_query(proof: [u8; 32], sender_id: PeerId) -> Vec<u8> {
+    let mut packet = [&[RELAY_QUERY_KIND][..], &proof, &sender_id.0].concat();
+    packet.resize(RELAY_QUERY_BYTES, 0);
+    packet
 }
 
 /// The content of a sealed packet. New variants and fields go at the end.
@@ -233,6 +227,8 @@ pub(super) enum Frame<'a> {
         peer_id: PeerId,
         socket_address: SocketAddr,
     },
+    /// Asks the receiver to use the forwarder of this packet instead of another one.
+    SelectForwarder,
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {

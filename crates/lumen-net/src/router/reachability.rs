@@ -26,6 +26,9 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 /// A dial-back is delegated to one of this many most recently active peers.
 const MAX_DELEGATES: usize = 8;
+/// Each dial-back opens a socket, so their rate is limited.
+const DIAL_BACK_INTERVAL: Duration = Duration::from_millis(5);
+const DIAL_BACK_BURST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Check {
@@ -53,6 +56,8 @@ pub(super) struct Measurement {
     pub is_public: Option<bool>,
     check: Check,
     check_interval: Duration,
+    /// When the dial-backs for other peers are back within their rate.
+    dial_backs_until: Option<Instant>,
     pub next_request_at: Option<Instant>,
 }
 
@@ -245,7 +250,7 @@ impl Router {
         let delegates = Vec::from_iter(delegates.take(MAX_DELEGATES));
         // A relay's clients do not share its secret with each other.
         if delegates.is_empty() || self.is_relay {
-            return self.send_dial_back(peer_id, socket_address, token);
+            return self.send_dial_back(now, peer_id, socket_address, token);
         }
         let index = usize::from(self.generate_random::<1>()[0]) % delegates.len();
         let (link, delegate_id) = delegates[index];
@@ -265,10 +270,16 @@ impl Router {
 
     pub(super) fn send_dial_back(
         &mut self,
+        now: Instant,
         peer_id: PeerId,
         socket_address: SocketAddr,
         token: Token,
     ) {
+        let busy_until = (self.measurement.dial_backs_until).map_or(now, |time| time.max(now));
+        if busy_until - now >= DIAL_BACK_BURST {
+            return;
+        }
+        self.measurement.dial_backs_until = Some(busy_until + DIAL_BACK_INTERVAL);
         let frame = Frame::DialBack {
             token,
             socket_address,

@@ -28,7 +28,7 @@ fn compute_digest(bytes: &[u8]) -> Digest {
     blake3::hash(bytes).as_bytes().as_chunks().0[0]
 }
 
-fn compute_pin(peer_id: PeerId) -> Digest {
+pub(super) fn compute_pin(peer_id: PeerId) -> Digest {
     compute_digest(&[&ED25519_SPKI_PREFIX[..], &peer_id.0].concat())
 }
 
@@ -37,7 +37,7 @@ fn compute_pin(peer_id: PeerId) -> Digest {
 pub struct RelayUrl {
     /// `HOST:PORT`.
     authority: String,
-    public_key_pin: Digest,
+    pub(super) public_key_pin: Digest,
     access_token: Digest,
 }
 
@@ -67,10 +67,6 @@ impl RelayUrl {
             "lumen-relay-secret-v1",
             &self.access_token,
         ))
-    }
-
-    pub(super) fn is_pinned(&self, peer_id: PeerId) -> bool {
-        self.public_key_pin == compute_pin(peer_id)
     }
 
     fn parse_url(text: &str) -> Option<Self> {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::packet::{encode_relay_identity, encode_relay_query};
+use super::packet::encode_relay_query;
+use super::relay_url::compute_pin;
 use super::routes::{Backoff, MAX_SOCKET_ADDRESSES};
 use super::{Link, RelayUrl, Router, Transmit};
 use crate::{Introducer, NetworkSecret, PeerAddress};
@@ -23,7 +24,7 @@ struct Relay {
     is_configured: bool,
     /// Where the latest query went.
     socket_addresses: Vec<SocketAddr>,
-    /// The relay's key, and where it answers.
+    /// The key that the relay has proved, and where it answers. Until then, the URL may pin a peer's key.
     introducer: Option<Introducer>,
     /// `None` once the relay has answered.
     query_backoff: Option<Backoff>,
@@ -48,10 +49,9 @@ fn create_query_backoff(now: Instant) -> Option<Backoff> {
 }
 
 impl Relays {
-    /// Returns the index of the relay.
-    fn insert_relay(&mut self, now: Instant, url: RelayUrl, is_configured: bool) -> usize {
-        if let Some(index) = self.relays.iter().position(|relay| relay.url == url) {
-            return index;
+    fn insert_relay(&mut self, now: Instant, url: RelayUrl, is_configured: bool) {
+        if self.relays.iter().any(|relay| relay.url == url) {
+            return;
         }
         let learned = (self.relays.iter().enumerate()).filter(|(_, relay)| !relay.is_configured);
         if learned.clone().count() >= MAX_LEARNED_RELAYS
@@ -67,18 +67,24 @@ impl Relays {
             introducer: None,
             query_backoff: create_query_backoff(now),
         });
-        self.relays.len() - 1
     }
 
-    /// Prefers a URL with which the relay has answered, because another may have a wrong token.
     fn find_relay(&self, peer_id: PeerId) -> Option<&Relay> {
-        let has_id = |relay: &&Relay| relay.introducer.is_some_and(|own| own.peer_id == peer_id);
-        (self.relays.iter().filter(has_id)).min_by_key(|relay| relay.query_backoff.is_some())
+        (self.relays.iter())
+            .find(|relay| relay.introducer.is_some_and(|own| own.peer_id == peer_id))
     }
 
     /// `None` unless `peer_id` is a relay.
     pub fn get_secret(&self, peer_id: PeerId) -> Option<NetworkSecret> {
         Some(self.find_relay(peer_id)?.secret)
+    }
+
+    /// The secrets of the URLs that pin `peer_id`.
+    pub fn iter_pinned_secrets(&self, peer_id: PeerId) -> impl Iterator<Item = NetworkSecret> {
+        let pin = (!self.relays.is_empty()).then(|| compute_pin(peer_id));
+        let relays =
+            (self.relays.iter()).filter(move |relay| Some(relay.url.public_key_pin) == pin);
+        relays.map(|relay| relay.secret)
     }
 
     pub fn find_introducers(&self, relay_urls: &[String]) -> Vec<Introducer> {
@@ -129,11 +135,7 @@ impl Router {
     pub(super) fn learn_relays(&mut self, now: Instant, address: &PeerAddress) {
         let texts = address.relay_urls.iter().take(MAX_RELAYS_PER_ADDRESS);
         for url in texts.filter_map(|text| text.parse().ok()) {
-            let index = self.relays.insert_relay(now, url, false);
-            let relay = &mut self.relays.relays[index];
-            let mut introducers = address.introducers.iter().copied();
-            relay.introducer = (relay.introducer)
-                .or_else(|| introducers.find(|introducer| relay.url.is_pinned(introducer.peer_id)));
+            self.relays.insert_relay(now, url, false);
         }
     }
 
@@ -154,7 +156,8 @@ impl Router {
                 .copied()
                 .take(MAX_SOCKET_ADDRESSES)
                 .collect();
-            let packet = encode_relay_query(compute_query_proof(&relay.secret).into());
+            let packet =
+                encode_relay_query(compute_query_proof(&relay.secret).into(), self.local_id);
             for address in relay.socket_addresses.clone() {
                 let (link, packet) = (self.links.select_link(address), packet.clone());
                 self.send_to_advertised(now, Transmit { link, packet }, false);
@@ -178,35 +181,42 @@ impl Router {
         }
     }
 
-    pub(super) fn answer_relay_query(&mut self, link: Link, proof: [u8; 32]) -> Option<()> {
-        (self.is_relay && compute_query_proof(&self.secret?) == proof).then(|| {
-            let packet = encode_relay_identity(self.local_id);
-            self.queue_transmit(Transmit { link, packet });
-        })
+    pub(super) fn answer_relay_query(
+        &mut self,
+        link: Link,
+        proof: [u8; 32],
+        sender_id: PeerId,
+    ) -> Option<()> {
+        (self.is_relay && compute_query_proof(&self.secret?) == proof).then_some(())?;
+        let packet = self.seal_frames(sender_id, Vec::new())?;
+        self.queue_transmit(Transmit { link, packet });
+        Some(())
     }
 
-    pub(super) fn handle_relay_identity(
+    /// Records that `peer_id` has sealed a packet with the `secret` of a URL that pins it.
+    pub(super) fn confirm_relay(
         &mut self,
         now: Instant,
         link: Link,
         peer_id: PeerId,
-    ) -> Option<()> {
+        secret: NetworkSecret,
+    ) {
         let socket_address = link.remote_address();
-        let relay = self.relays.relays.iter_mut().find(|relay| {
-            relay.socket_addresses.contains(&socket_address) && relay.url.is_pinned(peer_id)
-        })?;
+        let Some(relay) = self.relays.relays.iter_mut().find(|relay| {
+            relay.socket_addresses.contains(&socket_address)
+                && relay.secret == secret
+                && relay.url.public_key_pin == compute_pin(peer_id)
+        }) else {
+            return;
+        };
         // More peers have IPv4, so its answer replaces that of IPv6.
-        relay
-            .socket_addresses
-            .retain(|other| socket_address.is_ipv6() && other.is_ipv4());
+        (relay.socket_addresses).retain(|other| socket_address.is_ipv6() && other.is_ipv4());
         let introducer = Introducer {
             peer_id,
             socket_address,
         };
         (relay.introducer, relay.query_backoff) = (Some(introducer), None);
-        self.links.record_activity(now, link);
         self.introducers.remove_candidate(peer_id);
         self.introducers.insert_candidate(now, introducer);
-        Some(())
     }
 }

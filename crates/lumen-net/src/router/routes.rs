@@ -1,5 +1,6 @@
 //! The route to each peer: its selection, hole punching, and the search for another one.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -91,17 +92,21 @@ impl Backoff {
 
 pub(super) struct Peer {
     /// The latest address that the peer was contacted with. It may hold only the ID.
-    address: PeerAddress,
+    pub address: PeerAddress,
     /// The route in use, and when it last delivered a packet.
-    selection: Option<(Route, Instant)>,
+    pub selection: Option<(Route, Instant)>,
     /// A route that will replace the silent `selection` once it is validated. It gets copies meanwhile.
-    successor: Option<Route>,
+    pub successor: Option<Route>,
+    /// The latest routes that have delivered a sealed packet, newest first.
+    pub known_routes: [Option<Route>; 4],
+    /// The first hop of the latest dial or QUIC packet, and its time.
+    pub quic_hop: Option<(PeerId, Instant)>,
     /// Which of the advertised routes comes first. It is random, which spreads the forwarding load.
-    route_offset: u32,
+    pub route_offset: u32,
     /// Whether a QUIC packet was sent since the selected route last delivered a packet.
-    has_unanswered_packet: bool,
+    pub has_unanswered_packet: bool,
     /// Pings on all routes while QUIC packets stay unanswered. The first attempt only starts the timer.
-    probe_backoff: Backoff,
+    pub probe_backoff: Backoff,
     punch_backoff: Backoff,
     /// When the peer's next request for hole punching is served.
     next_requested_punch_at: Instant,
@@ -121,6 +126,11 @@ impl Peer {
         (now - received_at < ROUTE_LIFETIME).then_some(route)
     }
 
+    /// Lets the next packet select another forwarder.
+    pub fn forget_forwarder(&mut self) {
+        (self.selection).take_if(|(route, _)| matches!(route, Route::Forwarded { .. }));
+    }
+
     /// Forgets a route that may have ended with the previous network, unless it is the only one.
     pub fn reset_route_if(&mut self, is_suspect: impl FnOnce(Route) -> bool) {
         (self.selection).take_if(|(route, _)| is_suspect(*route) && self.address.has_route());
@@ -130,17 +140,20 @@ impl Peer {
 
 impl Router {
     pub(super) fn get_peer(&mut self, now: Instant, peer_id: PeerId) -> &mut Peer {
-        let route_offset = match self.peers.get(&peer_id.into()) {
+        let short_id = ShortId::from(peer_id);
+        let route_offset = match self.peers.get(&short_id) {
             Some(peer) if peer.peer_id() == peer_id => 0,
             _ => {
-                self.peers.remove(&peer_id.into());
+                self.peers.remove(&short_id);
                 u32::from(self.generate_random::<1>()[0])
             }
         };
-        self.peers.get_or_insert(now, peer_id.into(), || Peer {
+        self.peers.get_or_insert(now, short_id, || Peer {
             address: PeerAddress::new(peer_id, Vec::new()),
             selection: None,
             successor: None,
+            known_routes: Default::default(),
+            quic_hop: None,
             route_offset,
             has_unanswered_packet: false,
             probe_backoff: Backoff::default(),
@@ -169,16 +182,25 @@ impl Router {
         routes.into_iter().flatten().flatten()
     }
 
-    /// Records a packet on `route`, which replaces the selected one if that is worse or silent.
-    /// Only a validated route does, so a replay from a forged source diverts nothing.
+    /// Records a packet on `route`, which replaces the selected one if that is worse, silent or not
+    /// validated. Only a validated route does, so a replay from another source diverts nothing.
     pub(super) fn record_arrival(&mut self, now: Instant, peer_id: PeerId, route: Route) {
         let is_validated = self.links.is_validated(route.link());
+        let is_selection_validated = (self.get_route(now, peer_id))
+            .is_some_and(|selected| self.links.is_validated(selected.link()));
         let peer = self.get_peer(now, peer_id);
+        if !peer.known_routes.contains(&Some(route)) {
+            peer.known_routes.rotate_right(1);
+            peer.known_routes[0] = Some(route);
+        }
         if let Some((selected, received_at)) = peer.selection
             && selected != route
             && now - received_at < ROUTE_LIFETIME
         {
-            if route.get_cost() >= selected.get_cost() && now - received_at < RESPONSE_TIMEOUT {
+            if is_selection_validated
+                && route.get_cost() >= selected.get_cost()
+                && now - received_at < RESPONSE_TIMEOUT
+            {
                 return;
             }
             if !is_validated {
@@ -202,7 +224,7 @@ impl Router {
         }
     }
 
-    fn record_address(&mut self, now: Instant, address: &PeerAddress) {
+    pub(super) fn record_address(&mut self, now: Instant, address: &PeerAddress) {
         if self.get_peer(now, address.peer_id).address != *address && address.has_route() {
             self.get_peer(now, address.peer_id).address = address.clone();
             self.learn_relays(now, address);
@@ -266,13 +288,13 @@ impl Router {
         groups
     }
 
-    fn list_peer_route_groups(&self, peer_id: PeerId) -> Vec<Vec<Route>> {
+    pub(super) fn list_peer_route_groups(&self, peer_id: PeerId) -> Vec<Vec<Route>> {
         let peer = self.peers.get(&peer_id.into());
         peer.map_or_else(Vec::new, |peer| self.list_route_groups(peer))
     }
 
     /// The routes of transmission `attempt`: in turn the selected one and each advertised group.
-    fn select_routes(
+    pub(super) fn select_routes(
         &mut self,
         now: Instant,
         peer_id: PeerId,
@@ -307,14 +329,13 @@ impl Router {
     }
 
     /// Sends `frame` on `route`. If there may be a better one, the same packet starts hole punching.
-    fn send_with_traversal(
+    pub(super) fn send_with_traversal(
         &mut self,
         now: Instant,
         peer_id: PeerId,
         (route, trust): (Route, Trust),
-        frame: Frame,
+        mut frames: Vec<Frame>,
     ) {
-        let mut frames = vec![frame];
         frames.extend(self.start_traversal(now, peer_id, route));
         if let Route::Forwarded { forwarder_id, link } = route
             && self.links.is_udp_blocked()
@@ -337,7 +358,7 @@ impl Router {
     }
 
     /// Opens the own NAT toward the peer, and returns the frame that asks it to do the same.
-    fn start_traversal(
+    pub(super) fn start_traversal(
         &mut self,
         now: Instant,
         peer_id: PeerId,
@@ -378,8 +399,11 @@ impl Router {
         let own_ip = self.measurement.get_observed_address().map(|own| own.ip());
         let is_same_site =
             (socket_addresses.first()).is_some_and(|first| Some(first.ip()) == own_ip);
+        let mut pinged_ips = BTreeSet::new();
         for address in self.list_usable_addresses(socket_addresses) {
-            if address == socket_addresses[0] || is_same_site || !is_local_address(address) {
+            if (address == socket_addresses[0] || is_same_site || !is_local_address(address))
+                && pinged_ips.insert(address.ip())
+            {
                 self.send_direct_ping(now, peer_id, Link::Udp(address));
             }
         }
@@ -402,7 +426,7 @@ impl Router {
         }
         let initial_bytes = self.caused_bytes;
         for route in self.select_routes(now, peer_id, attempt) {
-            self.send_with_traversal(now, peer_id, route, Frame::Datagram(payload));
+            self.send_with_traversal(now, peer_id, route, vec![Frame::Datagram(payload)]);
         }
         self.caused_bytes - initial_bytes
     }
@@ -411,97 +435,5 @@ impl Router {
     pub fn send_reply(&mut self, now: Instant, peer_id: PeerId, route: Route, payload: &[u8]) {
         let frames = [Frame::Datagram(payload)];
         self.send_frames(now, peer_id, route, Trust::Source, &frames);
-    }
-
-    /// Precedes the first QUIC packet of a connection. A peer accepts QUIC packets only from the
-    /// sender of a sealed one. Returns whether a route to it is known or may become known.
-    pub fn prepare_dial(&mut self, now: Instant, address: &PeerAddress) -> bool {
-        self.record_address(now, address);
-        let peer = self.get_peer(now, address.peer_id);
-        (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
-        peer.traversal_bytes = Some(0);
-        let initial_bytes = self.caused_bytes;
-        for route in self.select_routes(now, address.peer_id, 0) {
-            let ping = self.create_ping(now, address.peer_id, route.0);
-            self.send_with_traversal(now, address.peer_id, route, ping);
-        }
-        self.count_quic_overhead(address.peer_id, initial_bytes);
-        let peer = self.get_peer(now, address.peer_id);
-        (peer.selection.is_some() || peer.address.has_route()) && address.peer_id != self.local_id
-    }
-
-    /// What forwarding and probing have added to the bytes of the QUIC packets of `peer_id`.
-    pub fn get_quic_overhead(&self, peer_id: PeerId) -> Traffic {
-        (self.peers.get(&peer_id.into())).map_or(Traffic::default(), |peer| peer.quic_overhead)
-    }
-
-    fn count_quic_overhead(&mut self, peer_id: PeerId, initial_bytes: u64) {
-        if let Some(peer) = self.peers.get_mut(&peer_id.into()) {
-            peer.quic_overhead.bytes_sent += self.caused_bytes.saturating_sub(initial_bytes);
-        }
-    }
-
-    /// Counts a QUIC packet, and searches for a better route or for one that answers.
-    fn maintain_route(&mut self, now: Instant, peer_id: PeerId) {
-        let peer = self.get_peer(now, peer_id);
-        let selected = peer.get_route(now);
-        // A single packet may be an acknowledgement, which gets no answer.
-        let is_silent = std::mem::replace(&mut peer.has_unanswered_packet, true)
-            && peer.probe_backoff.try_start_attempt(now, RESPONSE_TIMEOUT)
-            && peer.probe_backoff.attempt_count > 1;
-        if is_silent {
-            self.verify_introducers(now);
-            let advertised = self.list_peer_route_groups(peer_id).concat().into_iter();
-            let mut routes = Vec::from_iter(selected.map(|route| (route, Trust::Source)));
-            for route in advertised {
-                routes.retain(|(other, _)| *other != route);
-                routes.push((route, Trust::Advertised));
-            }
-            for route in routes {
-                let ping = self.create_ping(now, peer_id, route.0);
-                self.send_with_traversal(now, peer_id, route, ping);
-            }
-        } else if let Some(route) = selected
-            && let Some(punch) = self.start_traversal(now, peer_id, route)
-        {
-            self.send_frames(now, peer_id, route, Trust::Source, &[punch]);
-        }
-    }
-
-    /// Sends QUIC `packets`, unless they can go unchanged to the UDP address that is returned.
-    pub fn send_quic<'a>(
-        &mut self,
-        now: Instant,
-        receiver: impl Into<ShortId>,
-        packets: impl IntoIterator<Item = &'a [u8]>,
-    ) -> Option<SocketAddr> {
-        let peer_id = self.peers.get(&receiver.into())?.peer_id();
-        let mut initial_bytes = self.caused_bytes;
-        self.maintain_route(now, peer_id);
-        let peer = self.get_peer(now, peer_id);
-        let attempt = peer.probe_backoff.attempt_count.saturating_sub(1);
-        let has_successor = peer.successor.is_some();
-        let routes = match peer.get_route(now) {
-            Some(Route::Direct(link @ Link::Udp(address)))
-                if self.links.is_validated(link) && !has_successor =>
-            {
-                self.count_quic_overhead(peer_id, initial_bytes);
-                return Some(address);
-            }
-            Some(route) => {
-                self.challenge_link(now, route.link());
-                let routes = self.list_current_routes(now, peer_id.into());
-                routes.map(|route| (route, Trust::Source)).collect()
-            }
-            None => self.select_routes(now, peer_id, attempt),
-        };
-        for packet in packets {
-            initial_bytes += packet.len() as u64;
-            for (route, trust) in &routes {
-                self.send_on_route(now, peer_id, *route, *trust, packet.to_vec());
-            }
-        }
-        self.count_quic_overhead(peer_id, initial_bytes);
-        None
     }
 }

@@ -1,0 +1,142 @@
+//! The routes of QUIC packets: the choice of a forwarder for a dial, and probing while none is answered.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::packet::Frame;
+use super::routes::Backoff;
+use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortId, Trust};
+use crate::{PeerAddress, Traffic};
+
+/// A connection loads its first hop for this long after its latest packet.
+const QUIC_ACTIVITY_PERIOD: Duration = Duration::from_secs(2);
+
+impl Router {
+    /// Moves a dial to the peer's introducer through or to which this peer has the fewest active
+    /// connections, because those share its uplink. Returns whether that is a change.
+    fn select_forwarder(&mut self, now: Instant, address: &PeerAddress) -> bool {
+        let count_connections = |route: &Route| {
+            let others = (self.peers.iter()).filter(|(_, peer)| peer.peer_id() != address.peer_id);
+            let hops = others.filter_map(|(_, peer)| peer.quic_hop);
+            let hop_id = route.get_hop_id(address.peer_id);
+            hops.filter(|(id, time)| *id == hop_id && now - *time < QUIC_ACTIVITY_PERIOD)
+                .count()
+        };
+        let routes = self.list_peer_route_groups(address.peer_id).concat();
+        let ([first, second, ..], [_, _]) = (&routes[..], &address.introducers[..]) else {
+            return false;
+        };
+        let current = self.get_route(now, address.peer_id).unwrap_or(*first);
+        let other = if current == *first { second } else { first };
+        let is_better = matches!(current, Route::Forwarded { .. })
+            && count_connections(other) < count_connections(&current);
+        if is_better {
+            let peer = self.get_peer(now, address.peer_id);
+            peer.route_offset += u32::from(other == second);
+            peer.forget_forwarder();
+        }
+        is_better
+    }
+
+    /// Precedes the first QUIC packet of a connection. A peer accepts QUIC packets only from the
+    /// sender of a sealed one. Returns whether a route to it is known or may become known.
+    pub fn prepare_dial(&mut self, now: Instant, address: &PeerAddress) -> bool {
+        self.record_address(now, address);
+        let peer = self.get_peer(now, address.peer_id);
+        (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
+        peer.traversal_bytes = Some(0);
+        let initial_bytes = self.caused_bytes;
+        let has_moved = self.select_forwarder(now, address);
+        for route in self.select_routes(now, address.peer_id, 0) {
+            let hop_id = route.0.get_hop_id(address.peer_id);
+            self.get_peer(now, address.peer_id).quic_hop = Some((hop_id, now));
+            let mut frames = vec![self.create_ping(now, address.peer_id, route.0)];
+            frames.extend(has_moved.then_some(Frame::SelectForwarder));
+            self.send_with_traversal(now, address.peer_id, route, frames);
+        }
+        self.count_quic_overhead(address.peer_id, initial_bytes);
+        let peer = self.get_peer(now, address.peer_id);
+        (peer.selection.is_some() || peer.address.has_route()) && address.peer_id != self.local_id
+    }
+
+    /// What forwarding and probing have added to the bytes of the QUIC packets of `peer_id`.
+    pub fn get_quic_overhead(&self, peer_id: PeerId) -> Traffic {
+        (self.peers.get(&peer_id.into())).map_or(Traffic::default(), |peer| peer.quic_overhead)
+    }
+
+    fn count_quic_overhead(&mut self, peer_id: PeerId, initial_bytes: u64) {
+        if let Some(peer) = self.peers.get_mut(&peer_id.into()) {
+            peer.quic_overhead.bytes_sent += self.caused_bytes.saturating_sub(initial_bytes);
+        }
+    }
+
+    /// Counts a QUIC packet, and searches for a better route or for one that answers.
+    fn maintain_route(&mut self, now: Instant, peer_id: PeerId) {
+        let peer = self.get_peer(now, peer_id);
+        let selected = peer.get_route(now);
+        // A single packet may be an acknowledgement, which gets no answer.
+        let is_silent = std::mem::replace(&mut peer.has_unanswered_packet, true)
+            && peer.probe_backoff.try_start_attempt(now, RESPONSE_TIMEOUT)
+            && peer.probe_backoff.attempt_count > 1;
+        if is_silent {
+            self.verify_introducers(now);
+            let advertised = self.list_peer_route_groups(peer_id).concat().into_iter();
+            let mut routes = Vec::from_iter(selected.map(|route| (route, Trust::Source)));
+            for route in advertised {
+                routes.retain(|(other, _)| *other != route);
+                routes.push((route, Trust::Advertised));
+            }
+            for route in routes {
+                let ping = self.create_ping(now, peer_id, route.0);
+                self.send_with_traversal(now, peer_id, route, vec![ping]);
+            }
+        } else if let Some(route) = selected
+            && let Some(punch) = self.start_traversal(now, peer_id, route)
+        {
+            self.send_frames(now, peer_id, route, Trust::Source, &[punch]);
+        }
+    }
+
+    /// Sends QUIC `packets`, unless they can go unchanged to the UDP address that is returned.
+    pub fn send_quic<'a>(
+        &mut self,
+        now: Instant,
+        receiver: impl Into<ShortId>,
+        packets: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Option<SocketAddr> {
+        let peer_id = self.peers.get(&receiver.into())?.peer_id();
+        let mut initial_bytes = self.caused_bytes;
+        self.maintain_route(now, peer_id);
+        let peer = self.get_peer(now, peer_id);
+        let attempt = peer.probe_backoff.attempt_count.saturating_sub(1);
+        if let Some(route) = peer.get_route(now) {
+            peer.quic_hop = Some((route.get_hop_id(peer_id), now));
+        }
+        let has_successor = peer.successor.is_some();
+        let routes = match peer.get_route(now) {
+            Some(Route::Direct(link @ Link::Udp(address)))
+                if self.links.is_validated(link) && !has_successor =>
+            {
+                self.count_quic_overhead(peer_id, initial_bytes);
+                return Some(address);
+            }
+            Some(route) => {
+                self.challenge_link(now, route.link());
+                let routes = self.list_current_routes(now, peer_id.into());
+                routes.map(|route| (route, Trust::Source)).collect()
+            }
+            None => self.select_routes(now, peer_id, attempt),
+        };
+        for packet in packets {
+            initial_bytes += packet.len() as u64;
+            for (route, trust) in &routes {
+                self.send_on_route(now, peer_id, *route, *trust, packet.to_vec());
+            }
+        }
+        self.count_quic_overhead(peer_id, initial_bytes);
+        None
+    }
+}

@@ -1,0 +1,289 @@
+//! Authenticates incoming packets and acts on their frames.
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::packet::{Frame, HEADER_BYTES, Header, Packet, Token, are_tokens_equal, decode_frames};
+use super::{
+    CipherContext, Link, MAX_PACKET_BYTES, Nonce, Received, Route, Router, Trust, WIRE_VERSION,
+};
+use crate::Datagram;
+
+impl Router {
+    /// Handles a packet from `link`. `None` if it is malformed or its sender is not admitted, and
+    /// then nothing is sent or stored.
+    pub fn handle_packet<'a>(
+        &mut self,
+        now: Instant,
+        link: Link,
+        bytes: &'a [u8],
+    ) -> Option<Received<'a>> {
+        if bytes.len() > MAX_PACKET_BYTES {
+            return None;
+        }
+        let was_udp_blocked = self.links.is_udp_blocked();
+        let arrival = (Route::Direct(link), bytes.len());
+        let received = match Packet::decode(bytes)? {
+            Packet::Quic => self.handle_quic(now, arrival, self.links.get_peer_id(link)?, bytes),
+            Packet::Sealed { .. } => self.handle_sealed(now, arrival, bytes),
+            Packet::Forwarded { sender, inner } => {
+                let forwarder_id = self.links.get_peer_id(link)?;
+                let arrival = (Route::Forwarded { forwarder_id, link }, bytes.len());
+                match Packet::decode(inner)? {
+                    Packet::Quic => {
+                        self.handle_quic(now, arrival, self.peers.get(&sender)?.peer_id(), inner)
+                    }
+                    _ => self.handle_sealed(now, arrival, inner),
+                }
+            }
+            Packet::Forward {
+                target,
+                proof,
+                inner,
+            } => (self.forward_packet(now, (link, bytes.len()), (target, proof), inner))
+                .map(|()| Received::Control),
+            Packet::RelayQuery { proof, sender_id } => {
+                (self.answer_relay_query(link, proof, sender_id)).map(|()| Received::Control)
+            }
+        };
+        if self.links.is_udp_blocked() != was_udp_blocked {
+            self.peers
+                .values_mut()
+                .for_each(|peer| peer.reset_route_if(|route| route.link() != link));
+            self.restart_registrations(now);
+        }
+        received
+    }
+
+    pub(super) fn record_link_arrival(
+        &mut self,
+        now: Instant,
+        link: Link,
+        peer_id: PeerId,
+        bytes: usize,
+    ) {
+        self.links.insert_link(now, link, peer_id, bytes);
+        self.links.record_activity(now, link);
+        self.first_contact.record_arrival(now);
+    }
+
+    fn handle_quic<'a>(
+        &mut self,
+        now: Instant,
+        (route, byte_count): (Route, usize),
+        sender_id: PeerId,
+        packet: &'a [u8],
+    ) -> Option<Received<'a>> {
+        self.is_member(sender_id).then_some(())?;
+        self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
+        // QUIC has yet to authenticate the packet, so it must not introduce a route.
+        if self
+            .get_peer(now, sender_id)
+            .known_routes
+            .contains(&Some(route))
+        {
+            self.record_arrival(now, sender_id, route);
+        }
+        let peer = self.get_peer(now, sender_id);
+        let forwarding_bytes = route.count_wire_bytes(packet.len()) - packet.len() as u64;
+        peer.quic_overhead.bytes_received +=
+            forwarding_bytes + peer.traversal_bytes.take().unwrap_or(0);
+        Some(Received::Quic { sender_id, packet })
+    }
+
+    fn handle_sealed(
+        &mut self,
+        now: Instant,
+        (route, byte_count): (Route, usize),
+        bytes: &[u8],
+    ) -> Option<Received<'static>> {
+        let Packet::Sealed { header, ciphertext } = Packet::decode(bytes)? else {
+            return None;
+        };
+        let sender_id = Some(header.sender_id).filter(|id| *id != self.local_id)?;
+        let secret = (self
+            .secret
+            .into_iter()
+            .chain(self.relays.iter_pinned_secrets(sender_id)))
+        .find(|secret| {
+            are_tokens_equal(header.proof, header.compute_proof(secret, self.local_id))
+        })?;
+        if header.version != WIRE_VERSION {
+            (Some(secret) == self.secret).then_some(())?;
+            self.handle_incompatible_packet(now, route, header, ciphertext);
+            return Some(Received::Control);
+        }
+        let context = CipherContext {
+            remote_id: sender_id,
+            secret,
+            nonce: header.nonce,
+            header: &bytes[..HEADER_BYTES],
+        };
+        let mut plaintext = ciphertext.to_vec();
+        self.cipher.open(&context, &mut plaintext)?;
+        if let (Route::Direct(link), true) = (route, Some(secret) != self.secret) {
+            self.confirm_relay(now, link, sender_id, secret);
+        }
+        (self.get_secret(sender_id) == Some(secret)).then_some(())?;
+        let frames = decode_frames(&plaintext);
+        if let [
+            Frame::DialBack {
+                token,
+                socket_address,
+            },
+            ..,
+        ] = frames[..]
+        {
+            // Its source only sends, so it is no route.
+            self.measurement
+                .handle_dial_back(now, token, socket_address);
+            return Some(Received::Control);
+        }
+        self.record_link_arrival(now, route.link(), route.get_hop_id(sender_id), byte_count);
+        let initial_bytes = self.caused_bytes;
+        let payload = self.handle_frames(now, sender_id, route, &frames);
+        let wire_bytes = route.count_wire_bytes(bytes.len()) + self.caused_bytes - initial_bytes;
+        let traversal_bytes = &mut self.get_peer(now, sender_id).traversal_bytes;
+        let Some(payload) = payload else {
+            *traversal_bytes = traversal_bytes.map(|total| total + wire_bytes);
+            return Some(Received::Control);
+        };
+        Some(Received::Datagram(Datagram {
+            remote_id: sender_id,
+            route,
+            payload: payload.to_vec(),
+            wire_bytes: wire_bytes + traversal_bytes.take().unwrap_or(0),
+        }))
+    }
+
+    /// Tells the own version. A version is reported only with an echo of a recent own token, so
+    /// that a replay reports none. The body is a token to echo, empty, or a longer ciphertext.
+    fn handle_incompatible_packet(
+        &mut self,
+        now: Instant,
+        route: Route,
+        header: Header,
+        body: &[u8],
+    ) {
+        let peer_id = header.sender_id;
+        let is_fresh = self.is_recent_token(now, peer_id, route, header.nonce.as_chunks().0[0]);
+        if is_fresh
+            && self.is_member(peer_id)
+            && Some(header.version) >= self.get_incompatible_version(now)
+        {
+            self.incompatible_version = Some((header.version, now));
+        }
+        let mut nonce = Nonce::default();
+        if body.len() == size_of::<Token>() {
+            nonce[..body.len()].copy_from_slice(body);
+        }
+        if body.len() >= size_of::<Token>()
+            && let Some(mut answer) = self.encode_header(peer_id, nonce)
+        {
+            answer.extend(
+                (!is_fresh)
+                    .then(|| self.create_token(now, peer_id, route))
+                    .iter()
+                    .flatten(),
+            );
+            if let Some(transmit) = self.wrap_packet(peer_id, route, answer) {
+                self.queue_transmit(transmit);
+            }
+        }
+    }
+
+    /// Acts on the frames of one packet, of each kind at most once, and returns its datagram.
+    fn handle_frames<'a>(
+        &mut self,
+        now: Instant,
+        sender_id: PeerId,
+        route: Route,
+        frames: &[Frame<'a>],
+    ) -> Option<&'a [u8]> {
+        let is_member = self.is_member(sender_id);
+        let udp_source = match route {
+            Route::Direct(Link::Udp(source)) => Some(source),
+            _ => None,
+        };
+        let (mut payload, mut answers, mut kinds) = (None, Vec::new(), Vec::new());
+        let mut is_fresh = false;
+        for frame in frames {
+            let kind = std::mem::discriminant(frame);
+            if kinds.contains(&kind) {
+                continue;
+            }
+            kinds.push(kind);
+            match (frame, route) {
+                (Frame::Datagram(bytes), _) if is_member => payload = Some(*bytes),
+                (&Frame::Ping { token }, _) => answers.push(Frame::Pong {
+                    token,
+                    observed_address: udp_source,
+                }),
+                (
+                    &Frame::Pong {
+                        token,
+                        observed_address,
+                    },
+                    Route::Direct(link),
+                ) => {
+                    is_fresh = self.validate_link(now, sender_id, link, token);
+                    if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
+                        self.handle_observation(now, (sender_id, source), report);
+                    }
+                }
+                (Frame::Punch { socket_addresses }, _)
+                    if is_member
+                        && !self.links.is_udp_blocked()
+                        && self.start_requested_punch(now, sender_id) =>
+                {
+                    self.punch_holes(now, sender_id, socket_addresses);
+                }
+                (Frame::Register, Route::Direct(_)) => {
+                    let result = self.register_client(now, sender_id);
+                    answers.extend(result.map(|is_crowded| Frame::Registered { is_crowded }));
+                }
+                (&Frame::Registered { is_crowded }, _) if is_fresh => {
+                    self.handle_acceptance(now, sender_id, is_crowded);
+                }
+                (&Frame::RequestDialBack { token }, Route::Direct(Link::Udp(source))) => {
+                    self.handle_dial_back_request(now, (sender_id, source), token);
+                }
+                (
+                    &Frame::DelegateDialBack {
+                        token,
+                        peer_id,
+                        socket_address,
+                    },
+                    _,
+                ) if is_member => {
+                    self.send_dial_back(now, peer_id, socket_address, token);
+                }
+                (
+                    &Frame::Introduce {
+                        peer_id,
+                        socket_address,
+                    },
+                    _,
+                ) if is_member => {
+                    self.handle_introduction(now, peer_id, socket_address);
+                }
+                (Frame::SelectForwarder, Route::Forwarded { .. }) => {
+                    self.get_peer(now, sender_id).forget_forwarder();
+                    // The dialer may have received a packet through another forwarder meanwhile.
+                    answers.extend((!answers.is_empty()).then_some(Frame::SelectForwarder));
+                }
+                _ => {}
+            }
+        }
+        if let Some(source) = udp_source
+            && !self.first_contact.is_exempt(sender_id)
+            && ((!answers.is_empty() && self.start_challenge(now, route.link()))
+                || self.start_observation(now, source))
+        {
+            answers.push(self.create_ping(now, sender_id, route));
+        }
+        self.record_arrival(now, sender_id, route);
+        self.send_frames(now, sender_id, route, Trust::Source, &answers);
+        payload
+    }
+}

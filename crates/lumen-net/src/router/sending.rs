@@ -1,0 +1,102 @@
+//! Seals frames, and wraps packets for their route.
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::forwarding::compute_forward_proof;
+use super::packet::{FORWARDED_OVERHEAD_BYTES, Frame, Header, MAX_FRAMES_BYTES, encode_forward};
+use super::{CipherContext, Link, Nonce, Route, Router, Transmit, Trust, WIRE_VERSION};
+
+impl Router {
+    pub(super) fn encode_header(&self, peer_id: PeerId, nonce: Nonce) -> Option<Vec<u8>> {
+        let mut header = Header {
+            version: WIRE_VERSION,
+            sender_id: self.local_id,
+            nonce,
+            proof: Default::default(),
+        };
+        header.proof = header.compute_proof(&self.get_secret(peer_id)?, peer_id);
+        postcard::to_vec(&header).ok()
+    }
+
+    pub(super) fn seal_frames(&mut self, peer_id: PeerId, mut frames: Vec<u8>) -> Option<Vec<u8>> {
+        let nonce = self.generate_random();
+        let header = self.encode_header(peer_id, nonce)?;
+        let context = CipherContext {
+            remote_id: peer_id,
+            secret: self.get_secret(peer_id)?,
+            nonce,
+            header: &header,
+        };
+        self.cipher.seal(&context, &mut frames)?;
+        Some([header, frames].concat())
+    }
+
+    /// Sends `frames` in as few packets as hold them.
+    pub(super) fn send_frames(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        route: Route,
+        trust: Trust,
+        frames: &[Frame],
+    ) {
+        let mut frames = frames.iter().map(Frame::encode).peekable();
+        while let Some(mut bytes) = frames.next() {
+            while let Some(next) =
+                frames.next_if(|next| bytes.len() + next.len() <= MAX_FRAMES_BYTES)
+            {
+                bytes.extend(next);
+            }
+            if let Some(packet) = self.seal_frames(peer_id, bytes) {
+                self.send_on_route(now, peer_id, route, trust, packet);
+            }
+        }
+    }
+
+    pub(super) fn send_on_route(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        route: Route,
+        trust: Trust,
+        packet: Vec<u8>,
+    ) {
+        match (self.wrap_packet(peer_id, route, packet), trust) {
+            (Some(transmit), Trust::Advertised) => {
+                // A forwarder's answers carry no ID of its own.
+                if let Route::Forwarded { forwarder_id, link } = route {
+                    let fallback_link = Link::TcpOutgoing(link.remote_address());
+                    self.links.insert_link(now, link, forwarder_id, 0);
+                    self.links.insert_link(now, fallback_link, forwarder_id, 0);
+                }
+                self.send_to_advertised(now, transmit, self.first_contact.is_exempt(peer_id));
+            }
+            (Some(transmit), Trust::Source) => self.send_to_source(now, transmit),
+            (None, _) => {}
+        }
+    }
+
+    /// Puts `packet` in the envelope that `route` needs.
+    pub(super) fn wrap_packet(
+        &mut self,
+        peer_id: PeerId,
+        route: Route,
+        mut packet: Vec<u8>,
+    ) -> Option<Transmit> {
+        if let Route::Forwarded { forwarder_id, .. } = route {
+            let (secret, target) = (self.get_secret(forwarder_id)?, peer_id.into());
+            let proof =
+                compute_forward_proof(&secret, [self.local_id, forwarder_id], target, &packet);
+            self.caused_bytes += (FORWARDED_OVERHEAD_BYTES + packet.len()) as u64;
+            packet = encode_forward(target, proof, &packet);
+        }
+        let link = route.link();
+        Some(Transmit { link, packet })
+    }
+
+    pub(super) fn queue_transmit(&mut self, transmit: Transmit) {
+        self.caused_bytes += transmit.packet.len() as u64;
+        self.transmits.push_back(transmit);
+    }
+}

@@ -1,0 +1,70 @@
+# One socket, and a router beneath QUIC and exchanges
+
+## Problem
+
+With a relay configured, every peer lost its exchanges, because they had a second UDP port that nothing traversed NAT for. On 2,000 real
+peers only 181 became `complete` and 23% of the writes were saved. A round in agreement cost about 40 kB behind NAT, and all forwarding
+went through one machine. The design is in docs/protocol/reachability.md; this entry has the choices and the failures.
+
+## How to share the socket
+
+Identity, address discovery and traversal had to be ours in any case, because exchanges need them and iroh applies its own only to its
+own IP paths. So the router was written first, and both candidates run on it. The third way, a fork of iroh with a receive hook, keeps
+iroh's traversal of 22 kB for each connection and was not built.
+
+- **noq** directly, with `Endpoint::new_with_abstract_socket`. Chosen.
+- **iroh** with `unstable-custom-transports`: `nat-transport-iroh.patch`, which applies to commit 7c19fee.
+
+Real sockets, dev profile with optimized dependencies, on a 32-core VM at load 90. The NAT rows are from `measure_connection` in
+`crates/lumen/tests/home_network`, with nftables routers, no added delay and both variants running at once; the bytes are the dialer's.
+The others are from `cargo bench -p lumen-net --bench transport -- transfer`, alternately. Each cell is the range of 3 runs.
+
+| Measure | noq | iroh |
+|---|---|---|
+| Traversal, handshake and first request, hole punched | 4.7-5.0 kB | 7.1 kB |
+| The same, forwarded | 4.8 kB | 7.2-7.4 kB |
+| Idle with one connection and one introducer, punched; forwarded | 107-112; 163-171 B/s | 109-117; 174-182 B/s |
+| First response through NAT, no delay | 3.9-14.2 ms | 4.4-11.7 ms |
+| First response at 80 ms | 0.17-0.18 s | 0.17-0.18 s |
+| 100 MB, punched; forwarded | 127-157; 22-31 MB/s | 113-120; 23-30 MB/s |
+| 40 MB from 8 sources on home links | 3.77-3.91 s | 3.67-4.05 s |
+| 200 MB on loopback | 1.33-1.38 s | 1.60-1.76 s |
+| Packages in Cargo.lock | 383 | 542 |
+
+On home links they are equal. iroh costs 2.3 kB more for each connection, by reading for multipath and its own traversal, whose removal
+needed the `transmute`. It also takes one datagram for each receive on a custom transport. I had expected its keep-alive to matter; it does
+not, since ours is also 5 s and exchanges leave few connections open.
+
+## Decisions inside the router
+
+- **Virtual addresses instead of QUIC migration.** QUIC sees one address for each peer, so a handshake can start through a forwarder and end
+  directly. Direct QUIC packets have no envelope, so bulk bytes did not rise; the price is a sealed ping before each dial, which tells the
+  receiver whose source address it is. A tag on each packet would have cost 0.75% (arithmetic).
+- **Address validation moved down.** Exchanges had a token for it, bound to one source address. A retransmission that arrives by another
+  route broke that, and QUIC and the forwarder needed the same rule. One allowance for each link replaces it.
+- **One forwarder for each connection.** Striping would reorder packets. A catch-up has 8 or more sources with their own introducers.
+- **Dial-back from a third machine and a new port.** Passive evidence, a datagram from a peer that was never contacted, is wrong for 30 s after
+  a restart and never arrives in a small network. A new port of the observer alone passes an address-restricted NAT.
+- **The reply takes the request's route.** A direct reply would save 40 ms at the first contact, and cost 400 ms whenever punching fails. Not built.
+
+## What failed
+
+| Failure | Found by | Fix |
+|---|---|---|
+| A round with a peer without UDP cost 24 to 31 kB in a stall of 7 s. TCP's backoff outlasted the 10 s probe, and the dial that followed was forwarded. | Real processes; the in-memory test models TCP without backoff and showed 8 kB | No dial after an unanswered probe, which now lasts 20 s. A TCP link closes after 4 s without an acknowledgement, and a replaced introducer gets a last ping. |
+| 100 joins/s no longer fit one ticket contact: the slowest took 3.4 s, against a limit of 3. | Simulation | See below |
+| After the loss of the only relay in use, a write took 16 s, against 10 to 12 s with iroh. | Real processes | Retransmissions try every route in turn, and the sender's own relays: 0.8 s |
+| A peer that restarted at another address within 25 s lost its first handshake flight, 360 ms or more. | Real processes | A route that awaits validation gets copies |
+| Several sources of a catch-up shared one forwarder, and a peak week took 10.7 s against 8. | Real processes | A dial takes the less loaded introducer |
+| An outsider could keep an idle route with one replay and junk QUIC packets. A member could cut a peer off with a relay URL that pins its key, or take its forwarded packets with a matching short ID. | An independent review | An unvalidated route blocks no other, QUIC packets introduce no route, a relay proves its key, and the short ID is a hash |
+
+For the join storm my first guess was the pings, dial-backs and registrations. Exempting the first contact from them for 0.4 s did not pass.
+A count of its packets showed that 800 of 2,700 answers went over TCP: the fallback took overload for blocked UDP. Delaying that alone made it
+worse, 6.4 s, with 3,200 datagrams out, because each retransmitted request got the whole response again. Three changes were then measured only
+together, at 2.1 s: a retransmission gets one fragment, the exemption grows with the contact's delay, and checks back off.
+
+## The round that reported 32,866 B
+
+The meter of a stream was the counter of its connection, so writes and pushes on that connection counted toward a round. That is the likely cause
+by reading; the run was not traced. A test with two streams shows the fix. A requested round now probes in an exchange even with an open
+connection, so agreement is counted exactly. QUIC has no byte count for each stream, so a stream that shares its connection scales its payload.
