@@ -48,7 +48,8 @@ from the same generator as peers, so a seed does not give both the same run.
 | All datagrams | 11.77 million | 11.60 million |
 | Handshakes | 128,664 | 128,073 |
 
-At f7c349f, seeds 0 to 299 converge after a heal in 12 / 117 / 121 s.
+At f7c349f, seeds 0 to 299 converge after a heal in 12 / 117 / 121 s. The log of the slowest seed, 77, shows damaged records until about then,
+so it probably waits for the first scrub, which starts after 120 s.
 
 | Simulated | Before | After |
 |---|---|---|

@@ -61,8 +61,14 @@ impl Repair {
         let departure = self.start_departure();
         loop {
             self.slice.set_leaving(true);
-            let progress = self.measure_progress(&departure).await;
+            // Until the withdrawal, this peer acknowledges further writes.
+            let is_withdrawn = self.slice.get_slice().range().is_empty();
+            let progress = self.measure_progress(&departure, is_withdrawn).await;
             let is_finished = progress == LeaveProgress::default();
+            if is_finished && !is_withdrawn {
+                // The store is empty now, so the next iteration withdraws the slice.
+                continue;
+            }
             departure.state.lock().is_finished |= is_finished;
             if is_finished || started_at.elapsed() >= timeout {
                 return progress;
@@ -91,11 +97,12 @@ impl Repair {
         departure
     }
 
-    async fn measure_progress(&self, departure: &Arc<Departure>) -> LeaveProgress {
-        let is_withdrawn =
-            (self.slice.get_sized_range()).is_some_and(|(range, _)| range.is_empty());
+    async fn measure_progress(
+        &self,
+        departure: &Arc<Departure>,
+        is_withdrawn: bool,
+    ) -> LeaveProgress {
         let statistics = self.store.get_statistics();
-        // Until the withdrawal, this peer acknowledges further writes.
         let handed_off_count = if is_withdrawn {
             departure.state.lock().handed_off_ids.len() as u64
         } else {

@@ -91,6 +91,10 @@ impl SliceManager {
         if std::mem::replace(&mut state.is_leaving, is_leaving) && !is_leaving {
             state.sizing.sizer = Default::default();
         }
+        // An empty store waits for no other holder, but must stop acknowledging writes.
+        if is_leaving && state.is_sized && self.store.get_index().is_empty() {
+            self.set_length(&mut state, 0);
+        }
         drop(state);
         resize_now(self);
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_peer::repair::LeaveProgress;
+use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
@@ -148,4 +149,17 @@ fn withdrawal_is_stored_before_its_records_are_deleted() {
             tokio::join!(handle.leave_network(TIMEOUT), check_first_deletion);
         });
     }
+}
+
+#[test]
+fn peer_without_records_stops_acknowledging_before_it_leaves() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let progress = peers[3].peer().leave_network(TIMEOUT).await;
+        assert_eq!(progress, LeaveProgress::default());
+        let records = vec![simulation.create_records(1, 100)[0].bytes().clone()];
+        let author = peers[0].peer();
+        let results = author.write_records(records, Duration::from_secs(30)).await;
+        assert_eq!(results.unwrap()[0].status, WriteStatus::Pending);
+    });
 }
