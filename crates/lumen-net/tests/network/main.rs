@@ -20,3 +20,5 @@ mod socket_transport;
 #[cfg(feature = "sockets")]
 mod stalled_link;
 mod support;
+#[cfg(feature = "sockets")]
+mod trust;
