@@ -289,7 +289,8 @@ impl Router {
         }
     }
 
-    /// A random one of the usable candidates that were tried least often.
+    /// A random one of the usable candidates that were tried least often. Those that share an IP
+    /// address with an introducer come last, because they are likely to fail with it.
     fn select_candidate(&mut self, now: Instant) -> Option<Introducer> {
         let random = usize::from(self.generate_random::<1>()[0]);
         let own_address = self.measurement.get_observed_address();
@@ -311,9 +312,14 @@ impl Router {
                 && !(introducers.registrations.iter())
                     .any(|entry| entry.introducer.peer_id == peer_id)
         }));
-        let attempt_counts = usable.iter().map(|entry| entry.backoff.attempt_count);
-        let min_attempt_count = attempt_counts.min()?;
-        usable.retain(|candidate| candidate.backoff.attempt_count == min_attempt_count);
+        let get_rank = |candidate: &Candidate| {
+            let ip = candidate.introducer.socket_address.ip();
+            let mut registrations = introducers.registrations.iter();
+            let shares_ip = registrations.any(|entry| entry.introducer.socket_address.ip() == ip);
+            (shares_ip, candidate.backoff.attempt_count)
+        };
+        let best_rank = usable.iter().map(|candidate| get_rank(candidate)).min()?;
+        usable.retain(|candidate| get_rank(candidate) == best_rank);
         let candidate = usable.swap_remove(random % usable.len());
         (candidate.backoff).try_start_attempt(now, CANDIDATE_RETRY_INTERVAL);
         Some(candidate.introducer)

@@ -88,7 +88,7 @@ impl Measurement {
     }
 
     fn is_translated(&self, address: SocketAddr) -> bool {
-        !self.local_addresses.contains(&address)
+        !self.local_addresses.contains(&address) && !address.ip().is_loopback()
     }
 
     /// An address of a greater scope is of use to more peers.

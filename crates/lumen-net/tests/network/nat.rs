@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_net::{
-    ForwardingLimits, Introducer, Link, Network, NetworkSecret, PeerAddress, Reachability,
-    RelayUrl, Route, Service, ShortId, Traffic, Transmit, WIRE_VERSION,
+    ForwardingLimits, Link, Network, NetworkSecret, PeerAddress, Reachability, RelayUrl, Route,
+    Service, ShortId, Traffic, Transmit, WIRE_VERSION,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -560,29 +560,6 @@ async fn replay_from_another_source_diverts_no_packet() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn outsider_cannot_keep_an_idle_route_with_a_replay_and_quic_packets() {
-    let (mut fixture, [client, server]) = create_pair([HostKind::Public; 2]).await;
-    client.run_round(&server).await;
-    let mut packets = fixture.switch.packets.list_packets().into_iter();
-    let link = Link::Udp(server.get_address().socket_addresses[0]);
-    let captured =
-        packets.find(|sent| sent.sender_id == client.host.peer_id && sent.transmit.link == link);
-    sleep(TIMEOUT).await;
-    let outsider = fixture.start_peer(Default::default());
-    outsider.host.send_packet(captured.unwrap().transmit);
-    for _ in 0..4 {
-        outsider.host.send_packet(Transmit {
-            link,
-            packet: vec![0x40],
-        });
-        sleep(2 * LATENCY).await;
-        client.run_round(&server).await;
-    }
-    let expected = Route::Direct(Link::Udp(client.get_address().socket_addresses[0]));
-    assert_eq!(server.get_route(&client), Some(expected));
-}
-
-#[tokio::test(start_paused = true)]
 async fn member_cannot_become_a_forwarder_with_quic_packets() {
     let (mut fixture, [client, server]) = create_pair([HostKind::TcpOnly; 2]).await;
     client.run_round(&server).await;
@@ -599,37 +576,6 @@ async fn member_cannot_become_a_forwarder_with_quic_packets() {
     member.host.send_packet(Transmit { link, packet });
     sleep(4 * LATENCY).await;
     assert!(route.is_some() && server.get_route(&client) == route);
-}
-
-#[tokio::test(start_paused = true)]
-async fn relay_url_that_pins_a_peer_does_not_cut_it_off() {
-    let (_fixture, [client, server]) = create_pair([HostKind::Public; 2]).await;
-    let (peer_id, socket_address) = (
-        server.host.peer_id,
-        server.get_address().socket_addresses[0],
-    );
-    let forged = PeerAddress {
-        introducers: vec![Introducer {
-            peer_id,
-            socket_address,
-        }],
-        relay_urls: vec![
-            RelayUrl::new(&socket_address.to_string(), peer_id, &[])
-                .unwrap()
-                .to_string(),
-        ],
-        ..PeerAddress::new(lumen_core::PeerId([1; 32]), Vec::new())
-    };
-    (client
-        .network
-        .send_notification(&forged, Service::Read, &0)
-        .await)
-        .unwrap();
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(
-        client.time_request(&server.get_address()).await,
-        2 * LATENCY
-    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,16 +5,14 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use lumen_net::{Network, PeerAddress};
+use lumen_net::{Network, PeerAddress, Reachability};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::exchanges::{request_bytes, serve_bytes};
 use crate::socket_transport::bind_member;
-use crate::support::start_network;
+use crate::support::{start_network, wait_until};
 
-/// Covers the measurement of reachability that follows the first packet of a process.
-const WARM_UP_PERIOD: Duration = Duration::from_millis(2500);
 /// Packets still count for this long after the response.
 const TRAILING_PERIOD: Duration = Duration::from_millis(500);
 
@@ -25,10 +23,11 @@ pub enum Sender {
 }
 
 /// Runs `request` with a new client and the proxied address of a new [`serve_bytes`] server.
+/// Both have measured their reachability with a third peer, and have never been in contact.
 /// `select_delay` is called for each packet, and returns `None` to drop it. Also returns the UDP
 /// payload bytes that both sides sent.
 pub async fn run_through_proxy<Output>(
-    mut select_delay: impl FnMut(Sender) -> Option<Duration>,
+    select_delay: impl FnMut(Sender) -> Option<Duration>,
     request: impl AsyncFnOnce(&Network, &PeerAddress) -> Output,
 ) -> (Output, u64) {
     let start_peer = async |key_byte| {
@@ -40,16 +39,13 @@ pub async fn run_through_proxy<Output>(
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let server_address = address.socket_addresses[0];
     address.socket_addresses = vec![socket.local_addr().unwrap()];
-    let (byte_count, is_warm) = (Cell::new(0), Cell::new(false));
-    let select_delay = |sender| match is_warm.get() {
-        true => select_delay(sender),
-        false => Some(Duration::ZERO),
-    };
+    let (observer, _) = serve_bytes(start_peer(3).await, Duration::ZERO);
+    for peer in [&client, &server] {
+        request_bytes(peer, &observer, [0; 3]).await.unwrap();
+        wait_until(async || peer.transport().get_reachability() == Reachability::Public).await;
+    }
+    let byte_count = Cell::new(0);
     let requesting = async {
-        request_bytes(&client, &address, [0; 3]).await.unwrap();
-        sleep(WARM_UP_PERIOD).await;
-        byte_count.set(0);
-        is_warm.set(true);
         let output = request(&client, &address).await;
         sleep(TRAILING_PERIOD).await;
         output

@@ -383,7 +383,7 @@ async fn wildcard_address_serves_both_ip_versions_on_one_port() {
 }
 
 #[tokio::test]
-async fn dial_fails_if_another_key_answers() {
+async fn peer_does_not_answer_a_dial_to_another_key() {
     let (client, server) = (start_peer(1).await, start_peer(2).await);
     let address = PeerAddress {
         peer_id: create_options(3).peer_key.peer_id(),

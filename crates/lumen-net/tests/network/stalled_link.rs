@@ -64,9 +64,7 @@ async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
         )
         .await;
     let total = client.transport().get_traffic();
-    // The proxy looks like a NAT, so a few pings of a reachability check can fall in the period.
-    let other_bytes = total.bytes_sent - initial.bytes_sent - traffic.bytes_sent;
-    assert!(other_bytes < 500, "other_bytes = {other_bytes}");
+    assert_eq!(traffic.bytes_sent, total.bytes_sent - initial.bytes_sent);
     // Duplicate responses can follow the first.
     assert!(
         (REQUEST.0 as u64..=total.bytes_received - initial.bytes_received)
