@@ -41,8 +41,8 @@ Two first drafts were wrong before they ran:
 The model disables "all holders after a long outage" and finds, with 6 peers: 0, 1, 4 and 5 hold the range; 0 goes on with 2 and 3 and saves; 1, 4 and 5 return as a
 majority. No rule on the returning side can see that, so only all holders or an operator close a long outage. The 24-hour timer went with it.
 
-Requiring all holders after every outage would make a power cut with one dead machine need an operator. Within 15 minutes, the missing machines are
-in the same position as two that an online peer loses, which P3 exempts. So a minority on up to 2 machines is tolerated there. The checker's author reviewed that and agreed.
+Requiring all holders after every outage would make a power cut with one dead machine need an operator. Within 10 minutes, the missing machines are
+in the same position as two that an online peer loses, which P3 exempts. So a minority on up to 2 machines is tolerated there. The limit was first 15 minutes. In the checker's seed 400356, peers returned after 10.5 minutes without 45% of their neighbors: too late for membership's comparison with the stored contacts, and early enough for this rule. Both now end together.
 
 The same review rejected the hour after which a suspected partition expired: P3 has no time limit, and seed 185 had a false `not_found` after 13 hours. A loss of half of the
 machines now never expires. Smaller losses still do. At 100% churn per hour a 20-peer ring loses a quarter in 0.6% of all 5-minute windows (arithmetic), so without an expiry churn alone would end every `not_found`.
@@ -62,6 +62,8 @@ machines now never expires. Smaller losses still do. At 100% churn per hour a 20
 | An old directed test, with 2.2 s round trips | A restarted replica advertised an empty slice until it knew its neighbors. It was online, but no holder, so the 3 replicas became "2 that can be skipped". The old code passed by timing. | The first record has the previous slice, as `syncing`. |
 | The model, at 5 peers after 700,000 states | A peer stayed `partial` behind 3 slow holders. When they and its source had gone, the source's old report completed it. | A report of being complete counts only while its peer is. |
 | The checker's campaign, 1 seed in 200 | After a restart of all, a range stayed `partial` for good. Its holder set named peers that had withdrawn just before, and were online outside the view. | A withdrawal leaves the set at once, and awaited holders are looked up. |
+| The checker's campaign, 2 seeds in 1,100 | All holders withdrew in a failed `leave` and took the range back. They had every record, but had given up their claim to them. | The claim ends at the first deletion, not at the withdrawal. |
+| An independent reading | If the only complete holder failed every transfer, the range stayed `syncing`. Suspected holders also delayed `partial`, and so writes. | Neither delays anything but `complete`. |
 | The checker's campaign | Comparing claims took over 55% of a 125-peer run after a mass suspend. | Claims are compared only once the quorum is decided. |
 
 Two further counterexamples were errors of the model's own record of events: it forgot departed holders at once, and ordered simultaneous stores differently.

@@ -58,6 +58,7 @@ check_rule "a transfer counts toward no quorum" rules evidence.rs '|it| it.check
 check_rule "newer claims are inherited" rules evidence.rs '!open_claims.iter().any(is_own)' 'false'
 check_rule "only known ranges are judged" rules machine/judgment.rs 'self.view.known_range' 'AddressRange::FULL'
 check_rule "withdrawn ranges keep their claims" rules machine/mod.rs '.take(MAX_WITHDRAWN_CLAIM_COUNT)' '.take(0)'
+check_rule "deleted records are not claimed" rules machine/mod.rs 'claim.stored_through = Timestamp::MIN' 'drop(claim)'
 check_rule "holders beyond a partition stay in the set" rules holders.rs 'view.is_partition_suspected' 'false'
 check_rule "one clock cannot date a claim" rules machine/mod.rs 'if is_reliable' 'if true'
 check_rule "the founding gap is exact" rules claim.rs 'gap.start == Timestamp::MIN' 'false'

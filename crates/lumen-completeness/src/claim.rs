@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 /// Two recorded times that differ by less do not order their events: a holder set is refreshed
 /// every 5 minutes, keeps a departed holder for 2, and two network times can differ by 8.
 pub const TIME_RESOLUTION: Duration = Duration::from_mins(15);
+/// Up to this time after its holder set, a loss of holders is judged as if this peer had stayed online.
+/// Membership compares the neighbors with its stored contacts for as long.
+pub(crate) const MAX_SHORT_OUTAGE: Duration = Duration::from_mins(10);
 /// A claim keeps only its latest gaps.
 const MAX_GAP_COUNT: usize = 32;
 /// Bounds the work that one remote peer can cause.
@@ -128,7 +131,7 @@ pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]
 /// `last_holders.recorded_at` are on `last_holders`. It survives restarts and withdrawal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
-    /// When this store was last complete; [`Timestamp::MIN`] if never, or after a withdrawal.
+    /// When this store was last complete; [`Timestamp::MIN`] if never, or once its replicas are deleted.
     pub stored_through: Timestamp,
     /// In ascending order.
     pub gaps: Arc<[Gap]>,

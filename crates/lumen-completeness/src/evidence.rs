@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
-use crate::claim::intersect_gaps;
+use crate::claim::{MAX_SHORT_OUTAGE, intersect_gaps};
 use crate::quorum::count_machines;
 use crate::{
     Claim, Gap, Holder, Lineage, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM,
@@ -28,6 +28,8 @@ pub(crate) struct Evidence {
     pub reports: BTreeMap<PeerId, RingMap<Report>>,
     /// The peers with which a check has failed.
     pub failed_ids: BTreeSet<PeerId>,
+    /// The peers that are no longer awaited as sources of a transfer.
+    pub failed_source_ids: BTreeSet<PeerId>,
 }
 
 impl Evidence {
@@ -50,6 +52,7 @@ impl Evidence {
             .values_mut()
             .for_each(|reports| reports.remove(range));
         self.failed_ids.clear();
+        self.failed_source_ids.clear();
     }
 }
 
@@ -107,7 +110,7 @@ pub(crate) struct Situation<'a> {
     pub own_claim: &'a Claim,
     pub neighbors: &'a [Neighbor],
     pub reports: Vec<(PeerId, &'a Report)>,
-    pub failed_ids: &'a BTreeSet<PeerId>,
+    pub evidence: &'a Evidence,
     pub time: Timestamp,
     /// An operator has declared that the missing holders will not return.
     pub is_loss_accepted: bool,
@@ -117,11 +120,12 @@ impl<'a> Situation<'a> {
     /// Whether a complete holder is online and none has been reconciled. It continues the lineage of
     /// the stores that returned before it, and one round with it fetches almost everything.
     pub fn needs_transfer(&self) -> bool {
-        !self.iter_claims().any(is_current)
-            && self
-                .neighbors
-                .iter()
-                .any(|it| is_complete(it, self.address))
+        let is_source = |peer: &Neighbor| {
+            is_complete(peer, self.address)
+                && !peer.is_suspected
+                && !self.evidence.failed_source_ids.contains(&peer.peer_id)
+        };
+        !self.iter_claims().any(is_current) && self.neighbors.iter().any(is_source)
     }
 
     /// The address is complete once the rounds intersect every write quorum among its online
@@ -239,7 +243,7 @@ impl<'a> Situation<'a> {
         let lost_count = select_machines(&|holder| !has_records(holder)).len();
         let machine_count = count_machines(holders.iter().map(|holder| &*holder.machine_id));
         let is_short =
-            Duration::from_micros(self.time.0.abs_diff(recorded_at.0)) <= TIME_RESOLUTION;
+            Duration::from_micros(self.time.0.abs_diff(recorded_at.0)) <= MAX_SHORT_OUTAGE;
         let have_all_returned = missing.is_empty() && holders.iter().any(|it| has_records(it));
         let resembles_churn =
             is_short && lost_count < WRITE_QUORUM && 2 * lost_count < machine_count;
@@ -265,7 +269,9 @@ impl<'a> Situation<'a> {
     }
 
     fn have_failed(&self, peers: &[&Neighbor]) -> bool {
-        peers.iter().all(|it| self.failed_ids.contains(&it.peer_id))
+        peers
+            .iter()
+            .all(|it| it.is_suspected || self.evidence.failed_ids.contains(&it.peer_id))
     }
 
     fn find_claim(&self, peer_id: PeerId) -> Option<&'a Claim> {

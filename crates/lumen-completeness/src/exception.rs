@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use crate::{TIME_RESOLUTION, WRITE_QUORUM};
+use crate::WRITE_QUORUM;
+use crate::claim::MAX_SHORT_OUTAGE;
 
 /// Fewer machines that are lost at once cannot have saved a record among themselves.
 const MIN_LOST_MACHINE_COUNT: usize = WRITE_QUORUM + 1;
@@ -49,7 +50,7 @@ impl MassLoss {
 }
 
 /// The end of the last complete period of a reachable store, if no other reachable store descends
-/// from one that was complete afterward, or less than [`TIME_RESOLUTION`] before an outage that
+/// from one that was complete afterward, or less than [`TIME_RESOLUTION`](crate::TIME_RESOLUTION) before an outage that
 /// resembled churn.
 #[derive(Clone, Copy, Debug)]
 pub struct Outage {
@@ -70,7 +71,7 @@ impl Outage {
         let lost_count = self.missing_machine_count + self.outdated_machine_count;
         let is_small_loss = lost_count < WRITE_QUORUM && 2 * lost_count < self.last_machine_count;
         (self.missing_machine_count == 0 && lost_count < self.last_machine_count)
-            || (self.duration <= TIME_RESOLUTION && is_small_loss)
+            || (self.duration <= MAX_SHORT_OUTAGE && is_small_loss)
     }
 }
 

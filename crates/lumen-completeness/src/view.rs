@@ -14,6 +14,8 @@ pub struct Neighbor {
     pub machine_id: Arc<str>,
     /// What it advertises.
     pub slice: Slice,
+    /// It has failed a probe. It still counts as a holder, but delays no step short of `complete`.
+    pub is_suspected: bool,
 }
 
 /// A snapshot of the neighborhood.

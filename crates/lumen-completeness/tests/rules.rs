@@ -27,6 +27,7 @@ fn create_view(numbers: &[u8], state: ChunkState) -> View {
         peer_id: get_id(number),
         machine_id: get_machine_id(number),
         slice: Slice::with_state(FULL, state),
+        is_suspected: false,
     });
     View {
         known_range: FULL,
@@ -142,6 +143,21 @@ fn transfer_counts_toward_no_quorum() {
 }
 
 #[test]
+fn failing_or_suspected_source_delays_only_complete() {
+    for is_suspected in [false, true] {
+        let mut view = create_view(&[1], ChunkState::Complete);
+        view.neighbors[0].is_suspected = is_suspected;
+        let mut peer = Peer::start(RingMap::default(), HOUR, view);
+        if !is_suspected {
+            peer.send_event(Event::TransferFailed(get_id(1)));
+            peer.send_event(Event::CheckFailed(get_id(1), peer.machine.get_version()));
+        }
+        assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+        assert_eq!(peer.machine.duties().checks[&get_id(1)], [FULL]);
+    }
+}
+
+#[test]
 fn address_outside_the_known_range_does_not_become_complete() {
     let view = View {
         known_range: FIRST_HALF,
@@ -200,13 +216,18 @@ fn holder_leaves_the_set_at_once_where_it_is_seen_to_withdraw() {
 }
 
 #[test]
-fn withdrawn_range_keeps_its_holders_and_not_its_records() {
+fn withdrawn_range_keeps_its_holders_and_until_a_deletion_its_records() {
     let mut peer = Peer::found_network();
     peer.send_event(Event::ViewChanged(create_view(
         &[1, 2],
         ChunkState::Complete,
     )));
     peer.send_event(Event::SliceResized(FIRST_HALF));
+    assert_eq!(
+        peer.get_claim(u32::MAX).stored_through,
+        Timestamp(3_600_000_000)
+    );
+    peer.send_event(Event::DeletionStarted);
     assert_eq!(peer.list_holders(u32::MAX), [0, 1, 2]);
     assert_eq!(
         Vec::from_iter(peer.machine.iter_stored_ranges(FULL)),

@@ -56,7 +56,7 @@ impl Completeness {
                 own_claim,
                 neighbors: &self.view.neighbors,
                 reports: self.evidence.list_reports(address, &self.view),
-                failed_ids: &self.evidence.failed_ids,
+                evidence: &self.evidence,
                 time: self.time_origin.saturating_add(now),
                 is_loss_accepted,
             };

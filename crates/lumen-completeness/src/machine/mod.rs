@@ -58,12 +58,16 @@ pub enum Event {
     Tick,
     /// The slice now covers this range.
     SliceResized(AddressRange),
+    /// Replicas outside the slice are about to be deleted, once the claims are durable.
+    DeletionStarted,
     /// The store has lost records in this range.
     RecordsDamaged(AddressRange),
     /// The store refused records in this range.
     RecordsUnstored(AddressRange),
     /// A round succeeded.
     RoundFinished(Round),
+    /// Transfers from this peer have failed repeatedly.
+    TransferFailed(PeerId),
     /// A check with this peer, which started at this version, failed or was given up.
     CheckFailed(PeerId, Version),
     /// A peer announced or canceled a handoff.
@@ -148,6 +152,10 @@ impl Completeness {
                 status.has_unstored_record = true;
             }),
             Event::RoundFinished(round) => self.apply_round(round),
+            Event::TransferFailed(peer_id) => {
+                self.evidence.failed_source_ids.insert(peer_id);
+            }
+            Event::DeletionStarted => return self.forget_withdrawn_records(),
             Event::CheckFailed(peer_id, version) => {
                 if !self.has_reset_since(self.statuses.range, version) {
                     self.evidence.failed_ids.insert(peer_id);
@@ -185,6 +193,7 @@ impl Completeness {
         }
         let is_online = |peer_id: &PeerId| self.view.find_neighbor(*peer_id).is_some();
         self.evidence.failed_ids.retain(is_online);
+        self.evidence.failed_source_ids.retain(is_online);
         if self.evidence.reports.len() > MAX_REPORTING_PEER_COUNT {
             self.evidence
                 .reports
@@ -206,16 +215,9 @@ impl Completeness {
     fn resize_slice(&mut self, now: Duration, range: AddressRange) {
         self.record_holder_set(now);
         let outside = range.complement();
-        let mut withdrawn = Vec::from_iter(self.claims.iter_range(outside).map(|(part, claim)| {
-            let stored_through = Timestamp::MIN;
-            (
-                part,
-                Claim {
-                    stored_through,
-                    ..claim.restrict_holders(part)
-                },
-            )
-        }));
+        let claims = self.claims.iter_range(outside);
+        let mut withdrawn =
+            Vec::from_iter(claims.map(|(part, claim)| (part, claim.restrict_holders(part))));
         withdrawn.sort_by_key(|(_, claim)| std::cmp::Reverse(claim.last_holders.recorded_at));
         self.claims.remove(outside);
         for (part, claim) in withdrawn.into_iter().take(MAX_WITHDRAWN_CLAIM_COUNT) {
@@ -225,6 +227,12 @@ impl Completeness {
         self.evidence.reset_range(outside);
         self.actions
             .extend([Action::PublishSlice, Action::PersistClaims]);
+    }
+
+    fn forget_withdrawn_records(&mut self) {
+        let outside = self.statuses.range.complement();
+        (self.claims).update_range(outside, |claim| claim.stored_through = Timestamp::MIN);
+        self.actions.insert(Action::PersistClaims);
     }
 
     fn reset_range(&mut self, range: AddressRange, update: impl Fn(&mut Status, Version)) {
@@ -267,6 +275,7 @@ impl Completeness {
             peer_id: self.own_id,
             machine_id: self.machine_id.clone(),
             slice: self.build_slice(),
+            is_suspected: false,
         };
         let holder_set = Arc::new(HolderSet {
             recorded_at: self.time_origin.saturating_add(now),

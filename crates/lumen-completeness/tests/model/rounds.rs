@@ -199,7 +199,10 @@ impl World {
         {
             let confirming = (self.get_responsive_peers(sender))
                 .filter(|it| self.peers[it].was_complete && self.peers[it].disk.has_record);
-            self.peers[sender].disk.has_record &= confirming.count() < 4;
+            if confirming.count() >= 4 {
+                self.send_event(sender, Event::DeletionStarted);
+                self.peers[sender].disk.has_record = false;
+            }
         }
     }
 }

@@ -253,6 +253,7 @@ impl World {
             peer_id: get_peer_id(other),
             machine_id: MACHINE_IDS[other].clone(),
             slice: self.get_process(other).build_slice(),
+            is_suspected: false,
         }));
         let peer = &mut self.peers[index];
         let lost = std::mem::replace(&mut peer.neighbors, neighbors).subtract(neighbors);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lumen_completeness::{MergeLevel, Version};
+use lumen_completeness::{Event, MergeLevel, Version};
 use lumen_core::{AddressRange, IdPrefix, PeerId, Timestamp};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::IndexEntry;
@@ -66,6 +66,7 @@ impl SliceManager {
         version: Version,
     ) -> Result<usize, StoreError> {
         // After a crash, the stored state must not claim a range whose records are gone.
+        self.handle_event(Event::DeletionStarted);
         self.persist_state().await?;
         {
             let mut state = self.lock_state();

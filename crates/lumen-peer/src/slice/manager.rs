@@ -339,6 +339,7 @@ fn create_view(neighborhood: &Neighborhood, has_version_conflict: bool) -> View 
         peer_id: peer.peer_id(),
         machine_id: peer.machine_id.clone(),
         slice: peer.slice.clone(),
+        is_suspected: neighborhood.suspected_ids.contains(&peer.peer_id()),
     });
     View {
         epoch: neighborhood.epoch,

@@ -4,14 +4,14 @@
 //! is fetched from only one holder. A timeout here only decides when a round is tried again: what
 //! the finished rounds prove is not decided here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{StreamExt, TryFutureExt};
 use lumen_completeness::{Duties, Event};
-use lumen_core::ranges::{get_incomplete_ranges, merge_ranges, subtract_ranges};
+use lumen_core::ranges::{get_incomplete_ranges, merge_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
 use lumen_net::NetError;
 use lumen_store::StoreError;
@@ -84,8 +84,7 @@ impl Checks {
             ranges_without_quorum: watch::Sender::default(),
         };
         let mut running = FuturesUnordered::new();
-        // The ranges that were checked with each holder; all of them while a check runs, or if it failed.
-        let mut finished_ranges: BTreeMap<PeerId, Vec<AddressRange>> = BTreeMap::new();
+        let mut tried_ids = BTreeSet::new();
         loop {
             let duties = slice.get_duties();
             if duties.checked_ranges.is_empty() {
@@ -96,37 +95,25 @@ impl Checks {
             });
             for (&peer_id, due) in &duties.checks {
                 let backoff = self.0.entry(peer_id).or_default();
-                let finished = finished_ranges.get(&peer_id);
-                let remove_finished = |ranges: &[AddressRange]| {
-                    subtract_ranges(
-                        merge_ranges(ranges.iter().copied()),
-                        finished.into_iter().flatten().copied(),
-                    )
-                };
-                if backoff.is_running()
-                    || running.len() == MAX_SOURCE_COUNT
-                    || remove_finished(due).is_empty()
+                if !backoff.is_running()
+                    && running.len() < MAX_SOURCE_COUNT
+                    && tried_ids.insert(peer_id)
                 {
-                    continue;
+                    let ranges = merge_ranges(due.iter().copied());
+                    let check = pass.check_holder(
+                        peer_id,
+                        ranges,
+                        backoff.scale_duration(PROGRESS_TIMEOUT),
+                    );
+                    running.push(check.map_ok(move |()| peer_id));
                 }
-                // A second check covers all the rest, so that a growing slice causes no third one.
-                let ranges = remove_finished(finished.map_or(due, |_| &duties.checked_ranges));
-                let covered =
-                    merge_ranges(ranges.iter().chain(finished.into_iter().flatten()).copied());
-                finished_ranges.insert(peer_id, vec![AddressRange::FULL]);
-                let check =
-                    pass.check_holder(peer_id, ranges, backoff.scale_duration(PROGRESS_TIMEOUT));
-                running.push(check.map(move |result| (peer_id, covered, result)));
             }
             tokio::select! {
                 biased;
                 next = running.next() => {
-                    let Some((peer_id, covered, result)) = next else {
+                    let Some(peer_id) = next.transpose()? else {
                         return Ok(());
                     };
-                    if result? {
-                        finished_ranges.insert(peer_id, covered);
-                    }
                     // Also after a success, the state machine can ask for the holder again.
                     self.0.entry(peer_id).or_default().record_failure();
                 }
@@ -145,20 +132,20 @@ fn get_median_round_trip_time(replication: &Replication, duties: &Duties) -> Dur
 }
 
 impl Pass<'_> {
-    /// Reports the result to the slice state, and returns whether every round succeeded.
+    /// Reports the result to the slice state.
     async fn check_holder(
         &self,
         peer_id: PeerId,
         ranges: Vec<AddressRange>,
         progress_timeout: Duration,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<(), StoreError> {
         let (slice, membership) = (&self.replication.slice, &self.replication.membership);
         let initial_version = slice.get_version().sequence_number;
         let Some(holder) = membership.find_peer(peer_id).await else {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));
-            return Ok(false);
+            return Ok(());
         };
-        for &range in &ranges {
+        for range in ranges {
             let (version, monitor) = (slice.get_version(), RoundMonitor::new());
             // A range that was added or reset during the pass also needs the records saved since its start.
             let has_reset = (slice.lock_state().completeness)
@@ -182,17 +169,15 @@ impl Pass<'_> {
                 Err(error) => {
                     tracing::debug!(?peer_id, ?range, %error, "a check failed");
                     slice.handle_event(Event::CheckFailed(peer_id, version.sequence_number));
-                    return Ok(false);
+                    return Ok(());
                 }
             }
         }
-        // Claims that contradict the holder's advertisement do not count, and must not be awaited.
-        let duties = slice.get_duties();
-        let is_checked = |due: &Vec<AddressRange>| subtract_ranges(due.clone(), ranges).is_empty();
-        if duties.checks.get(&peer_id).is_some_and(is_checked) {
+        // A holder whose slice keeps growing, or whose claims do not count, is not awaited again.
+        if slice.get_duties().checks.contains_key(&peer_id) {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Fetches what `holder` stored before `cutoff`. It is dialed only if a probe shows a difference.

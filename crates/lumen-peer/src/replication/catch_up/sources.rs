@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use lumen_completeness::Event;
 use lumen_core::{AddressRange, PeerId, Slice};
 use lumen_net::{NetError, Network, Service, Task};
 use rand::seq::SliceRandom;
@@ -232,11 +233,11 @@ impl Sources {
     }
 
     pub fn record_failure(&mut self, peer_id: PeerId) {
-        self.histories
-            .entry(peer_id)
-            .or_default()
-            .backoff
-            .record_failure();
+        let backoff = &mut self.histories.entry(peer_id).or_default().backoff;
+        backoff.record_failure();
+        if backoff.failure_count > 1 {
+            (self.replication.slice).handle_event(Event::TransferFailed(peer_id));
+        }
     }
 
     pub fn record_preemption(&mut self, peer_id: PeerId) {
