@@ -63,6 +63,7 @@ machines now never expires. Smaller losses still do. At 100% churn per hour a 20
 | The model, at 5 peers after 700,000 states | A peer stayed `partial` behind 3 slow holders. When they and its source had gone, the source's old report completed it. | A report of being complete counts only while its peer is. |
 | The checker's campaign, 1 seed in 200 | After a restart of all, a range stayed `partial` for good. Its holder set named peers that had withdrawn just before, and were online outside the view. | A withdrawal leaves the set at once, and awaited holders are looked up. |
 | The checker's campaign, 2 seeds in 1,100 | All holders withdrew in a failed `leave` and took the range back. They had every record, but had given up their claim to them. | The claim ends at the first deletion, not at the withdrawal. |
+| The checker's seed 501406 | A false `complete`: 3 of 4 holders were full, and the only one with the record was skipped after 0.5 s of packet loss. | A lagging source says so in its claim, and then no holder is skipped. |
 | An independent reading | If the only complete holder failed every transfer, the range stayed `syncing`. Suspected holders also delayed `partial`, and so writes. | Neither delays anything but `complete`. |
 | The checker's campaign | Comparing claims took over 55% of a 125-peer run after a mass suspend. | Claims are compared only once the quorum is decided. |
 

@@ -55,6 +55,7 @@ check_rule "damage" 6,0,1,1:Damage machine/mod.rs 'self.reset_range(range, retur
 check_rule "departed holders stay in the set" 6,3,0,1 holders.rs 'now - time < DEPARTED_HOLDER_RETENTION' 'false'
 
 check_rule "a transfer counts toward no quorum" rules evidence.rs '|it| it.checked_at.is_some()' '|_| true'
+check_rule "lagging sources exempt no holder" rules evidence.rs '!are_sources_lagging' 'true'
 check_rule "newer claims are inherited" rules evidence.rs '!open_claims.iter().any(is_own)' 'false'
 check_rule "only known ranges are judged" rules machine/judgment.rs 'self.view.known_range' 'AddressRange::FULL'
 check_rule "withdrawn ranges keep their claims" rules machine/mod.rs '.take(MAX_WITHDRAWN_CLAIM_COUNT)' '.take(0)'

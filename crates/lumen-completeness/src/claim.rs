@@ -132,6 +132,7 @@ pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
     /// When this store was last complete; [`Timestamp::MIN`] if never, or once its replicas are deleted.
+    /// In the claim of a complete peer it is [`Timestamp::MAX`], unless the store lags its holders.
     pub stored_through: Timestamp,
     /// In ascending order.
     pub gaps: Arc<[Gap]>,

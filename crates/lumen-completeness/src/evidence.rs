@@ -59,7 +59,7 @@ impl Evidence {
 /// Why a range stays `partial`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Obstacle {
-    /// Rounds with online holders on a write quorum of machines have failed.
+    /// Rounds with the online holders on these machines have failed, and the others do not suffice.
     FailingHolders(BTreeSet<Arc<str>>),
     /// No complete holder continues the known lineage, and the last holders on these machines have
     /// not returned. Empty if no store with the range's records is known.
@@ -164,7 +164,15 @@ impl<'a> Situation<'a> {
             .into_iter()
             .filter(|peer_id| self.find_claim(*peer_id).is_none());
         peers.extend(missing_ids.map(|peer_id| (peer_id, true)));
-        let has_quorum = has_quorum_without(&unreconciled);
+        // A record that the sources had no room or no time to fetch may be left on a single holder.
+        let mut sources = self
+            .iter_claims()
+            .filter(|claim| is_current(claim))
+            .peekable();
+        let are_sources_lagging =
+            sources.peek().is_some() && sources.all(|claim| claim.stored_through < Timestamp::MAX);
+        let has_quorum =
+            unreconciled.is_empty() || (has_quorum_without(&unreconciled) && !are_sources_lagging);
         let progress = if !self.have_failed(&unreconciled) {
             Progress::Checking
         } else if !has_quorum {

@@ -158,6 +158,25 @@ fn failing_or_suspected_source_delays_only_complete() {
 }
 
 #[test]
+fn no_holder_is_skipped_while_every_source_lags() {
+    let mut source = Peer::found_network();
+    for expected_state in [ChunkState::Complete, ChunkState::Partial] {
+        let claims =
+            (source.machine).list_claims_since(source.now, FULL, source.machine.get_version());
+        let mut peer = Peer::start(
+            RingMap::default(),
+            HOUR,
+            create_view(&[1, 2], ChunkState::Complete),
+        );
+        peer.finish_round(1, claims[0].1.clone(), None);
+        peer.send_event(Event::CheckFailed(get_id(2), peer.machine.get_version()));
+        assert_eq!(peer.get_state(0), Some(expected_state));
+        source.send_event(Event::ViewChanged(create_view(&[2], ChunkState::Complete)));
+        source.send_event(Event::RecordsUnstored(FULL));
+    }
+}
+
+#[test]
 fn address_outside_the_known_range_does_not_become_complete() {
     let view = View {
         known_range: FIRST_HALF,

@@ -20,8 +20,11 @@ impl Completeness {
         if pending.is_empty() && self.duties == Duties::default() {
             return;
         }
-        let claims =
-            RingMap::from_iter(self.iter_claims_since(self.statuses.range, self.statuses.version));
+        let claims = RingMap::from_iter(self.iter_claims_since(
+            now,
+            self.statuses.range,
+            self.statuses.version,
+        ));
         let chunks = self
             .view
             .neighbors

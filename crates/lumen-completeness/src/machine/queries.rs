@@ -66,10 +66,11 @@ impl Completeness {
     /// The claims that hold for a snapshot of `range` that was taken after `version`.
     pub fn list_claims_since(
         &self,
+        now: Duration,
         range: AddressRange,
         version: Version,
     ) -> Vec<(AddressRange, Claim)> {
-        let claims = RingMap::from_iter(self.iter_claims_since(range, version));
+        let claims = RingMap::from_iter(self.iter_claims_since(now, range, version));
         let restrict = |(part, claim): (_, &Claim)| (part, claim.restrict_holders(part));
         claims.iter_range(range).map(restrict).collect()
     }
@@ -78,7 +79,7 @@ impl Completeness {
     /// record. Pass the result to [`Self::revise_answer`] after the look-up.
     pub fn get_answer(&self, now: Duration, range: AddressRange) -> Answer {
         let mut lineages = Vec::new();
-        for (_, claim) in self.iter_claims_since(range, self.statuses.version) {
+        for (_, claim) in self.iter_claims_since(now, range, self.statuses.version) {
             let lineage = claim.to_lineage();
             if !lineages.contains(&lineage) {
                 lineages.push(lineage);
@@ -238,6 +239,7 @@ impl Completeness {
     /// Like [`Self::iter_stored_claims`], but current where complete since `version`.
     pub(super) fn iter_claims_since(
         &self,
+        now: Duration,
         range: AddressRange,
         version: Version,
     ) -> impl Iterator<Item = (AddressRange, Claim)> {
@@ -245,10 +247,20 @@ impl Completeness {
             status.state == ChunkState::Complete && status.state_since <= version
         });
         let others = subtract_ranges(vec![range], complete.iter().copied());
+        let to_current = move |(part, claim): (AddressRange, Claim)| {
+            let mut claim = Claim::without_holders(Timestamp::MAX, claim.gaps);
+            let mut statuses = self.statuses.by_address.iter_range(part);
+            if statuses.any(|(_, status)| status.has_unstored_record)
+                || !self.is_reconciled(now, part)
+            {
+                claim.stored_through = Timestamp::MIN;
+            }
+            (part, claim)
+        };
         let current = (complete
             .into_iter()
             .flat_map(|part| self.iter_stored_claims(part)))
-        .map(|(part, claim)| (part, Claim::without_holders(Timestamp::MAX, claim.gaps)));
+        .map(to_current);
         current.chain(
             others
                 .into_iter()

@@ -28,7 +28,7 @@ impl World {
             version: self.get_process(initiator).get_version(),
             started_at: self.now,
             chunks: remote.list_chunks_since(remote.get_version()),
-            claims: remote.list_claims_since(RANGE, remote.get_version()),
+            claims: remote.list_claims_since(self.now, RANGE, remote.get_version()),
             has_record: self.peers[responder].disk.has_record,
         }
     }

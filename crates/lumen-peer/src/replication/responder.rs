@@ -113,8 +113,11 @@ async fn serve_round(
         chunks: session.get_chunks_since(version),
         claims: match request.purpose {
             Purpose::CatchUp | Purpose::CrossCheck { .. } => {
-                (replication.slice.lock_state().completeness)
-                    .list_claims_since(request.range, version.sequence_number)
+                (replication.slice.lock_state().completeness).list_claims_since(
+                    replication.slice.get_monotonic_time(),
+                    request.range,
+                    version.sequence_number,
+                )
             }
             _ => Vec::new(),
         },
