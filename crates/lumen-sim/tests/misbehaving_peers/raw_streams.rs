@@ -33,6 +33,8 @@ impl RawClient {
         let transport = simulation
             .create_process("mock", simulation.allocate_machine())
             .bind_transport(own_id);
+        // The transport has the true secret, so that `secret` decides only the proof on streams.
+        (transport.get_datagram_socket()).set_network_secret(get_secret(simulation).unwrap());
         let message = [
             &b"lumen-network-proof-v1"[..],
             &own_id.0,
@@ -98,6 +100,16 @@ fn peer_without_the_ticket_receives_no_byte() {
     run_simulation(1, async |simulation| {
         let records = start_honest_peers(&simulation).await;
         let member = connect_member_and_read(&simulation, &records[0]).await;
+        let process = simulation.create_process("mock", simulation.allocate_machine());
+        let outsider = process.bind_transport(simulation.create_key().peer_id());
+        (outsider.get_datagram_socket()).set_network_secret(NetworkSecret([0; 32]));
+        assert!(
+            outsider
+                .connect(&get_address(&simulation.get_peers()[0]))
+                .await
+                .is_err()
+        );
+        assert_eq!(outsider.get_traffic().bytes_received, 0);
         for (secret, replayed_proof) in [
             (None, None),
             (Some(NetworkSecret([0; 32])), None),
