@@ -56,12 +56,17 @@ not, since ours is also 5 s and exchanges leave few connections open.
 | After the loss of the only relay in use, a write took 16 s, against 10 to 12 s with iroh. | Real processes | Retransmissions try every route in turn, and the sender's own relays: 0.8 s |
 | A peer that restarted at another address within 25 s lost its first handshake flight, 360 ms or more. | Real processes | A route that awaits validation gets copies |
 | Several sources of a catch-up shared one forwarder, and a peak week took 10.7 s against 8. | Real processes | A dial takes the less loaded introducer |
+| A peer without UDP never joined through a contact that had become public, because its stored address still named dead introducers. | Simulation, 1 of about 1,100 seeds | Until a datagram arrives, the direct address is tried after the introducers |
 | An outsider could keep an idle route with one replay and junk QUIC packets. A member could cut a peer off with a relay URL that pins its key, or take its forwarded packets with a matching short ID. | An independent review | An unvalidated route blocks no other, QUIC packets introduce no route, a relay proves its key, and the short ID is a hash |
 
 For the join storm my first guess was the pings, dial-backs and registrations. Exempting the first contact from them for 0.4 s did not pass.
 A count of its packets showed that 800 of 2,700 answers went over TCP: the fallback took overload for blocked UDP. Delaying that alone made it
 worse, 6.4 s, with 3,200 datagrams out, because each retransmitted request got the whole response again. Three changes were then measured only
 together, at 2.1 s: a retransmission gets one fragment, the exemption grows with the contact's delay, and checks back off.
+
+Each change of the advertised address is gossiped to the whole view. So the observed address now waits for the first introducers, and the
+timeout of an introducer grows with the delay of its answers. Both answer a suspicion from the load test on saturated machines, and neither was
+measured alone.
 
 ## The round that reported 32,866 B
 

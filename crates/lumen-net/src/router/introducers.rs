@@ -17,6 +17,10 @@ use crate::{Introducer, PeerAddress};
 pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// An introducer that is silent for this long is replaced, and a candidate is given up.
 const FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// That timeout grows by this many times the recent delay of answers. Each replacement changes the
+/// gossiped address, which must not add to an overload.
+const DELAY_FACTOR: u32 = 4;
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(2);
 /// A failed introducer without a replacement stays advertised for this long.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CANDIDATES: usize = 64;
@@ -34,6 +38,8 @@ struct Registration {
     introducer: Introducer,
     is_accepted: bool,
     is_crowded: bool,
+    /// A decaying maximum of the time from a request to its answer.
+    answer_delay: Duration,
     sent_at: Instant,
     unanswered_since: Option<Instant>,
     /// The retransmissions since `unanswered_since`.
@@ -45,8 +51,12 @@ impl Registration {
         (self.unanswered_since).is_some_and(|time| now - time >= duration)
     }
 
+    fn get_failure_timeout(&self) -> Duration {
+        FAILURE_TIMEOUT + DELAY_FACTOR * self.answer_delay
+    }
+
     fn is_working(&self, now: Instant) -> bool {
-        self.is_accepted && !self.is_silent_for(now, FAILURE_TIMEOUT)
+        self.is_accepted && !self.is_silent_for(now, self.get_failure_timeout())
     }
 
     fn get_next_send_time(&self) -> Instant {
@@ -104,6 +114,10 @@ impl Introducers {
         let mut registrations = self.registrations.iter_mut();
         let registration = registrations.find(|entry| entry.introducer.peer_id == peer_id)?;
         (registration.is_accepted, registration.is_crowded) = (true, is_crowded);
+        if let Some(requested_at) = registration.unanswered_since {
+            let delay = MAX_ANSWER_DELAY.min(now - requested_at);
+            registration.answer_delay = delay.max(registration.answer_delay * 3 / 4);
+        }
         (registration.unanswered_since, registration.backoff) = Default::default();
         self.schedule_maintenance(now);
         let accepted =
@@ -232,7 +246,9 @@ impl Router {
         }
         let introducers = &self.introducers;
         let registration_times = introducers.registrations.iter().flat_map(|entry| {
-            let failure_at = entry.unanswered_since.map(|time| time + FAILURE_TIMEOUT);
+            let failure_at = entry
+                .unanswered_since
+                .map(|time| time + entry.get_failure_timeout());
             [Some(entry.get_next_send_time()), failure_at]
         });
         let needs_trials =
@@ -281,6 +297,7 @@ impl Router {
                 introducer,
                 is_accepted: false,
                 is_crowded: false,
+                answer_delay: Duration::ZERO,
                 sent_at: now,
                 unanswered_since: None,
                 backoff: Backoff::default(),

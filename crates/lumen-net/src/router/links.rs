@@ -177,6 +177,11 @@ impl Links {
         }
     }
 
+    /// Whether a datagram from outside the own site has arrived since UDP was last in doubt.
+    pub fn has_received_datagram(&self) -> bool {
+        self.udp_states[0].received_at.is_some()
+    }
+
     pub fn is_udp_blocked(&self) -> bool {
         let [global, local] = self.udp_states;
         global.is_blocked || (local.is_blocked && global.received_at.is_none())

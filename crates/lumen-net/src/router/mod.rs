@@ -163,9 +163,17 @@ impl Router {
             true => self.list_introducers(),
             false => Vec::new(),
         };
+        // Each change is gossiped, so the observed address waits for the introducers or the check.
+        let socket_addresses = match introducers.is_empty() && self.measurement.is_public.is_none()
+        {
+            true => self.measurement.list_addresses(None),
+            false => self
+                .measurement
+                .list_addresses(self.measurement.get_observed_address()),
+        };
         PeerAddress {
             peer_id: self.local_id,
-            socket_addresses: self.measurement.list_addresses(),
+            socket_addresses,
             relay_urls: self.relays.list_advertised_urls(&introducers),
             is_public: self.is_public(),
             introducers,

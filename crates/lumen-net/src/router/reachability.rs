@@ -66,11 +66,13 @@ impl Measurement {
         self.observed_address
     }
 
-    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+    /// `first_address`, then the local ones.
+    pub fn list_addresses(&self, first_address: Option<SocketAddr>) -> Vec<SocketAddr> {
         let others = (self.local_addresses.iter().copied())
-            .filter(|address| Some(*address) != self.observed_address);
-        let addresses = self.observed_address.into_iter().chain(others);
-        addresses.take(MAX_OWN_ADDRESSES).collect()
+            .filter(|address| Some(*address) != first_address);
+        (first_address.into_iter().chain(others))
+            .take(MAX_OWN_ADDRESSES)
+            .collect()
     }
 
     /// Whether this endpoint has an address of the IP version of `address`.

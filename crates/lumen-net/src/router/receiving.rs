@@ -267,7 +267,10 @@ impl Router {
                 ) if is_member => {
                     self.handle_introduction(now, peer_id, socket_address);
                 }
-                (Frame::SelectForwarder, Route::Forwarded { .. }) => {
+                // A forwarder that has yet to answer a ping may be an outsider with a replay.
+                (Frame::SelectForwarder, Route::Forwarded { link, .. })
+                    if self.links.is_validated(link) || self.is_advertised(sender_id, link) =>
+                {
                     self.get_peer(now, sender_id).forget_forwarder();
                     // The dialer may have received a packet through another forwarder meanwhile.
                     answers.extend((!answers.is_empty()).then_some(Frame::SelectForwarder));

@@ -37,8 +37,11 @@ pub(super) struct Relays {
     host_lookups: VecDeque<String>,
 }
 
-fn compute_query_proof(secret: &NetworkSecret) -> blake3::Hash {
-    blake3::keyed_hash(&secret.0, b"lumen-relay-query-v1")
+fn compute_query_proof(secret: &NetworkSecret, sender_id: PeerId) -> blake3::Hash {
+    blake3::keyed_hash(
+        &secret.0,
+        &[&b"lumen-relay-query-v1"[..], &sender_id.0].concat(),
+    )
 }
 
 fn create_query_backoff(now: Instant) -> Option<Backoff> {
@@ -156,8 +159,10 @@ impl Router {
                 .copied()
                 .take(MAX_SOCKET_ADDRESSES)
                 .collect();
-            let packet =
-                encode_relay_query(compute_query_proof(&relay.secret).into(), self.local_id);
+            let packet = encode_relay_query(
+                compute_query_proof(&relay.secret, self.local_id).into(),
+                self.local_id,
+            );
             for address in relay.socket_addresses.clone() {
                 let (link, packet) = (self.links.select_link(address), packet.clone());
                 self.send_to_advertised(now, Transmit { link, packet }, false);
@@ -187,7 +192,7 @@ impl Router {
         proof: [u8; 32],
         sender_id: PeerId,
     ) -> Option<()> {
-        (self.is_relay && compute_query_proof(&self.secret?) == proof).then_some(())?;
+        (self.is_relay && compute_query_proof(&self.secret?, sender_id) == proof).then_some(())?;
         let packet = self.seal_frames(sender_id, Vec::new())?;
         self.queue_transmit(Transmit { link, packet });
         Some(())

@@ -262,6 +262,10 @@ impl Router {
         if !groups.is_empty() {
             let offset = peer.route_offset as usize % groups.len();
             groups.rotate_left(offset);
+            // The peer may have become public, which hole punching cannot find out without UDP.
+            if !self.links.has_received_datagram() {
+                groups.extend(direct_routes.first().map(|route| vec![*route]));
+            }
         } else if !direct_routes.is_empty() {
             if address.is_public && direct_routes.len() > 1 {
                 groups.push(vec![direct_routes[0]]);
@@ -293,6 +297,19 @@ impl Router {
         peer.map_or_else(Vec::new, |peer| self.list_route_groups(peer))
     }
 
+    /// Whether the address of `peer_id` names the end of `link`, as a socket or an introducer.
+    pub(super) fn is_advertised(&self, peer_id: PeerId, link: Link) -> bool {
+        self.peers.get(&peer_id.into()).is_some_and(|peer| {
+            let introducers = peer
+                .address
+                .introducers
+                .iter()
+                .map(|other| &other.socket_address);
+            (peer.address.socket_addresses.iter().chain(introducers))
+                .any(|address| *address == link.remote_address())
+        })
+    }
+
     /// The routes of transmission `attempt`: in turn the selected one and each advertised group.
     pub(super) fn select_routes(
         &mut self,
@@ -300,17 +317,13 @@ impl Router {
         peer_id: PeerId,
         attempt: u32,
     ) -> Vec<(Route, Trust)> {
-        let peer = self.get_peer(now, peer_id);
-        let selected = peer.get_route(now).map(|route| {
-            let remote_address = route.link().remote_address();
-            let is_advertised = peer.address.socket_addresses.contains(&remote_address)
-                || (peer.address.introducers.iter())
-                    .any(|introducer| introducer.socket_address == remote_address);
-            match is_advertised {
+        let selected = self.get_peer(now, peer_id).get_route(now).map(|route| {
+            match self.is_advertised(peer_id, route.link()) {
                 true => (route, Trust::Advertised),
                 false => (route, Trust::Source),
             }
         });
+        let peer = self.get_peer(now, peer_id);
         if selected.is_some() && attempt == 0 {
             let successor = peer.successor.map(|route| (route, Trust::Source));
             return selected.into_iter().chain(successor).collect();
@@ -375,7 +388,9 @@ impl Router {
         let socket_addresses = peer.address.socket_addresses.clone();
         self.punch_holes(now, peer_id, &socket_addresses);
         matches!(route, Route::Forwarded { .. }).then(|| Frame::Punch {
-            socket_addresses: self.measurement.list_addresses(),
+            socket_addresses: self
+                .measurement
+                .list_addresses(self.measurement.get_observed_address()),
         })
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_net::{
-    ForwardingLimits, Link, Network, NetworkSecret, PeerAddress, Reachability, RelayUrl, Route,
-    Service, ShortId, Traffic, Transmit, WIRE_VERSION,
+    ForwardingLimits, Introducer, Link, Network, NetworkSecret, PeerAddress, Reachability,
+    RelayUrl, Route, Service, ShortId, Traffic, Transmit, WIRE_VERSION,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -406,6 +406,40 @@ async fn peer_without_udp_reaches_a_public_peer_without_tcp() {
         client.time_request(&server.get_address()).await,
         4 * LATENCY
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_without_udp_reaches_a_public_peer_at_an_address_with_dead_introducers() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let [server, dead] = [0, 1].map(|index| fixture.public_peers[index].clone());
+    dead.host.disconnect();
+    let introducer = Introducer {
+        peer_id: dead.host.peer_id,
+        socket_address: dead.get_address().socket_addresses[0],
+    };
+    let address = PeerAddress {
+        introducers: vec![introducer],
+        is_public: false,
+        ..server.get_address()
+    };
+    let client = fixture.join_through(HostKind::TcpOnly, &[]);
+    assert!(client.time_request(&address).await < Duration::from_secs(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_introducers_are_kept() {
+    let mut fixture = Fixture::create(8, Default::default()).await;
+    let peer = fixture.join_network(HostKind::PortRestricted);
+    sleep(SETTLING_TIME).await;
+    let address = peer.get_address();
+    for delay_ms in [500, 1500, 3000] {
+        let slow_ids = Vec::from_iter(address.introducers.iter().map(|other| other.peer_id));
+        fixture.switch.packets.set_filter(move |_, sent| {
+            Some(Duration::from_millis(delay_ms) * u32::from(slow_ids.contains(&sent.sender_id)))
+        });
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(peer.get_address(), address, "delay_ms = {delay_ms}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
