@@ -134,7 +134,11 @@ impl Fault {
             Self::FullQuotas => capacity_faults::FULL_QUOTAS_DURATION.as_secs(),
             Self::LongOutage => outage_faults::MIN_OUTAGE_FAULT_DURATION.as_secs(),
             Self::StaggeredOutage | Self::OutageWithOldImages => {
-                let divergence_minutes = [1, 5, 20, 20, 70][rng.random_range(0..5)];
+                let divergence_minutes = match rng.random_range(0..20) {
+                    0 => 70,
+                    1..8 => 18,
+                    _ => rng.random_range(1..=5),
+                };
                 outage_faults::MIN_OUTAGE_FAULT_DURATION.as_secs() + 60 * divergence_minutes
             }
             _ => rng.random_range(60..=200),

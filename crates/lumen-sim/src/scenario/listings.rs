@@ -6,7 +6,7 @@ use futures::future::join_all;
 use lumen_core::{Address, AddressRange, RecordId};
 use lumen_peer::reads::ListQuery;
 use rand::RngExt;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::workload::{draw_author, read_record};
@@ -17,6 +17,7 @@ use crate::{SimulatedPeer, UNFILTERED_QUERY};
 const EXPORT_PAGE_RECORD_COUNT: usize = 10_000;
 const PROBED_RECORD_COUNT: usize = 30;
 const ABSENT_RECORD_COUNT: usize = 20;
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const CHURN_MISS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Follows every cursor of `query`, until a page fails. Returns the uncovered ranges.
@@ -115,27 +116,45 @@ pub(super) async fn read_absent_records(cluster: &Cluster<'_>) {
     }
 }
 
-/// Looks for addresses that are unavailable although the lost machines returned at `returned_at`.
-/// If there are any, probes them at the deadline and once more.
+/// Looks for an address that is unavailable although the lost machines returned at `returned_at`.
+/// Reads it until it is available and looks again, or until it has failed twice after the deadline.
 pub(super) async fn probe_recovery(cluster: &Cluster<'_>, returned_at: Instant) {
-    let random_addresses = (0..ABSENT_RECORD_COUNT).map(|_| cluster.draw_number(0..=Address::MAX));
-    let mut addresses = Vec::from_iter(random_addresses);
-    let mut next_time = returned_at + RECOVERY_DEADLINE;
-    for _ in 0..3 {
-        let peer = cluster.choose_online_peer().await;
-        let reads = addresses
-            .iter()
-            .map(|address| read_absent_record(cluster, *address));
-        let (results, uncovered_ranges) =
-            tokio::join!(join_all(reads), export_records(cluster, &peer));
-        let mut results = results.into_iter();
-        addresses.retain(|_| results.next() == Some(false));
-        if addresses.is_empty() && uncovered_ranges.is_empty() {
+    let deadline = returned_at + RECOVERY_DEADLINE;
+    while let Some(address) = find_unavailable_address(cluster).await {
+        loop {
+            sleep(RECOVERY_POLL_INTERVAL).await;
+            let started_at = Instant::now();
+            if read_absent_record(cluster, address).await {
+                break;
+            }
+            if started_at >= deadline {
+                sleep(MIN_PERSISTENCE_TIME).await;
+                read_absent_record(cluster, address).await;
+                return;
+            }
+        }
+        if Instant::now() >= deadline {
+            // Reads succeed, but the listing may stay uncovered.
+            if find_unavailable_address(cluster).await.is_some() {
+                sleep(MIN_PERSISTENCE_TIME).await;
+                find_unavailable_address(cluster).await;
+            }
             return;
         }
-        // One address cannot exceed the bound on the rate by itself.
-        addresses.truncate(1);
-        sleep_until(next_time.max(Instant::now() + MIN_PERSISTENCE_TIME)).await;
-        next_time = Instant::now();
     }
+}
+
+/// Exports the archive, and reads absent records at random addresses.
+async fn find_unavailable_address(cluster: &Cluster<'_>) -> Option<Address> {
+    let peer = cluster.choose_online_peer().await;
+    let reads = (0..ABSENT_RECORD_COUNT).map(async |_| {
+        let address = cluster.draw_number(0..=Address::MAX);
+        (!read_absent_record(cluster, address).await).then_some(address)
+    });
+    let (addresses, uncovered_ranges) =
+        tokio::join!(join_all(reads), export_records(cluster, &peer));
+    let uncovered_addresses = uncovered_ranges.into_iter().map(AddressRange::start);
+    cluster.choose_item(&Vec::from_iter(
+        addresses.into_iter().flatten().chain(uncovered_addresses),
+    ))
 }

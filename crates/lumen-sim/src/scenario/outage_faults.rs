@@ -158,31 +158,29 @@ pub(super) async fn stop_network_twice(cluster: &Cluster<'_>) {
 /// Every machine is suspended. Most wake up, save records and are suspended again. Then the others,
 /// whose monotonic clocks have advanced by seconds only, wake up first and get requests at once.
 pub(super) async fn suspend_machines(cluster: &Cluster<'_>) {
-    loop {
-        cluster.sleep_randomly(20.0..60.0).await;
-        let machine_count = cluster.get_online_machines().len();
-        let sleepers = choose_machine_peers(cluster, cluster.draw_number(0..=machine_count / 2));
-        sleepers.iter().for_each(SimulatedPeer::suspend);
-        skip_random_time(cluster);
-        let saved_count = cluster.client_state.borrow().saved_writes.len();
-        let suspend_others = async {
-            sleep(MAX_MONOTONIC_DRIFT).await;
-            let others = cluster.simulation.get_online_peers();
-            others.iter().for_each(SimulatedPeer::suspend);
-            cluster.simulation.skip_time(CONVERGENCE_DEADLINE * 2);
-            sleepers.iter().for_each(SimulatedPeer::resume);
-            let writes = cluster.client_state.borrow().saved_writes[saved_count..].to_vec();
-            let ids = Vec::from_iter(writes.into_iter().map(|(id, _)| id));
-            tokio::join!(probe_records(cluster, &ids), async {
-                cluster.sleep_randomly(0.1..10.0).await;
-                others.iter().for_each(SimulatedPeer::resume);
-            });
-        };
-        // Separate writes, because a batch is reported only once its last record is saved.
-        let write_record = async |_| {
-            let author = cluster.choose_online_peer().await;
-            super::workload::write_ordinary_records(cluster, &author, 1).await
-        };
-        tokio::join!(join_all((0..16).map(write_record)), suspend_others);
-    }
+    cluster.sleep_randomly(20.0..45.0).await;
+    let machine_count = cluster.get_online_machines().len();
+    let sleepers = choose_machine_peers(cluster, cluster.draw_number(0..=machine_count / 2));
+    sleepers.iter().for_each(SimulatedPeer::suspend);
+    skip_random_time(cluster);
+    let saved_count = cluster.client_state.borrow().saved_writes.len();
+    let suspend_others = async {
+        sleep(MAX_MONOTONIC_DRIFT).await;
+        let others = cluster.simulation.get_online_peers();
+        others.iter().for_each(SimulatedPeer::suspend);
+        cluster.simulation.skip_time(CONVERGENCE_DEADLINE * 2);
+        sleepers.iter().for_each(SimulatedPeer::resume);
+        let writes = cluster.client_state.borrow().saved_writes[saved_count..].to_vec();
+        let ids = Vec::from_iter(writes.into_iter().map(|(id, _)| id));
+        tokio::join!(probe_records(cluster, &ids), async {
+            cluster.sleep_randomly(0.1..10.0).await;
+            others.iter().for_each(SimulatedPeer::resume);
+        });
+    };
+    // Separate writes, because a batch is reported only once its last record is saved.
+    let write_record = async |_| {
+        let author = cluster.choose_online_peer().await;
+        super::workload::write_ordinary_records(cluster, &author, 1).await
+    };
+    tokio::join!(join_all((0..16).map(write_record)), suspend_others);
 }
