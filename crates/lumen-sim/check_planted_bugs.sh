@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: check_planted_bugs.sh [BUG...]
 #
-# Fails unless the campaign detects each of five classic bugs and the removal of each safety rule of
-# the repair queue. All are planted in one temporary copy of the source, each behind a value of
+# Fails unless each of five classic bugs, and the removal of each safety rule of placement and repair,
+# is detected. All are planted in one temporary copy of the source, each behind a value of
 # $PLANTED_BUG. Without arguments, it also checks the rules of lumen-completeness.
 set -euo pipefail
 
@@ -15,8 +15,9 @@ cd "$copy"
 names=()
 declare -A detectors
 
-# Arguments: NAME 'FAULT PATTERN' FILE CORRECT_EXPRESSION FAULTY_EXPRESSION. One of the first 100
-# seeds with only FAULT must have a violation that matches PATTERN.
+# Arguments: NAME DETECTOR FILE CORRECT_EXPRESSION FAULTY_EXPRESSION. DETECTOR is one of:
+#   'FAULT PATTERN'   one of the first 100 seeds with only FAULT has a violation that matches PATTERN
+#   'test FILTER'     a directed test fails, for a rule that the campaign does not reach
 plant_bug() {
     local name=$1 file=crates/$3 correct=$4 faulty=$5 source
     source=$(< "$file")
@@ -49,33 +50,58 @@ plant_bug not-found-while-syncing 'stale-group Integrity.* reported not_found' \
          return Err(ReadError::NotFound);
      }'
 
-# When a replica is deleted, and when `leave` succeeds.
+# When a range is withdrawn, when a replica is deleted, and when `leave` succeeds.
+file=lumen-peer/src/slice/resizing.rs
+plant_bug withdrawal-without-holders 'range-shrink Availability|Convergence|Coverage' \
+    $file 'snapshot.is_held_by_others(held)' true
+plant_bug withdrawal-before-upload 'test small_group_uploads_its_records_before_it_withdraws' \
+    $file 'state.completeness.is_uploaded(range)' true
+plant_bug growth-during-deletion 'test departure_that_ends_during_a_deletion' \
+    $file 'state.running_deletion_count > 0' false
+file=lumen-peer/src/slice/handoff.rs
+plant_bug deletion-after-growth 'test departure_that_ends_during_a_deletion' \
+    $file 'state.completeness.has_grown_since(version)' false
+plant_bug deletion-before-stored-withdrawal 'test withdrawal_is_stored_before_its_records_are_deleted' \
+    $file 'self.persist_state().await?' '()'
 file=lumen-peer/src/repair/confirmations.rs
-plant_bug own-machine-confirms 'departure Leave|Durability' $file '*machine_id == self.own_machine_id' false
-plant_bug partial-holder-confirms 'departure Leave|Durability' $file 'chunk.state >= self.min_state' true
 plant_bug declined-record-confirmed 'full-quotas Durability' $file '!declined_ids.contains(&entry.id)' true
-plant_bug deletion-after-growth 'range-shrink Durability' lumen-peer/src/slice/handoff.rs 'state.completeness.has_grown_since(version)' false
-plant_bug leave-without-own-records 'departure Leave' lumen-peer/src/repair/delivery.rs \
-    '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
-plant_bug withdrawal-without-holders 'range-shrink Coverage' lumen-peer/src/slice/resizing.rs 'snapshot.is_held_by_others(held)' true
-plant_bug withdrawal-before-upload 'long-partition Integrity' lumen-peer/src/slice/resizing.rs 'state.completeness.is_uploaded(range)' true
+plant_bug own-machine-confirms 'test only_offered_and_accepted_records_count' \
+    $file '*machine_id == self.own_machine_id' false
+plant_bug partial-holder-confirms 'test holders_that_are_not_complete_receive_a_replica' \
+    $file 'chunk.state >= self.min_state' true
+file=lumen-peer/src/repair/delivery.rs
+plant_bug leave-without-own-records 'departure Leave' \
+    $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
+plant_bug no-recheck 'test author_restores_a_lost_quorum' \
+    $file '(ChunkState::Partial, HANDOFF_MACHINE_COUNT)' '(ChunkState::Partial, 0)'
+plant_bug no-audit 'test audit_finds_saves_of_a_partition' $file '(ChunkState::Partial, 1)' '(ChunkState::Partial, 0)'
 
-CARGO_PROFILE_RELEASE_LTO=off cargo build --quiet --release --package lumen-sim --target-dir target \
-    2> output.txt || { cat output.txt >&2; exit 1; }
+export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
+packages=(--quiet --release --package lumen-sim --package lumen-peer)
+cargo build "${packages[@]}" --bins --tests &> output.txt || { cat output.txt >&2; exit 1; }
+
+# Prints what detects the bug $1, and passes without it.
+find_evidence() {
+    local fault pattern command seed
+    read -r fault pattern <<< "${detectors[$1]}"
+    if [[ $fault == test ]]; then
+        command=(cargo test "${packages[@]}" --lib --test simulation "$pattern")
+        ! PLANTED_BUG=$1 "${command[@]}" &> output.txt && "${command[@]}" &> output.txt && echo "test $pattern"
+    else
+        command=(target/release/lumen-sim run --fault "$fault" --alone)
+        PLANTED_BUG=$1 "${command[@]}" --fail-fast 0..100 &> output.txt
+        seed=$(awk -v pattern="$pattern" '/^seed/ { seed = $2 } /^  / && $0 ~ pattern { print seed; exit }' output.txt)
+        [[ -n $seed ]] && "${command[@]}" "$seed" &> output.txt && echo "seed $seed of $fault"
+    fi
+}
+
 (($# == 0)) || names=("$@")
 exit_code=0
 for name in "${names[@]}"; do
-    read -r fault pattern <<< "${detectors[$name]}"
-    command=(target/release/lumen-sim run --fault "$fault" --alone)
-    PLANTED_BUG=$name "${command[@]}" --fail-fast 0..100 &> output.txt || true
-    seed=$(awk -v pattern="$pattern" '/^seed/ { seed = $2 } /^  / && $0 ~ pattern { print seed; exit }' output.txt)
-    if [[ -z $seed ]]; then
-        echo "$name: NOT caught"
-        exit_code=1
-    elif "${command[@]}" "$seed" > /dev/null; then
-        echo "$name: caught by seed $seed of $fault"
+    if evidence=$(find_evidence "$name"); then
+        echo "$name: caught by $evidence"
     else
-        echo "$name: seed $seed of $fault also fails without the bug"
+        echo "$name: NOT caught by ${detectors[$name]}, or that also fails without the bug"
         exit_code=1
     fi
 done
