@@ -243,9 +243,7 @@ impl AbsenceClaim<'_> {
         lost_machine_count: usize,
         remaining_machine_count: usize,
     ) -> Option<MassLoss> {
-        let is_accepted = (self.timeline.acceptance_times.iter())
-            .any(|accepted_at| (time..=self.interval.end).contains(accepted_at));
-        let is_seen = !is_accepted
+        let is_seen = !self.is_loss_accepted(time)
             && lost_machine_count >= remaining_machine_count
             && (self.reader).is_online_throughout(Interval::new(time, self.interval.end));
         is_seen.then(|| MassLoss {
@@ -253,6 +251,12 @@ impl AbsenceClaim<'_> {
             remaining_machine_count,
             age: self.interval.end.saturating_duration_since(time),
         })
+    }
+
+    /// Whether an operator has accepted the loss of machines between `time` and the response.
+    fn is_loss_accepted(&self, time: Timestamp) -> bool {
+        (self.timeline.acceptance_times.iter())
+            .any(|accepted_at| (time..=self.interval.end).contains(accepted_at))
     }
 
     /// The outages that the reachable holders can know of.
@@ -263,8 +267,11 @@ impl AbsenceClaim<'_> {
             lineage.is_unbroken_since(self.interval.start)
                 && !self.is_separated_from(self.timeline.get_peer(peer_id))
         });
-        let outage = (self.iter_reachable_holders())
-            .find_map(|(peer_id, _)| lineages.get(peer_id)?.find_outage(self.timeline, end));
+        let outage = (self.iter_reachable_holders()).find_map(|(peer_id, _)| {
+            lineages
+                .get(peer_id)?
+                .find_outage(self.timeline, self.interval.start)
+        });
         Vec::from_iter(
             outage
                 .into_iter()
@@ -387,7 +394,9 @@ impl AbsenceClaim<'_> {
                 && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
         });
         Miss {
-            has_due_ancestor: start > spread_at && !is_forgotten,
+            has_due_ancestor: start > spread_at
+                && !is_forgotten
+                && !self.is_loss_accepted(self.save.time),
             mass_losses: Vec::from_iter(self.get_seen_loss(
                 start,
                 far_machine_count,

@@ -63,12 +63,12 @@ impl Lineage {
         (self.unbroken_interval).is_some_and(|interval| interval.end >= time)
     }
 
-    /// An outage after which this store still awaits holders at `time`.
+    /// An outage from before `time` after which this store still awaits holders.
     pub fn find_outage(&self, timeline: &Timeline, time: Timestamp) -> Option<Outage> {
         let holders = self
             .last_holders
             .iter()
-            .find(|holders| !holders.awaited_ids.is_empty())?;
+            .find(|holders| holders.time < time && !holders.awaited_ids.is_empty())?;
         Some(holders.get_outage(timeline, time))
     }
 
