@@ -369,15 +369,8 @@ impl AbsenceClaim<'_> {
         let (near_machine_count, far_machine_count) =
             (count_online_machines(false), count_online_machines(true));
         if near_machine_count == 0 {
-            // The whole side returned into the partition, and must first search for the others.
-            return Miss {
-                mass_losses: Vec::from_iter((duration < RING_MERGE_TIME).then_some(MassLoss {
-                    lost_machine_count: far_machine_count,
-                    remaining_machine_count: 0,
-                    age: duration,
-                })),
-                ..Miss::default()
-            };
+            // The whole side returned into the partition, so its evidence is an outage.
+            return Miss::default();
         }
         // Machines that stopped shortly before the partition and have returned remain neighbors.
         let remaining_machine_count = self.timeline.count_machines(|_, peer| {

@@ -35,6 +35,7 @@ pub(super) fn get_admission_bounds(
     let are_outliers_ignored = outlier_count > 0
         && peer.is_online_throughout(recent)
         && !timeline.is_partitioned_during(recent)
+        && timeline.has_introducer(peer, recent)
         && timeline.count_machines(|_, other| other.is_online_throughout(recent))
             > MIN_MACHINES_PER_OUTLIER * outlier_count;
     let (lowest_offset_us, highest_offset_us) = timeline

@@ -374,10 +374,13 @@ impl<'a> Cluster<'a> {
                 }
                 _ => None,
             });
+        // Beyond a partition, a departure looks like the loss of a machine.
+        let was_partitioned = (self.simulation)
+            .has_observation(|observation| matches!(observation, Observation::Partitioned { .. }));
         let departed_ids = self
             .simulation
             .collect_observations(|observation| match observation {
-                Observation::Left { peer_id, .. } => Some(*peer_id),
+                Observation::Left { peer_id, .. } if !was_partitioned => Some(*peer_id),
                 _ => None,
             });
         let peers = self.simulation.get_peers();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{AddressRange, ChunkState, PeerId, RecordId};
 use lumen_peer::PeerStatus;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::cluster::Cluster;
 use super::{Fault, contacts, final_heal, listings, round_probes, workload};
@@ -17,6 +17,8 @@ use crate::{MachineIndex, SimulatedPeer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FINAL_READ_COUNT: usize = 20;
+/// Lets the peers notice the last lost machines, and list their problems.
+const OPERATOR_DELAY: Duration = Duration::from_secs(60);
 const LOSS_PROBLEM_CODES: [&str; 2] = ["possible_loss", "partition_suspected"];
 
 type OnlinePeers = Vec<(SimulatedPeer, PeerStatus)>;
@@ -82,12 +84,12 @@ pub(super) async fn inspect_until_converged(
         inspect_all_disks(cluster);
     }
     send_final_requests(cluster).await;
-    if is_recovery_judged {
-        let faults_ended_at = match have_all_returned {
-            true => load_ended_at,
-            false => accept_lost_machines(cluster).await,
-        };
-        listings::probe_recovery(cluster, faults_ended_at).await;
+    if is_recovery_judged && have_all_returned {
+        listings::probe_recovery(cluster, load_ended_at).await;
+    } else if is_recovery_judged && listings::find_unavailable_address(cluster).await.is_some() {
+        sleep_until(load_ended_at + OPERATOR_DELAY).await;
+        accept_lost_machines(cluster).await;
+        listings::probe_recovery(cluster, Instant::now()).await;
     }
     // Peers, ranges and saves that came after the end of the load have later deadlines.
     let _ = timeout(
@@ -98,9 +100,8 @@ pub(super) async fn inspect_until_converged(
     inspect_all_disks(cluster);
 }
 
-/// Runs `lumen recover` at each peer whose status asks for it. That ends the faults, at the
-/// returned time.
-async fn accept_lost_machines(cluster: &Cluster<'_>) -> Instant {
+/// Runs `lumen recover` at each peer whose status asks for it. That ends the faults.
+async fn accept_lost_machines(cluster: &Cluster<'_>) {
     for peer in cluster.simulation.get_online_peers() {
         let PeerStatus {
             peer_id, problems, ..
@@ -112,7 +113,6 @@ async fn accept_lost_machines(cluster: &Cluster<'_>) -> Instant {
         }
     }
     (cluster.simulation).record_observation(Observation::FaultsEnded);
-    Instant::now()
 }
 
 /// Waits until no write is pending, the ring is covered, and every online peer has reconciled its

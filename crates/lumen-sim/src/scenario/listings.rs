@@ -145,7 +145,7 @@ pub(super) async fn probe_recovery(cluster: &Cluster<'_>, returned_at: Instant) 
 }
 
 /// Exports the archive, and reads absent records at random addresses.
-async fn find_unavailable_address(cluster: &Cluster<'_>) -> Option<Address> {
+pub(super) async fn find_unavailable_address(cluster: &Cluster<'_>) -> Option<Address> {
     let peer = cluster.choose_online_peer().await;
     let reads = (0..ABSENT_RECORD_COUNT).map(async |_| {
         let address = cluster.draw_number(0..=Address::MAX);
