@@ -28,7 +28,7 @@ plant_bug() {
     local is_planted="{ static IS_PLANTED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(||
         std::env::var(\"PLANTED_BUG\").is_ok_and(|name| name == \"$name\")); *IS_PLANTED }"
     printf '%s\n' "${source/"$correct"/"(if $is_planted { $faulty } else { $correct })"}" > "$file"
-    names+=("$name")
+    [[ -v detectors[$name] ]] || names+=("$name")
     detectors[$name]=$2
 }
 
@@ -61,6 +61,9 @@ plant_bug growth-during-deletion 'test departure_that_ends_during_a_deletion' \
 file=lumen-peer/src/slice/handoff.rs
 plant_bug deletion-after-growth 'test departure_that_ends_during_a_deletion' \
     $file 'state.completeness.has_grown_since(version)' false
+# A simulated job is canceled in the instant of the growth, which masks that rule, so both go.
+plant_bug deletion-after-growth 'test departure_that_ends_during_a_deletion' \
+    lumen-peer/src/repair/driver.rs 'queue.is_running(*id)' true
 plant_bug deletion-before-stored-withdrawal 'test withdrawal_is_stored_before_its_records_are_deleted' \
     $file 'self.persist_state().await?' '()'
 file=lumen-peer/src/repair/confirmations.rs
@@ -72,9 +75,10 @@ plant_bug partial-holder-confirms 'test holders_that_are_not_complete_receive_a_
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \
     $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
-plant_bug no-recheck 'test author_restores_a_lost_quorum' \
-    $file '(ChunkState::Partial, HANDOFF_MACHINE_COUNT)' '(ChunkState::Partial, 0)'
-plant_bug no-audit 'test audit_finds_saves_of_a_partition' $file '(ChunkState::Partial, 1)' '(ChunkState::Partial, 0)'
+plant_bug no-faster-audit 'test sample_that_the_ring_lacks' $file 'lacking_count >= HANDOFF_MACHINE_COUNT' false
+plant_bug no-recheck 'test recheck_alone' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
+plant_bug no-audit 'test author_delivers_its_saves_after_leaving_a_suspected' \
+    lumen-peer/src/repair/driver.rs 'queue.handle_reconnection(now)' '()'
 
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
 packages=(--quiet --release --package lumen-sim --package lumen-peer)

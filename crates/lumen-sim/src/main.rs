@@ -12,7 +12,7 @@ use anyhow::Context;
 use clap::Parser;
 use lumen_sim::START_TIME;
 use lumen_sim::checker::{MissCounts, Report, check_history, read_history, write_history};
-use lumen_sim::scenario::{Fault, Scenario, get_default_faults};
+use lumen_sim::scenario::{Fault, Scenario};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 #[global_allocator]
@@ -76,8 +76,7 @@ struct FaultSelection {
 
 impl FaultSelection {
     fn draw_scenario(&self, seed: u64) -> Scenario {
-        let kinds =
-            (self.kinds).map_or(get_default_faults(), |count| &Fault::ALL[..count as usize]);
+        let kinds = (self.kinds).map_or(Fault::ALL, |count| &Fault::ALL[..count as usize]);
         let scenario = match self.fault {
             Some(fault) => {
                 Scenario::from_first_fault(seed, fault, if self.alone { &[] } else { kinds })

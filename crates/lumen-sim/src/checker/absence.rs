@@ -111,11 +111,8 @@ impl AbsenceClaim<'_> {
         if !facts.is_exempt() {
             return Some(format!("peer {:?} is reachable and has it", copy_id?));
         }
-        let is_partitioned = self.timeline.is_partitioned_during(self.interval);
-        let partitions = Vec::from_iter(self.timeline.get_partitions(self.interval));
         // Of several partitions, the least evident one may be the one that hides the record.
-        let partition_facts = partitions
-            .iter()
+        let partition_facts = (self.timeline.get_partitions(self.interval))
             .map(|partition| self.get_partition_facts(partition));
         facts = partition_facts
             .max_by_key(Miss::is_exempt)
@@ -123,11 +120,9 @@ impl AbsenceClaim<'_> {
         if !self.is_complete_holder_reachable() {
             facts.outages.push(NO_LINEAGE);
         }
-        if !is_partitioned || crate::scenario::are_pending_checks_enabled() {
-            facts.has_due_ancestor |= self.has_overdue_holder();
-            facts.mass_losses.extend(self.iter_mass_stops());
-            facts.outages.extend(self.list_outages());
-        }
+        facts.has_due_ancestor |= self.has_overdue_holder();
+        facts.mass_losses.extend(self.iter_mass_stops());
+        facts.outages.extend(self.list_outages());
         (!facts.is_exempt()).then(|| format!("reachable holders have evidence: {facts:?}"))
     }
 
@@ -163,7 +158,7 @@ impl AbsenceClaim<'_> {
                     merge_interval.start,
                     CONVERGENCE_DEADLINE,
                 ));
-            self.timeline.has_introducer(self.reader, self.interval)
+            self.timeline.can_connect(self.reader, peer, self.interval)
                 && peer.is_online_throughout(if is_known_to_its_side {
                     self.interval
                 } else {
@@ -359,7 +354,6 @@ impl AbsenceClaim<'_> {
 
     fn get_partition_facts(&self, partition: &Partition) -> Miss {
         let start = partition.interval.start;
-        let duration = self.interval.end.saturating_duration_since(start);
         let count_online_machines = |is_separated| {
             self.timeline.count_machines(|_, peer| {
                 partition.separates(self.reader, peer) == is_separated
@@ -379,10 +373,18 @@ impl AbsenceClaim<'_> {
                 && (peer.is_online_throughout(Interval::from_instant(start))
                     || peer.is_online_during(self.interval))
         });
-        // The holders may descend from images that were taken before the record had spread.
+        // A holder on this side may have returned with an image from before the record had spread.
         let spread_at = self.save.time.saturating_add(CONVERGENCE_DEADLINE);
-        let is_forgotten = self.timeline.rollbacks.iter().any(|rollback| {
-            rollback.start < spread_at
+        let is_forgotten = self.timeline.rollbacks.iter().any(|(peer_id, rollback)| {
+            let peer = self.timeline.get_peer(peer_id);
+            let since_rollback = Interval::new(rollback.end, self.interval.end);
+            !partition.separates(self.reader, peer)
+                && peer.is_online_during(Interval::new(
+                    rollback.end.saturating_add(SIMULTANEITY_MARGIN),
+                    self.interval.end,
+                ))
+                && (peer.get_states(self.id.address(), since_rollback)).any(|state| state.is_some())
+                && rollback.start < spread_at
                 && rollback.end < self.interval.end
                 && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
         });

@@ -88,7 +88,7 @@ pub(super) fn is_record_obtainable(
         >= REQUIRED_MACHINE_COUNT - 1
         || count_reachable_machines(&mut old_copies, long_interval) > 0)
         && !peer.has_lost_data_during(interval)
-        && timeline.has_introducer(peer, interval)
+        && timeline.has_introducer(peer, Interval::from_instant(interval.start))
         && (record.verification.as_ref()).is_ok_and(|timestamp| {
             *timestamp <= get_admission_bounds(timeline, peer, interval).start
         })

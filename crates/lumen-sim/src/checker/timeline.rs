@@ -234,7 +234,7 @@ pub(super) struct Timeline<'a> {
     pub load_ended_at: Option<Timestamp>,
     pub faults_ended_at: Option<Timestamp>,
     /// The intervals that restored disks have forgotten.
-    pub rollbacks: Vec<Interval>,
+    pub rollbacks: Vec<(PeerId, Interval)>,
     /// When operators accepted the loss of machines.
     pub acceptance_times: Vec<Timestamp>,
     pub is_truncated: bool,
@@ -358,6 +358,30 @@ impl<'a> Timeline<'a> {
                 && !self.are_separated(peer, other, interval)
         };
         self.nat_states.is_empty() || self.peers.values().any(is_introducer)
+    }
+
+    /// Whether the two peers have an introducer, or have been online together since they had one.
+    pub fn can_connect(
+        &self,
+        first: &PeerTimeline,
+        second: &PeerTimeline,
+        interval: Interval,
+    ) -> bool {
+        let past = Interval::new(Timestamp::MIN, interval.end);
+        let mut stop_times = self
+            .peers
+            .values()
+            .flat_map(|peer| peer.iter_offline_times(past));
+        self.has_introducer(first, interval)
+            || stop_times.any(|time| {
+                let before = Interval::from_instant(time.saturating_sub(Duration::from_millis(1)));
+                let since = Interval::new(before.start.min(interval.start), interval.end)
+                    .extend_backward(REGISTRATION_TIME);
+                first.is_online_throughout(since)
+                    && second.is_online_throughout(since)
+                    && !self.are_separated(first, second, since)
+                    && self.has_introducer(first, before)
+            })
     }
 
     /// Whether one partition, without its merge, separates the two peers throughout `interval`.
@@ -501,9 +525,12 @@ impl<'a> Timeline<'a> {
                 .set_value(time, *offset_us),
             Observation::LoadEnded => self.load_ended_at = Some(time),
             Observation::FaultsEnded => self.faults_ended_at = self.faults_ended_at.or(Some(time)),
-            Observation::DiskRestored { image_time, .. } => {
-                self.rollbacks.push(Interval::new(*image_time, time))
-            }
+            Observation::DiskRestored {
+                peer_id,
+                image_time,
+            } => self
+                .rollbacks
+                .push((*peer_id, Interval::new(*image_time, time))),
             Observation::NatChanged {
                 machine,
                 is_behind_nat,

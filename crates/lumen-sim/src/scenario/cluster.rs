@@ -219,7 +219,7 @@ impl<'a> Cluster<'a> {
             }
         });
         let has_left = receiver.await.is_ok();
-        if has_left && (super::are_pending_checks_enabled()) {
+        if has_left {
             self.observer.inspect_departure(peer, started_at);
         }
         departure.await;

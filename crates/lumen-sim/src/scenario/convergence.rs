@@ -49,9 +49,8 @@ pub(super) async fn inspect_until_converged(
     } else {
         Fault::SlowChurn
     };
-    let is_recovery_judged = churn == Fault::SlowChurn
-        && cluster.scenario.peer_count <= super::MAX_PEER_COUNT
-        && super::are_pending_checks_enabled();
+    let is_recovery_judged =
+        churn == Fault::SlowChurn && cluster.scenario.peer_count <= super::MAX_PEER_COUNT;
     let have_all_returned = cluster.have_all_machines_returned();
     if is_recovery_judged && have_all_returned {
         (cluster.simulation).record_observation(Observation::FaultsEnded);

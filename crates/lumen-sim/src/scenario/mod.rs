@@ -55,21 +55,6 @@ const MAX_LARGE_NETWORK_DURATION: Duration = Duration::from_hours(1);
 /// The peer counts of a run whose first fault has stages.
 const STAGED_PEER_COUNTS: RangeInclusive<usize> = 8..=20;
 
-/// Temporary: whether the faults and checks run that fail until their fixes have landed.
-pub(crate) fn are_pending_checks_enabled() -> bool {
-    static IS_ENABLED: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("LUMEN_SIM_PENDING").is_some());
-    *IS_ENABLED
-}
-
-/// Temporary: the kinds that a campaign draws.
-pub fn get_default_faults() -> &'static [Fault] {
-    match are_pending_checks_enabled() {
-        true => Fault::ALL,
-        false => &Fault::ALL[..27],
-    }
-}
-
 /// The parameters of one run. All of them derive from the seed.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -96,7 +81,7 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario of `seed` in a campaign.
     pub fn from_seed(seed: u64) -> Self {
-        Self::from_fault_kinds(seed, get_default_faults())
+        Self::from_fault_kinds(seed, Fault::ALL)
     }
 
     /// Consecutive seeds cycle through `kinds`. Every third cycle has each fault alone; the others
@@ -218,7 +203,7 @@ impl Scenario {
         tracing::info!("fault phase");
         let faults = join_all(self.faults.iter().map(|fault| fault.inject(cluster)));
         let sample_misses = async {
-            if self.faults == [Fault::SlowChurn] && are_pending_checks_enabled() {
+            if self.faults == [Fault::SlowChurn] {
                 (cluster.simulation).record_observation(Observation::FaultsEnded);
                 listings::read_absent_records(cluster).await;
             }

@@ -11,7 +11,7 @@ use lumen_core::{
     Timestamp, VerifiedRecord,
 };
 use lumen_peer::reads::ReadError;
-use lumen_peer::writes::{WriteResult, WriteStatus};
+use lumen_peer::writes::{WriteError, WriteResult, WriteStatus};
 use rand::{Rng, RngExt};
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +27,8 @@ const WRITE_REQUEST_COUNT: usize = 100;
 const READ_REQUEST_COUNT: usize = 200;
 const LISTING_REQUEST_COUNT: usize = 3;
 const BATCH_RECORD_COUNT: usize = 20;
+/// Admission may refuse a large batch under congestion, and `lumen import` then retries it.
+const MAX_BATCH_RETRY_COUNT: usize = 30;
 const AUTHOR_COUNT: usize = 8;
 const SECOND_US: i64 = 1_000_000;
 
@@ -142,7 +144,7 @@ pub(super) async fn write_large_records(
             .iter()
             .map(|record| RecordId::from_record_bytes(record)),
     );
-    write_records(cluster, peer, records).await;
+    write_with_retries(cluster, peer, records, MAX_BATCH_RETRY_COUNT).await;
     ids
 }
 
@@ -272,6 +274,16 @@ async fn write_records(
     peer: &SimulatedPeer,
     records: Vec<Bytes>,
 ) -> (BTreeSet<MachineIndex>, Option<Duration>) {
+    write_with_retries(cluster, peer, records, 0).await
+}
+
+/// Repeats a request that is refused as overloaded up to `retry_count` times, a second apart.
+async fn write_with_retries(
+    cluster: &Cluster<'_>,
+    peer: &SimulatedPeer,
+    records: Vec<Bytes>,
+    retry_count: usize,
+) -> (BTreeSet<MachineIndex>, Option<Duration>) {
     let (peer_id, started_at) = (peer.peer_id(), cluster.simulation.get_true_time());
     let request = records.clone();
     let mut unanswered_write = UnansweredWrite {
@@ -282,7 +294,15 @@ async fn write_records(
     };
     let (response, latency) = peer
         .call_peer(async move |peer| {
-            measure_latency(peer.write_records(request, WRITE_TIMEOUT)).await
+            let send_request =
+                || measure_latency(peer.write_records(request.clone(), WRITE_TIMEOUT));
+            for _ in 0..retry_count {
+                match send_request().await {
+                    (Err(WriteError::Overloaded), _) => sleep(Duration::from_secs(1)).await,
+                    response => return response,
+                }
+            }
+            send_request().await
         })
         .await
         .unzip();

@@ -1,7 +1,7 @@
 //! A fixed subset of the campaign's seeds.
 
 use lumen_sim::checker::check_history;
-use lumen_sim::scenario::{Fault, Scenario, get_default_faults};
+use lumen_sim::scenario::{Fault, Scenario};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
 /// Bounds the time of the slowest seed.
@@ -22,7 +22,7 @@ fn assert_scenarios_pass(scenarios: impl Iterator<Item = Scenario> + Send) {
 
 #[test]
 fn every_fault_passes_alone_and_combined() {
-    let seeds = 0..2 * get_default_faults().len() as u64;
+    let seeds = 0..2 * Fault::ALL.len() as u64;
     assert_scenarios_pass(seeds.map(Scenario::from_seed).map(|scenario| Scenario {
         peer_count: scenario.peer_count.min(MAX_PEER_COUNT),
         machine_count: scenario.machine_count.min(MAX_PEER_COUNT),

@@ -37,6 +37,38 @@ fn any_reachable_copy_ends_the_exception() {
 }
 
 #[test]
+fn copies_stay_reachable_when_the_only_public_peer_stops() {
+    let hide_peers = |history: History| {
+        [0, 1, 2, 3, 4, 5, 6, 7, 9]
+            .iter()
+            .fold(history, |history, index: &u8| {
+                let (machine, is_behind_nat) = (index.to_string(), true);
+                history.add_event(
+                    0,
+                    Observation::NatChanged {
+                        machine,
+                        is_behind_nat,
+                    },
+                )
+            })
+    };
+    let stop_public_peer = |history| hide_peers(history).stop_peers(SAVE_SECONDS + 100, &[8]);
+    assert!(is_miss_wrong(stop_public_peer(History::new())));
+    let history = create_history().start_peers(SAVE_SECONDS + 200, &[0]);
+    assert!(!is_miss_wrong(stop_public_peer(history)));
+}
+
+#[test]
+fn former_holder_that_returns_into_a_partition_may_not_confirm_an_absence() {
+    let machines = ["9".into()].into();
+    let history = History::new()
+        .stop_peers(500, &[9])
+        .add_event(SAVE_SECONDS + 100, Observation::Partitioned { machines })
+        .start_peers(SAVE_SECONDS + 200, &[9]);
+    assert!(is_miss_wrong(history));
+}
+
+#[test]
 fn holder_that_had_10_minutes_to_fetch_the_record_ends_the_exception() {
     let create_history = |age_seconds| {
         (History::new().add_copies(SAVE_SECONDS, SAVING_PEERS))
