@@ -173,11 +173,14 @@ impl AbsenceClaim<'_> {
         )
     }
 
-    /// The holders of the record's address that the reader has had time to discover.
+    /// The holders of the record's address that the reader has had time to discover, and whose disks
+    /// let them answer.
     fn iter_reachable_holders(&self) -> impl Iterator<Item = (&PeerId, &PeerTimeline<'_>)> {
         self.timeline.peers.iter().filter(|(_, peer)| {
             let interval = self.interval.extend_backward(DISCOVERY_TIME);
-            peer.is_holder_throughout(self.id.address(), interval) && !self.is_separated_from(peer)
+            peer.is_holder_throughout(self.id.address(), interval)
+                && peer.is_healthy_throughout(self.interval)
+                && !self.is_separated_from(peer)
         })
     }
 

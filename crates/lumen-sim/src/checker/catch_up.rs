@@ -6,7 +6,7 @@ use lumen_core::{PeerId, RecordId};
 
 use super::admission::get_admission_bounds;
 use super::timeline::{
-    Interval, PeerTimeline, Timeline, count_distinct_machines, iter_items_in_range,
+    Interval, PeerTimeline, RING_MERGE_TIME, Timeline, count_distinct_machines, iter_items_in_range,
 };
 use super::{CONVERGENCE_DEADLINE, Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
@@ -35,7 +35,13 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
                 })
                 .map(|(id, ..)| *id)
                 .collect();
-        let is_partitioned = timeline.is_partitioned_during(interval);
+        // A group that has just got a new ticket may still be a ring of its own.
+        let is_partitioned = timeline.is_partitioned_during(interval)
+            || (timeline.reconnection_times.iter()).any(|time| {
+                Interval::from_instant(*time)
+                    .extend_forward(RING_MERGE_TIME)
+                    .overlaps(interval)
+            });
         if !is_partitioned {
             report.catch_up_count += 1;
             report.incomplete_catch_up_count += u64::from(!missing_ids.is_empty());

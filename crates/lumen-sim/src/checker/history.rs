@@ -174,6 +174,8 @@ pub enum Observation {
         machine: MachineName,
         is_behind_nat: bool,
     },
+    /// An operator gave a new ticket to a group that no surviving address connected to the others.
+    GroupReconnected,
 }
 
 /// The records for which a response to a listing accounts.

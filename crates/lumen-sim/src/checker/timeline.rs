@@ -235,6 +235,8 @@ pub(super) struct Timeline<'a> {
     pub faults_ended_at: Option<Timestamp>,
     /// The intervals that restored disks have forgotten.
     pub rollbacks: Vec<(PeerId, Interval)>,
+    /// When operators reconnected a group with a new ticket.
+    pub reconnection_times: Vec<Timestamp>,
     /// When operators accepted the loss of machines.
     pub acceptance_times: Vec<Timestamp>,
     pub is_truncated: bool,
@@ -535,6 +537,7 @@ impl<'a> Timeline<'a> {
                 machine,
                 is_behind_nat,
             } => (self.nat_states.entry(machine).or_default()).set_value(time, *is_behind_nat),
+            Observation::GroupReconnected => self.reconnection_times.push(time),
             Observation::LossAccepted { .. } => self.acceptance_times.push(time),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {

@@ -267,6 +267,7 @@ pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
             peer_count = component.len(),
             "a group has no surviving address"
         );
+        (cluster.simulation).record_observation(Observation::GroupReconnected);
         peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
         peer.shut_down().await;
         cluster.start_peer(peer).await;

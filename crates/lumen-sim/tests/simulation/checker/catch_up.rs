@@ -71,3 +71,15 @@ fn later_copies_count_if_they_are_a_quorum_or_10_minutes_old() {
     (create_history(&[4], 611).add_event(SAVE_SECONDS + 50, Observation::DiskDamaged { peer_id }))
         .assert_violations(&[]);
 }
+
+#[test]
+fn only_neighbors_count_for_2_minutes_after_a_group_got_a_new_ticket() {
+    let create_history = |age_seconds| {
+        add_empty_catch_up(
+            History::new().add_event(SAVE_SECONDS, Observation::GroupReconnected),
+            age_seconds,
+        )
+    };
+    create_history(119).assert_violations(&[]);
+    create_history(121).assert_violations(&[Property::CatchUp]);
+}
