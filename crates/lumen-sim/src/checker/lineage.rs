@@ -2,7 +2,7 @@
 //!
 //! A lineage is unbroken while a chain of complete, online holders links it to the founder. A
 //! holder that stops remembers the other holders. On its return it awaits them, until it meets a
-//! store that descends from one of them, or until the rest can have left through churn.
+//! store that descends from one of them, or until the rest have withdrawn or can have left through churn.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,6 +53,8 @@ pub(super) struct Lineage {
     /// The latest interval in which the lineage was unbroken.
     unbroken_interval: Option<Interval>,
     restore_count: u32,
+    /// The latest time at which the store saw each other holder withdraw the address.
+    withdrawal_times: BTreeMap<PeerId, Timestamp>,
     ancestry: Ancestry,
     last_holders: Vec<LastHolders>,
 }
@@ -160,6 +162,15 @@ pub(super) fn trace_lineages(
                 let state = slice.get_state_at(address);
                 if !tracer.set_state(peer_id, state, time) {
                     continue;
+                }
+                // A process starts with an empty slice.
+                let before = Interval::from_instant(Timestamp(time.0 - 1));
+                if state.is_none() && timeline.get_peer(peer_id).is_online_throughout(before) {
+                    for (other_id, lineage) in &mut tracer.lineages {
+                        if tracer.online_states.contains_key(other_id) {
+                            lineage.withdrawal_times.insert(*peer_id, time);
+                        }
+                    }
                 }
             }
             Observation::DiskLost { peer_id } | Observation::DiskDamaged { peer_id } => {
@@ -276,13 +287,25 @@ impl Tracer<'_> {
 
     /// Lets `peer_ids`, which are online and connected, exchange what they know.
     fn reconcile_side(&mut self, peer_ids: &BTreeSet<PeerId>, time: Timestamp) {
+        let withdrawals = Vec::from_iter(
+            peer_ids
+                .iter()
+                .flat_map(|id| self.lineages[id].withdrawal_times.clone()),
+        );
         let mut ancestry = Ancestry::new();
         for (peer_id, lineage) in &mut self.lineages {
             if !peer_ids.contains(peer_id) {
                 continue;
             }
             for holders in &mut lineage.last_holders {
-                holders.awaited_ids.retain(|id| !peer_ids.contains(id));
+                let has_withdrawn = |id| {
+                    withdrawals
+                        .iter()
+                        .any(|(other_id, time)| *other_id == id && *time > holders.time)
+                };
+                holders
+                    .awaited_ids
+                    .retain(|id| !peer_ids.contains(id) && !has_withdrawn(*id));
                 if holders.get_outage(self.timeline, time).resembles_churn() {
                     holders.awaited_ids.clear();
                 }
@@ -307,15 +330,18 @@ impl Tracer<'_> {
             if !peer_ids.contains(peer_id) {
                 continue;
             }
+            let is_unbroken = lineage.is_unbroken();
             lineage.last_holders.retain(|holders| {
+                if holders.awaited_ids.is_empty() {
+                    return !is_unbroken;
+                }
                 let is_ancestor = |id| {
                     ancestry
                         .get(id)
                         .is_some_and(|time| *time >= holders.time.saturating_sub(STORAGE_DELAY))
                 };
                 let unresolved_times = holders.time.saturating_sub(TIME_RESOLUTION)..=holders.time;
-                !holders.awaited_ids.is_empty()
-                    && !holders.store_ids.iter().any(is_ancestor)
+                !holders.store_ids.iter().any(is_ancestor)
                     && !ancestry
                         .values()
                         .any(|time| unresolved_times.contains(time))
