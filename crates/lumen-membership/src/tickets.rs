@@ -29,9 +29,12 @@ impl Membership {
                     .contacts
                     .list_seeds(state.own.position, FIRST_PUBLIC_SEEDS),
             );
+            // A peer without a ring knows only other such peers, so its ticket's contacts come first.
+            others.rotate_left(if state.is_discovered { 0 } else { routes.len() });
+            others.sort_by_key(|address| !address.is_public);
             let own_index = match own_address.introducers.is_empty() {
                 true => 0,
-                false => routes.partition_point(|route| route.address.is_public),
+                false => others.partition_point(|address| address.is_public),
             };
             others.iter_mut().for_each(remove_local_addresses);
             state.contacts.prefer_relays(&own_address.relay_urls);

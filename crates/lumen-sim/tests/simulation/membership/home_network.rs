@@ -155,3 +155,28 @@ fn ticket_of_a_peer_behind_nat_lists_the_public_peers_with_the_longest_uptimes()
         assert!(ticket.to_string().len() < 300);
     });
 }
+
+#[test]
+fn ticket_of_a_peer_that_has_not_joined_keeps_its_public_contact() {
+    run_test(async |simulation| {
+        let mut ring = create_home_ring(&simulation, 2).await;
+        let founder = ring.peers[0].clone();
+        ring.ticket = Some(founder.membership.create_ticket());
+        founder.process.suspend();
+        for _ in 0..8 {
+            let peer = ring.add_peer(simulation.allocate_machine()).await;
+            sleep_seconds(3).await;
+            let mut ticket = peer.membership.create_ticket();
+            let mut contacts = ticket.contacts.iter();
+            assert!(contacts.any(|contact| contact.peer_id == founder.peer_id()));
+            // The next peer also learns routes to all the others that wait.
+            let waiting = ring.peers[2..].iter();
+            (ticket.contacts)
+                .extend(waiting.map(|peer| peer.network.transport().get_local_address()));
+            ticket
+                .contacts
+                .sort_by_key(|contact| contact.peer_id != founder.peer_id());
+            ring.ticket = Some(ticket);
+        }
+    });
+}
