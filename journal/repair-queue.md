@@ -71,9 +71,10 @@ then writes one record a minute.
 | 20 MB | 54ec520 | All | 20 in each of 10 minutes | 0.2 to 0.6 MB |
 | 30 MB | f7c349f | 73% | 0, 0 | 480, 439 MB |
 | 30 MB | 54ec520 | All | 11, 13, 8, 7, 7 | 14.8, then 0.3 to 0.4 MB |
+| 30 MB | 998e95d | All | 13, 12, 10, 12, 15, 14, 14, 12, 12, 7 | 6.8, then 0.3 to 0.5 MB |
 
-The target was a majority after 30 MB, and it is missed. Handoff now frees space so quickly that the whole burst is saved, and the network
-is then really full: its 7,900 copies take 86% of the usable quotas. A quota covers about 28% of the ring, and a slice is contiguous.
+The target was a majority 10 minutes after 30 MB, and it is missed. Handoff now frees space so quickly that the whole burst is saved, and the network
+is then really full: its 7,900 copies take about 86% of the usable quotas. A quota covers about 28% of the ring, and a slice is contiguous.
 One peer in five needs more than that to be the fourth holder of an address (arithmetic), so it may neither withdraw nor store more.
 In a simulation at a tenth of the size, 5 to 7 of 20 peers end full, and a write needs 3 holders among the others. Lifting that needs slices
 that can move or split, or a limit on each author's share.
