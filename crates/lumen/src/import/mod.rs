@@ -35,6 +35,8 @@ pub use validation::{ValidatedFile, validate_file};
 
 /// The column that `--source` adds to every row.
 const SOURCE_COLUMN: &str = "import_source";
+/// The column, and the element of `meta.xml`, with which an extension row refers to its core row.
+const CORE_ID_COLUMN: &str = "coreid";
 
 /// Smaller parallel jobs spend more time on waking threads than on rows.
 const MIN_ROWS_PER_JOB: usize = 256;

@@ -15,7 +15,7 @@ use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, OsFileSystem, StateFiles};
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
-use super::duplicates::{OutlineCache, create_plan};
+use super::duplicates::{Comparator, OutlineCache, create_plan};
 use super::submission::submit_entries;
 use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB,
@@ -123,20 +123,22 @@ async fn import_rows(
         let state_files = StateFiles::new(OsFileSystem::open_without_lock(data_directory)?);
         let key = Identity::read_author_key(&state_files)?
             .context("the data directory has no author key")?;
-        let plan = create_plan(
-            client,
-            data_directory,
+        let (author, cache) = (
             key.public_key(),
-            &file,
-            options,
+            OutlineCache::new(data_directory, key.public_key()),
+        );
+        let comparator = Comparator {
+            client,
+            cache: cache.clone(),
+            author,
+            file: &file,
             progress,
-        )
-        .await?;
+        };
+        let plan = create_plan(&comparator, data_directory, options).await?;
         report.new_count = plan.timestamp_offsets.iter().flatten().count();
         report.duplicate_count = row_count - report.new_count;
         report.pending_count = plan.pending_count;
         summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
-        let cache = OutlineCache::new(data_directory, key.public_key());
         check_disk_quota(client, &cache, &file, report.new_count).await?;
         signer = Some(RowSigner {
             cache,
@@ -244,7 +246,7 @@ impl RowSigner {
             .filter_map(sign_row)
             .collect::<Result<Vec<_>, _>>()?;
         self.cache
-            .add_records(records.par_iter().map(|record| &**record));
+            .add_records(records.iter().map(|record| &**record));
         Ok(records
             .iter()
             .map(|record| record.bytes().clone())

@@ -6,7 +6,7 @@ use anyhow::Result;
 use lumen::api::WriteStatus;
 use lumen::cluster::{PeerProcess, PeerSpec};
 
-use crate::support::{BINARY, build_command, get_json};
+use crate::support::{BINARY, assert_failure, build_command, get_json};
 
 async fn start_peer_from_copy(fixture_name: &str, parent_directory: &Path) -> Result<PeerProcess> {
     let data_directory = parent_directory.join("peer");
@@ -122,7 +122,7 @@ async fn files_imported_by_release_0_1_0_count_as_published() -> Result<()> {
         ),
         ("verbatim.zip", "", &[], (0, 1)),
         // The release published its extension row without the `coreid`.
-        ("core_id.zip", "", &["--similar-rows=skip"], (0, 2)),
+        ("core_id.zip", "", &[], (0, 2)),
     ] {
         let content = [std::fs::read(files.join(name))?, added_rows.into()].concat();
         let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
@@ -130,6 +130,59 @@ async fn files_imported_by_release_0_1_0_count_as_published() -> Result<()> {
         let result = get_json(command.args(options).write_stdin(content));
         assert_eq!(result["new_count"], expected_counts.0, "{name}");
         assert_eq!(result["duplicate_count"], expected_counts.1, "{name}");
+    }
+    Ok(())
+}
+
+/// The peer imported `linked.zip`, `unlinked.zip`, `unlinked_untyped.zip`, `carriage_return.zip`,
+/// `verbatim.zip` and, with `--skip-lines 2`, `skipped.jsonl` from stdin, and was shut down.
+#[tokio::test]
+async fn files_that_release_0_1_0_misread_are_not_published_again() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("release-0.1.0-import-archives", directory.path()).await?;
+    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/import-files");
+    for (name, options, expected_count) in [
+        ("linked.zip", "", Ok(0)),
+        ("unlinked.zip", "", Ok(0)),
+        ("unlinked.zip", "--table=m.txt", Ok(0)),
+        (
+            "unlinked.zip",
+            "--similar-rows=publish --skip-equal-rows",
+            Ok(2),
+        ),
+        ("unlinked_untyped.zip", "", Ok(0)),
+        (
+            "unlinked_extended.zip",
+            "",
+            Err("differs from a published row"),
+        ),
+        ("unlinked_extended.zip", "--similar-rows=skip", Ok(2)),
+        ("verbatim.zip", "", Ok(0)),
+        ("verbatim.zip", "--table=verbatim.txt", Ok(0)),
+        // Only fragments of its second row are published.
+        ("carriage_return.zip", "", Err("equals a published row")),
+        ("carriage_return.zip", "--skip-equal-rows", Ok(1)),
+        ("skipped.jsonl", "", Ok(0)),
+        (
+            "skipped.jsonl",
+            "--skip-lines=2",
+            Err("equals a published row"),
+        ),
+        ("skipped.jsonl", "--skip-lines=2 --skip-equal-rows", Ok(0)),
+    ] {
+        let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
+        let mut command = build_command(&peer.spec.data_directory, &arguments);
+        command
+            .args(options.split_whitespace())
+            .pipe_stdin(files.join(name))?;
+        match expected_count {
+            Ok(count) => assert_eq!(
+                get_json(&mut command)["new_count"],
+                count,
+                "{name} {options}"
+            ),
+            Err(message) => assert_failure(&mut command, 1, message),
+        }
     }
     Ok(())
 }

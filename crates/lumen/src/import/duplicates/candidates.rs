@@ -1,6 +1,8 @@
 //! Selects the own records that can equal or resemble a row of a file, without reading the others.
+//!
+//! A record is excluded if it has a text or date that the file lacks in that column. Numbers exclude
+//! nothing, because either side may have rounded them. So one selection serves every pass.
 
-use std::io;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -10,8 +12,7 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::comparable_row::{ColumnSet, ComparableRow, KeyFunction, MixedColumns};
-use super::digest::RowDigester;
+use super::comparable_row::{ColumnSet, ComparableRow, is_comparable};
 use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGTH};
 use super::spelling::Notation;
 use crate::api::{IdSum, WriteListParameters};
@@ -27,95 +28,44 @@ pub struct Candidates {
     pub ids: Vec<IdPrefix>,
     /// The number of the author's other rows.
     pub excluded_count: usize,
-    /// What [`RowDigester::digest_records`] would learn about the columns from all rows.
-    notations: foldhash::HashSet<(u64, Notation)>,
+    /// The columns that comparable rows, excluded or not, share with the file.
+    pub notations: foldhash::HashSet<(u64, Notation)>,
 }
 
-impl Candidates {
-    fn add_block(&mut self, block: &Block, filter: &RowFilter) {
-        for (group, columns) in block.iter_row_groups() {
-            let function = KeyFunction::new(&columns, &filter.columns, &filter.mixed_columns);
-            if function.is_comparable {
-                let is_shared = |(column, _): &(u64, Notation)| filter.columns.contains(column);
-                self.notations.extend(columns.into_iter().filter(is_shared));
-            }
-            for (id, cell_hashes) in group.iter_entries() {
-                if filter.keys.contains(&function.compute_key(cell_hashes)) {
-                    self.ids.push(id);
-                } else {
-                    self.excluded_count += 1;
-                }
-            }
-        }
-    }
-}
-
-/// Describes the file.
-struct RowFilter {
+struct Selector {
+    client: Client,
+    cache: OutlineCache,
     columns: ColumnSet,
-    mixed_columns: MixedColumns,
-    keys: foldhash::HashSet<u64>,
+    /// The short hash of each cell of the file.
+    cell_hashes: foldhash::HashSet<u32>,
 }
 
-/// Also tells `digester` the shared columns of the rows that it will not see.
 pub async fn select_candidates(
     client: &Client,
-    cache: &OutlineCache,
-    digester: &mut RowDigester<'_>,
-    progress: &ProgressBar,
-) -> anyhow::Result<Candidates> {
-    let (file, mixed_columns) = (digester.file, digester.mixed_columns.clone());
-    // The keys depend on the shared columns, which only a scan shows. Usually all columns are shared,
-    // and otherwise a second scan follows.
-    let mut keys = block_in_place(|| compute_keys(file, &file.columns, &mixed_columns))?;
-    loop {
-        let filter = Arc::new(RowFilter {
-            columns: file.columns.clone(),
-            mixed_columns: mixed_columns.clone(),
-            keys,
-        });
-        let candidates = scan_ring(client, cache, &filter, progress).await?;
-        digester.add_shared_columns(candidates.notations.iter().copied());
-        keys = block_in_place(|| compute_keys(file, &digester.shared_columns, &mixed_columns))?;
-        if keys == filter.keys {
-            return Ok(candidates);
-        }
-    }
-}
-
-fn compute_keys(
+    cache: OutlineCache,
     file: &ValidatedFile,
-    shared_columns: &ColumnSet,
-    mixed_columns: &MixedColumns,
-) -> io::Result<foldhash::HashSet<u64>> {
-    let mut keys = foldhash::HashSet::default();
-    file.read_batches(|payloads| {
-        let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
-        keys.par_extend(payloads.map(|payload| {
-            let row =
-                ComparableRow::from_payload(payload).expect("a validated payload is a JSON object");
-            KeyFunction::new(&row.list_columns(), shared_columns, mixed_columns)
-                .compute_key(row.iter_short_hashes())
-        }));
-    })?;
-    Ok(keys)
-}
-
-async fn scan_ring(
-    client: &Client,
-    cache: &OutlineCache,
-    filter: &Arc<RowFilter>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Candidates> {
-    let start_scan = |partition| {
-        let scan = scan_partition(client.clone(), cache.clone(), filter.clone(), partition);
-        AbortOnDropHandle::new(tokio::spawn(scan))
-    };
+    let mut cell_hashes = foldhash::HashSet::default();
+    block_in_place(|| {
+        file.read_batches(|payloads| {
+            let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+            let rows = payloads.filter_map(|payload| ComparableRow::from_payload(payload, None));
+            let cells = rows.flat_map_iter(|row| row.cells);
+            cell_hashes.par_extend(cells.map(|cell| cell.compute_short_hash()));
+        })
+    })?;
+    let selector = Arc::new(Selector {
+        client: client.clone(),
+        cache,
+        columns: file.columns.clone(),
+        cell_hashes,
+    });
     let mut results = stream::iter(0..PARTITION_COUNT)
-        .map(start_scan)
+        .map(|partition| tokio::spawn(selector.clone().scan_partition(partition)))
+        .map(AbortOnDropHandle::new)
         .buffered(CONCURRENT_PARTITION_COUNT);
     let mut candidates = Candidates::default();
-    progress.set_position(0);
     while let Some(result) = results.next().await {
         let partition_candidates = result??;
         candidates.ids.extend(partition_candidates.ids);
@@ -123,84 +73,95 @@ async fn scan_ring(
         candidates.notations.extend(partition_candidates.notations);
         progress.inc(PARTITION_LENGTH);
     }
-    Ok(candidates)
-}
-
-/// Judges exactly the peer's own records in `partition`, whatever `cache` contains.
-async fn scan_partition(
-    client: Client,
-    cache: OutlineCache,
-    filter: Arc<RowFilter>,
-    partition: u64,
-) -> anyhow::Result<Candidates> {
-    let parameters = WriteListParameters {
-        cursor: Some(get_first_id((partition * PARTITION_LENGTH) as Address)),
-        last_address: Some(((partition + 1) * PARTITION_LENGTH - 1) as Address),
-        pending: false,
-    };
-    let expected_sum = retry_while_overloaded(|| client.sum_write_ids(&parameters)).await?;
-    let (mut candidates, mut cached_sum) = (Candidates::default(), IdSum::default());
-    block_in_place(|| {
-        cache.read_blocks(partition, |block| {
-            cached_sum.extend(block.iter_ids());
-            candidates.add_block(block, &filter);
-            true
-        })
-    });
-    if cached_sum != expected_sum {
-        let ids = list_ids(&client, parameters).await?;
-        candidates = repair_and_scan_partition(&client, &cache, &filter, partition, ids).await?;
-    }
     candidates.ids.sort_unstable();
     Ok(candidates)
 }
 
-async fn list_ids(
-    client: &Client,
-    mut parameters: WriteListParameters,
-) -> anyhow::Result<foldhash::HashSet<IdPrefix>> {
-    let mut ids = foldhash::HashSet::default();
-    while parameters.cursor.is_some() {
-        let page = retry_while_overloaded(|| client.list_write_ids(&parameters)).await?;
-        ids.extend(page.records);
-        parameters.cursor = page.next_cursor;
-    }
-    Ok(ids)
-}
-
-/// Judges the records with `remaining_ids`, and leaves exactly their entries in `cache`.
-async fn repair_and_scan_partition(
-    client: &Client,
-    cache: &OutlineCache,
-    filter: &RowFilter,
-    partition: u64,
-    mut remaining_ids: foldhash::HashSet<IdPrefix>,
-) -> anyhow::Result<Candidates> {
-    let mut candidates = Candidates::default();
-    block_in_place(|| {
-        cache.read_blocks(partition, |block| {
-            // An interrupted import leaves entries of records that it signed but never stored.
-            let is_accepted = block.iter_ids().all(|id| remaining_ids.contains(&id));
-            if is_accepted {
-                for id in block.iter_ids() {
-                    remaining_ids.remove(&id);
-                }
-                candidates.add_block(block, filter);
+impl Selector {
+    /// Judges exactly the peer's own records in `partition`, whatever the cache contains, and leaves
+    /// exactly their entries in it.
+    async fn scan_partition(self: Arc<Self>, partition: u64) -> anyhow::Result<Candidates> {
+        let mut parameters = WriteListParameters {
+            cursor: Some(get_first_id((partition * PARTITION_LENGTH) as Address)),
+            last_address: Some(((partition + 1) * PARTITION_LENGTH - 1) as Address),
+            pending: false,
+        };
+        let client = &self.client;
+        let expected_sum = retry_while_overloaded(|| client.sum_write_ids(&parameters)).await?;
+        let mut cached_sum = IdSum::default();
+        let candidates = self.scan_cache(partition, |block| {
+            cached_sum.extend(block.iter_ids());
+            true
+        });
+        if cached_sum == expected_sum {
+            return Ok(candidates);
+        }
+        let mut remaining_ids = foldhash::HashSet::default();
+        while parameters.cursor.is_some() {
+            let page = retry_while_overloaded(|| client.list_write_ids(&parameters)).await?;
+            remaining_ids.extend(page.records);
+            parameters.cursor = page.next_cursor;
+        }
+        // An interrupted import leaves entries of records that it signed but never stored.
+        let mut candidates = self.scan_cache(partition, |block| {
+            block.iter_ids().all(|id| remaining_ids.contains(&id))
+                && block.iter_ids().all(|id| remaining_ids.remove(&id))
+        });
+        let mut uncached_ids = Vec::from_iter(remaining_ids);
+        uncached_ids.sort_unstable();
+        let listing = Listing::Writes {
+            ids: Some(uncached_ids.into()),
+            pending: false,
+        };
+        let mut walk = RingWalk::new(client, listing);
+        while let Some(page) = walk.read_page().await? {
+            for block in block_in_place(|| self.cache.add_records(&page.records)) {
+                self.scan_block(&block, &mut candidates);
             }
-            is_accepted
-        })
-    });
-    let mut uncached_ids = Vec::from_iter(remaining_ids);
-    uncached_ids.sort_unstable();
-    let listing = Listing::Writes {
-        ids: Some(uncached_ids.into()),
-        pending: false,
-    };
-    let mut walk = RingWalk::new(client, listing);
-    while let Some(page) = walk.read_page().await? {
-        for block in block_in_place(|| cache.add_records(page.records.par_iter())) {
-            candidates.add_block(&block, filter);
+        }
+        Ok(candidates)
+    }
+
+    /// Ends at the first block that `accept_block` refuses.
+    fn scan_cache(
+        &self,
+        partition: u64,
+        mut accept_block: impl FnMut(&Block) -> bool,
+    ) -> Candidates {
+        let mut candidates = Candidates::default();
+        block_in_place(|| {
+            self.cache.read_blocks(partition, |block| {
+                let is_accepted = accept_block(block);
+                if is_accepted {
+                    self.scan_block(block, &mut candidates);
+                }
+                is_accepted
+            })
+        });
+        candidates
+    }
+
+    fn scan_block(&self, block: &Block, candidates: &mut Candidates) {
+        let is_shared = |(column, _): &&(u64, Notation)| self.columns.contains(column);
+        for (group, columns) in block.iter_row_groups() {
+            let is_comparable = is_comparable(&columns, &self.columns);
+            if is_comparable {
+                candidates
+                    .notations
+                    .extend(columns.iter().filter(is_shared));
+            }
+            let hashed_columns = columns.iter().filter(|(_, notation)| !notation.is_number());
+            let shared_flags = Vec::from_iter(hashed_columns.map(|column| is_shared(&column)));
+            for (id, hashes) in group.iter_entries() {
+                let is_in_file = |(hash, is_shared): (u32, &bool)| {
+                    !is_shared || self.cell_hashes.contains(&hash)
+                };
+                if is_comparable && hashes.zip(&shared_flags).all(is_in_file) {
+                    candidates.ids.push(id);
+                } else {
+                    candidates.excluded_count += 1;
+                }
+            }
         }
     }
-    Ok(candidates)
 }

@@ -1,7 +1,7 @@
 //! Files in the data directory that map the IDs of records to the outlines of their rows.
 //!
-//! An outline has the column, the notation and a short hash of each cell, from which a key function
-//! computes the key for any file. An ID determines its outline, so no entry can become stale. The cache never says which records
+//! An outline has the column and the notation of each cell, and a short hash of each text and date.
+//! An ID determines its outline, so no entry can become stale. The cache never says which records
 //! exist, and an entry that is lost is computed again. That is why it needs no fsync and no lock.
 //!
 //! Each file covers one partition of the ring. It is a sequence of blocks, each preceded by its
@@ -20,20 +20,18 @@ use serde::{Deserialize, Serialize};
 
 use super::comparable_row::ComparableRow;
 use super::spelling::{Notation, hash_value};
-use crate::import::MIN_ROWS_PER_JOB;
 
 pub const PARTITION_COUNT: u64 = 16;
 pub const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 
 /// Raise the number after any change to the format or to the hash of a name or cell. Another value
 /// invalidates all blocks.
-const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 2");
+const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 3");
 const READ_BUFFER_BYTES: usize = 256 << 10;
-/// A hash, and a column index if no other row of the block has the same columns.
-const CELL_BYTES: u64 = 3;
-
-/// A record's ID, the columns of its row unless it is no row of the author, and its short hashes.
-type Outline = (IdPrefix, Option<Vec<(u64, Notation)>>, Vec<u16>);
+/// A block is the unit of parallel work.
+const MAX_RECORDS_PER_BLOCK: usize = 512;
+/// A hash, which a number lacks.
+const CELL_BYTES: u64 = 4;
 
 /// The entries of one append.
 #[derive(Serialize, Deserialize)]
@@ -47,24 +45,33 @@ pub struct Block {
 pub struct Group {
     /// Indexes into [`Block::columns`]; `None` for records that are not rows of the author.
     column_indexes: Option<Vec<usize>>,
-    /// Each record's ID prefix and cell hashes.
+    hash_count: usize,
+    /// Each record's ID prefix and short hashes.
     entries: Bytes,
 }
 
 impl Block {
-    fn from_outlines(outlines: &[Outline]) -> Self {
+    fn from_records(records: &[&Record], author: PublicKey) -> Self {
         let mut entries_by_columns = IndexMap::<_, Vec<u8>, foldhash::fast::RandomState>::default();
-        for (id, columns, hashes) in outlines {
-            let entries = entries_by_columns.entry(columns.as_ref()).or_default();
-            entries.extend(id.0);
-            entries.extend(hashes.iter().flat_map(|hash| hash.to_le_bytes()));
+        for record in records {
+            let payload = (record.author() == author).then(|| record.payload());
+            let row = payload.and_then(|payload| ComparableRow::from_payload(payload, None));
+            let columns = row.as_ref().map(ComparableRow::list_columns);
+            let cells = row.iter().flat_map(|row| &row.cells);
+            let cells = cells.filter(|cell| !cell.spelling.notation.is_number());
+            let entries = entries_by_columns
+                .entry((columns, cells.clone().count()))
+                .or_default();
+            entries.extend(record.id().prefix().0);
+            entries.extend(cells.flat_map(|cell| cell.compute_short_hash().to_le_bytes()));
         }
         let mut block_columns = IndexSet::new();
         let mut get_index = |column: &(u64, Notation)| block_columns.insert_full(*column).0;
         let groups = entries_by_columns
             .into_iter()
-            .map(|(columns, entries)| Group {
+            .map(|((columns, hash_count), entries)| Group {
                 column_indexes: columns.map(|columns| columns.iter().map(&mut get_index).collect()),
+                hash_count,
                 entries: entries.into(),
             })
             .collect();
@@ -90,21 +97,13 @@ impl Block {
 
 impl Group {
     /// Each record's ID prefix and short hashes.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (IdPrefix, impl Iterator<Item = u16>)> {
-        let cell_count = self.column_indexes.as_ref().map_or(0, Vec::len);
+    pub fn iter_entries(&self) -> impl Iterator<Item = (IdPrefix, impl Iterator<Item = u32>)> {
         self.entries
-            .chunks_exact(size_of::<IdPrefix>() + 2 * cell_count)
+            .chunks_exact(size_of::<IdPrefix>() + size_of::<u32>() * self.hash_count)
             .filter_map(<[u8]>::split_first_chunk)
-            .map(|(id, cell_hashes)| {
-                (
-                    IdPrefix(*id),
-                    cell_hashes
-                        .as_chunks()
-                        .0
-                        .iter()
-                        .copied()
-                        .map(u16::from_le_bytes),
-                )
+            .map(|(id, hashes)| {
+                let hashes = hashes.as_chunks().0.iter().copied();
+                (IdPrefix(*id), hashes.map(u32::from_le_bytes))
             })
     }
 }
@@ -135,37 +134,22 @@ impl OutlineCache {
     }
 
     /// Appends the outlines of `records`, and returns them even if they cannot be written.
-    pub fn add_records<'a>(
-        &self,
-        records: impl IndexedParallelIterator<Item = &'a Record>,
-    ) -> Vec<Block> {
-        let compute_outline = |record: &Record| {
-            let payload = (record.author() == self.author).then(|| record.payload());
-            let row = payload.and_then(ComparableRow::from_payload);
-            let hashes = Vec::from_iter(row.iter().flat_map(ComparableRow::iter_short_hashes));
-            (
-                record.id().prefix(),
-                row.map(|row| row.list_columns()),
-                hashes,
-            )
-        };
-        let mut outlines: Vec<_> = records
-            .with_min_len(MIN_ROWS_PER_JOB)
-            .map(compute_outline)
-            .collect();
-        let get_partition = |id: IdPrefix| u64::from(id.address()) / PARTITION_LENGTH;
-        outlines.sort_unstable_by_key(|(id, ..)| get_partition(*id));
-        let mut blocks = Vec::new();
-        for outlines in
-            outlines.chunk_by(|left, right| get_partition(left.0) == get_partition(right.0))
-        {
-            let block = Block::from_outlines(outlines);
-            if let Err(error) = self.append_block(get_partition(outlines[0].0), &block) {
+    pub fn add_records<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Vec<Block> {
+        let get_partition = |record: &Record| u64::from(record.id().address()) / PARTITION_LENGTH;
+        let mut records = Vec::from_iter(records);
+        records.sort_unstable_by_key(|record| get_partition(record));
+        let partitions =
+            records.chunk_by(|left, right| get_partition(left) == get_partition(right));
+        let chunks =
+            Vec::from_iter(partitions.flat_map(|records| records.chunks(MAX_RECORDS_PER_BLOCK)));
+        let add_block = |records: &[&Record]| {
+            let block = Block::from_records(records, self.author);
+            if let Err(error) = self.append_block(get_partition(records[0]), &block) {
                 tracing::debug!(%error, "cannot append to the import cache");
             }
-            blocks.push(block);
-        }
-        blocks
+            block
+        };
+        chunks.into_par_iter().map(add_block).collect()
     }
 
     /// Passes the blocks of `partition` to `accept_block`. Truncates the file at the first one that is

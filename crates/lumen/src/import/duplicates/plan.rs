@@ -13,14 +13,14 @@ pub struct ImportPlan {
     /// `None` for a published row. For a new one, the microseconds to add to its timestamp, so that
     /// its record differs from those of identical rows.
     pub timestamp_offsets: Vec<Option<u32>>,
-    /// The indexes of the new rows that approximately match a published row that the file lacks.
-    pub similar_row_indexes: Vec<usize>,
     /// The published rows of the file that are not yet saved.
     pub pending_count: usize,
-    /// Whether the file contains every row that the author has published.
-    pub has_all_published_rows: bool,
-    /// The decimals for each key with which another pass would find rounded rows.
-    pub common_precisions: Vec<(u64, Precision)>,
+}
+
+/// The rows without a counterpart on the other side. Both lists are in the order of their digests.
+pub struct Remainder {
+    pub row_indexes: Vec<usize>,
+    pub published_rows: Vec<PublishedRow>,
 }
 
 /// `timestamps` is empty if rows get the signing time. `pending_rows` are among `published_rows`.
@@ -29,7 +29,7 @@ pub fn plan_import(
     timestamps: &[Option<Timestamp>],
     mut published_rows: Vec<PublishedRow>,
     mut pending_rows: Vec<PublishedRow>,
-) -> ImportPlan {
+) -> (ImportPlan, Remainder) {
     published_rows.par_sort_unstable();
     published_rows.dedup();
     pending_rows.par_sort_unstable();
@@ -37,95 +37,83 @@ pub fn plan_import(
     row_indexes.par_sort_unstable_by_key(|&index| (digests[index], index));
     let mut plan = ImportPlan {
         timestamp_offsets: vec![None; digests.len()],
-        similar_row_indexes: Vec::new(),
         pending_count: 0,
-        has_all_published_rows: false,
-        common_precisions: find_common_precisions(digests, &row_indexes, &published_rows),
     };
-    let get_key = |digest: RowDigest| (digest.key, digest.approximate);
-    for similar_indexes in row_indexes
-        .chunk_by(|&left, &right| digests[left].approximate == digests[right].approximate)
-    {
-        let similar_rows = find_equal_rows(
-            &published_rows,
-            get_key(digests[similar_indexes[0]]),
-            |row| get_key(row.digest),
-        );
-        let mut unmatched_count = similar_rows.len();
-        for indexes in similar_indexes.chunk_by(|&left, &right| digests[left] == digests[right]) {
-            let matches = find_equal_rows(similar_rows, digests[indexes[0]], |row| row.digest);
-            let matched_count = matches.len().min(indexes.len());
-            unmatched_count -= matched_count;
-            let saved_count = matches
-                .iter()
-                .filter(|row| pending_rows.binary_search(row).is_err())
-                .count();
-            plan.pending_count += matched_count.saturating_sub(saved_count);
-            // Batches are sent concurrently, so an interrupted import can leave gaps in the offsets.
-            let is_used = |offset: u32| {
-                timestamps
-                    .get(indexes[0])
-                    .copied()
-                    .flatten()
-                    .is_some_and(|base| {
-                        matches
-                            .binary_search_by_key(&(base.0 + i64::from(offset)), |row| {
-                                row.timestamp.0
-                            })
-                            .is_ok()
-                    })
-            };
-            for (&index, offset) in indexes[matched_count..]
-                .iter()
-                .zip((0..).filter(|&offset| !is_used(offset)))
-            {
-                plan.timestamp_offsets[index] = Some(offset);
-            }
+    for indexes in row_indexes.chunk_by(|&left, &right| digests[left] == digests[right]) {
+        let matches = find_equal_rows(&published_rows, digests[indexes[0]], |row| row.digest);
+        let matched_count = matches.len().min(indexes.len());
+        let is_saved = |row: &&PublishedRow| pending_rows.binary_search(row).is_err();
+        plan.pending_count += matched_count.saturating_sub(matches.iter().filter(is_saved).count());
+        // Batches are sent concurrently, so an interrupted import can leave gaps in the offsets.
+        let base = timestamps.get(indexes[0]).copied().flatten();
+        let is_free = |&offset: &u32| {
+            let time = base.map(|base| Timestamp(base.0 + i64::from(offset)));
+            matches
+                .binary_search_by_key(&time, |row| Some(row.timestamp))
+                .is_err()
+        };
+        for (&index, offset) in indexes[matched_count..].iter().zip((0..).filter(is_free)) {
+            plan.timestamp_offsets[index] = Some(offset);
         }
-        let new_indexes = similar_indexes
-            .iter()
-            .filter(|&&index| plan.timestamp_offsets[index].is_some());
-        plan.similar_row_indexes
-            .extend(new_indexes.take(unmatched_count));
     }
-    let new_count = plan.timestamp_offsets.iter().flatten().count();
-    plan.has_all_published_rows = digests.len() - new_count == published_rows.len();
-    plan
+    let mut remainder = Remainder {
+        row_indexes,
+        published_rows,
+    };
+    remainder.take_equal_rows(digests);
+    (plan, remainder)
 }
 
-/// Groups the rows that differ only in numbers, and considers those that only one side has.
-/// `row_indexes` and `published_rows` are in the order of their digests.
-fn find_common_precisions(
-    digests: &[RowDigest],
-    row_indexes: &[usize],
-    published_rows: &[PublishedRow],
-) -> Vec<(u64, Precision)> {
-    let find_precision = |indexes: &[usize]| {
-        let key = digests[indexes[0]].key;
-        let group = find_equal_rows(published_rows, key, |row| row.digest.key);
-        let new_rows = indexes
-            .iter()
-            .map(|&index| digests[index])
-            .filter(|digest| {
-                group
-                    .binary_search_by_key(digest, |row| row.digest)
-                    .is_err()
-            });
-        let absent_rows = group.iter().map(|row| row.digest).filter(|digest| {
-            indexes
-                .binary_search_by_key(digest, |&index| digests[index])
-                .is_err()
+impl Remainder {
+    /// Removes the pairs of equal rows, and returns their indexes in the file.
+    pub fn take_equal_rows(&mut self, digests: &[RowDigest]) -> Vec<usize> {
+        self.take_pairs(digests, |digest| digest)
+    }
+
+    /// The same for rows that are equal or similar.
+    pub fn take_similar_rows(&mut self, digests: &[RowDigest]) -> Vec<usize> {
+        self.take_pairs(digests, |digest| (digest.key, digest.approximate))
+    }
+
+    fn take_pairs<K: Ord>(
+        &mut self,
+        digests: &[RowDigest],
+        get_key: fn(RowDigest) -> K,
+    ) -> Vec<usize> {
+        self.row_indexes
+            .par_sort_unstable_by_key(|&index| (digests[index], index));
+        let mut indexes = std::mem::take(&mut self.row_indexes).into_iter().peekable();
+        let mut paired_indexes = Vec::new();
+        self.published_rows.retain(|row| {
+            let compare = |&index: &usize| get_key(digests[index]).cmp(&get_key(row.digest));
+            while let Some(index) = indexes.next_if(|index| compare(index).is_lt()) {
+                self.row_indexes.push(index);
+            }
+            let paired_index = indexes.next_if(|index| compare(index).is_eq());
+            paired_indexes.extend(paired_index);
+            paired_index.is_none()
         });
-        let get_precision = |digest: RowDigest| digest.precision;
-        Some((
-            key,
-            Precision::find_common(new_rows.map(get_precision), absent_rows.map(get_precision))?,
-        ))
-    };
-    row_indexes
-        .chunk_by(|&left, &right| digests[left].key == digests[right].key)
-        .filter_map(find_precision)
-        .collect()
+        self.row_indexes.extend(indexes);
+        paired_indexes
+    }
+
+    /// The decimals, for each group of rows that differ only in numbers, with which another pass
+    /// would find rounded rows.
+    pub fn find_common_precisions(&self, digests: &[RowDigest]) -> Vec<(u64, Precision)> {
+        let find_precision = |indexes: &[usize]| {
+            let key = digests[indexes[0]].key;
+            let rows = find_equal_rows(&self.published_rows, key, |row| row.digest.key);
+            let precision = Precision::find_common(
+                indexes.iter().map(|&index| digests[index].precision),
+                rows.iter().map(|row| row.digest.precision),
+            );
+            Some((key, precision?))
+        };
+        self.row_indexes
+            .chunk_by(|&left, &right| digests[left].key == digests[right].key)
+            .filter_map(find_precision)
+            .collect()
+    }
 }
 
 fn find_equal_rows<K: Ord>(
@@ -148,7 +136,7 @@ mod tests {
             digest,
             timestamp: Timestamp(time),
         });
-        let plan = plan_import(
+        let (plan, mut remainder) = plan_import(
             &[digest; 5],
             &[Some(Timestamp(100)); 5],
             published_rows.into(),
@@ -158,6 +146,7 @@ mod tests {
             plan.timestamp_offsets,
             [None, None, Some(0), Some(2), Some(4)]
         );
-        assert_eq!((plan.pending_count, plan.similar_row_indexes.len()), (1, 0));
+        let similar_indexes = remainder.take_similar_rows(&[digest; 5]);
+        assert_eq!((plan.pending_count, similar_indexes.len()), (1, 0));
     }
 }

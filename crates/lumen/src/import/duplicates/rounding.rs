@@ -1,6 +1,6 @@
 //! Compares numbers that one side has rounded, by rounding both sides to the lower precision.
 
-use super::spelling::parse_number;
+use super::spelling::{MAX_EXACT_NUMBER, parse_number};
 
 /// Further numbers of a row share these slots.
 const SLOT_COUNT: usize = 16;
@@ -52,27 +52,15 @@ pub fn count_decimals(text: &str) -> i8 {
         .saturating_sub(exponent.parse().unwrap_or(0))
 }
 
-/// Rounds the decimal digits, with ties away from zero, as spreadsheets do. `None` for a long
-/// identifier that needs no rounding.
+/// Rounds the decimal digits, with ties away from zero, as spreadsheets do. `None` for a number
+/// with too many digits for that, such as a long identifier.
 pub fn round_number(text: &str, decimal_count: i8) -> Option<f64> {
-    let number = parse_number(text)?;
-    let scientific = format!("{:e}", number.abs());
-    let (mantissa, exponent) = scientific.split_once('e')?;
-    let (digits, exponent) = (mantissa.replace('.', ""), exponent.parse::<i32>().ok()?);
-    if exponent >= f64::DIGITS as i32 && decimal_count >= 0 {
-        return None;
-    }
-    let excess_count = digits.len() as i32 - 1 - exponent - i32::from(decimal_count);
-    if excess_count <= 0 {
-        // The addition turns -0 into 0.
-        return Some(number + 0.0);
-    }
-    let divisor = 10u64.saturating_pow(excess_count as u32);
-    let units = (digits.parse::<u64>().ok()? + divisor / 2) / divisor;
-    let magnitude: f64 = format!("{units}e{}", -i32::from(decimal_count))
-        .parse()
-        .ok()?;
-    Some(magnitude.copysign(number) + 0.0)
+    let scale = 10f64.powi(decimal_count.into());
+    let units = parse_number(text)? * scale;
+    // 15 digits hide the binary error, by which 2.675 would be below the tie.
+    let units: f64 = format!("{units:.14e}").parse().ok()?;
+    // The addition turns -0 into 0.
+    (units.abs() < MAX_EXACT_NUMBER).then(|| units.round() / scale + 0.0)
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use crate::import::columns::{hash_characters, is_separator};
 use crate::import::dates::parse_timestamp;
 
 /// Larger numbers are identifiers, which an `f64` would round.
-const MAX_EXACT_NUMBER: f64 = 1e15;
+pub const MAX_EXACT_NUMBER: f64 = 1e15;
 /// A spreadsheet's serial date counts days.
 const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
 const SECONDS_PER_DAY: f64 = 86_400.0;
@@ -41,6 +41,14 @@ pub enum Notation {
 
 impl Notation {
     pub const DATES: [Self; 3] = [Self::IsoDate, Self::IsoMinute, Self::LocalDate];
+
+    pub fn is_date(self) -> bool {
+        Self::DATES.contains(&self)
+    }
+
+    pub fn is_number(self) -> bool {
+        self != Self::Text && !self.is_date()
+    }
 }
 
 /// The notation and the value of a cell.

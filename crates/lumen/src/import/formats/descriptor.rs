@@ -8,15 +8,13 @@ use roxmltree::{Document, Node};
 
 use super::delimited::Dialect;
 use super::lines::LineReader;
-use crate::import::DateOrder;
 use crate::import::columns::{check_column_count, check_column_names};
+use crate::import::{CORE_ID_COLUMN, DateOrder};
 
 pub const DESCRIPTOR_NAME: &str = "meta.xml";
 const MAX_DESCRIPTOR_BYTES: u64 = 1 << 20;
 /// The element, and the column, with the key of a core row.
 const ID_NAME: &str = "id";
-/// The element, and the column, with which an extension row refers to that key.
-const CORE_ID_NAME: &str = "coreid";
 /// The attribute, and the column, with the kind of an extension's rows.
 const ROW_TYPE_NAME: &str = "rowType";
 
@@ -158,7 +156,11 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
 
 /// Names each field after the last segment of its term, or the whole term if that name is taken.
 fn parse_fields(node: Node, table: &mut Table) -> anyhow::Result<()> {
-    let key_name = if table.is_core { ID_NAME } else { CORE_ID_NAME };
+    let key_name = if table.is_core {
+        ID_NAME
+    } else {
+        CORE_ID_COLUMN
+    };
     let key_element = find_elements(node, key_name).next();
     let elements = Vec::from_iter(key_element.into_iter().chain(find_elements(node, "field")));
     check_column_count(elements.len())?;
