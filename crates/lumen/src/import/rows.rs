@@ -10,7 +10,7 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use super::columns::{Column, check_column_count, check_column_names};
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
-use super::privacy::{PrivacyFilter, RowFindings, has_private_mark};
+use super::privacy::{PrivacyFilter, RowFindings, has_private_mark, has_row_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
@@ -175,11 +175,15 @@ impl<'a> RowCollector<'a> {
         self.add_payload(line_number, findings, &cells, json.into())
     }
 
+    /// Makes the core row with the hash `id`, and so all its extension rows, private.
+    pub fn mark_core_row(&mut self, id: u64) {
+        self.core_rows.entry(id).or_default().1 = true;
+    }
+
     /// Takes from a core row that is not published what its extension rows inherit.
     pub fn add_omitted_core_row(&mut self, cells: Vec<(&str, &str)>) -> anyhow::Result<()> {
         let mut findings = RowFindings::default();
-        let is_mark = |(name, text): &(&str, &str)| Column::from_name(name).role.marks_row(text);
-        findings.mark = cells.iter().any(is_mark).then(String::new);
+        findings.mark = has_row_mark(&cells).then(String::new);
         self.link_row(&mut findings, &cells).map(drop)
     }
 
@@ -195,23 +199,26 @@ impl<'a> RowCollector<'a> {
             .take()
             .or(self.row_mark.take())
             .or_else(|| self.table_mark.clone());
-        match self.row_link.take() {
-            Some(RowLink::Core(id)) if findings.mark.is_some() || !timestamp_text.is_empty() => {
-                let core_row = self.core_rows.entry(id).or_default();
-                *core_row = (
-                    timestamp_text.as_str().into(),
-                    core_row.1 || findings.mark.is_some(),
+        let link = self.row_link.take();
+        let (Some(RowLink::Core(id)) | Some(RowLink::Extension(id))) = link else {
+            return Ok(timestamp_text);
+        };
+        let (core_text, is_private) = self
+            .core_rows
+            .get(&id)
+            .map_or(("", false), |row| (&row.0, row.1));
+        if is_private {
+            findings.mark.get_or_insert_with(|| {
+                "its core row or one of that row's extension rows is private".into()
+            });
+        }
+        match link {
+            Some(RowLink::Extension(_)) if timestamp_text.is_empty() => return Ok(core_text.into()),
+            Some(RowLink::Core(_)) if findings.mark.is_some() || !timestamp_text.is_empty() => {
+                self.core_rows.insert(
+                    id,
+                    (timestamp_text.as_str().into(), findings.mark.is_some()),
                 );
-            }
-            Some(RowLink::Extension(id))
-                if let Some((core_text, is_private)) = self.core_rows.get(&id) =>
-            {
-                if *is_private {
-                    findings.mark = Some("its core row is private".into());
-                }
-                if timestamp_text.is_empty() {
-                    return Ok(core_text.to_string());
-                }
             }
             _ => {}
         }

@@ -9,34 +9,49 @@ use unicode_normalization::char::is_combining_mark;
 const OBSERVATION_WORDS: &str = "species taxon taxa scientific* vernacular* name count number \
     quantity abundance date time year site place station plot location locality habitat observer lat \
     latitude lon lng longitude note notes remarks comment comments id sex stage weather \
-    temperature soort* naam aantal datum tijd locatie art anzahl ort uhrzeit espece nom nombre lieu \
+    temperature area cover soil depth height length weight bird birds animal plant \
+    soort* naam aantal datum tijd locatie art anzahl ort uhrzeit espece nom nombre lieu \
     heure especie fecha cantidad lugar specie gatunek";
 
 const MISSING_VALUES: [&str; 7] = ["", "-", "?", "na", "n/a", "nan", "null"];
 
 /// Splits at punctuation, digits and case changes, as in `GPSLatitude2`, and removes case and accents.
 pub fn split_words(text: &str) -> Vec<String> {
-    let characters = Vec::from_iter(
-        text.nfkd()
-            .filter(|&character| !is_combining_mark(character)),
-    );
-    let mut spaced_text = String::new();
-    for (index, &character) in characters.iter().enumerate() {
-        let is_lowercase = |index| {
-            characters
-                .get(index)
-                .is_some_and(|other: &char| other.is_lowercase())
-        };
+    separate_words(text)
+        .split_whitespace()
+        .map(String::from)
+        .collect()
+}
+
+/// The same words in one text, with one space before and after each.
+pub fn separate_words(text: &str) -> String {
+    let characters: Vec<char> = match text.is_ascii() {
+        true => text.bytes().map(char::from).collect(),
+        false => text
+            .nfkd()
+            .filter(|&character| !is_combining_mark(character))
+            .collect(),
+    };
+    let is_lowercase = |index| {
+        characters
+            .get(index)
+            .is_some_and(|other: &char| other.is_lowercase())
+    };
+    let mut words = String::with_capacity(text.len() + 8);
+    words.push(' ');
+    for (index, &character) in characters.iter().chain([&' ']).enumerate() {
         let starts_word = character.is_uppercase()
             && (is_lowercase(index.wrapping_sub(1)) || is_lowercase(index + 1));
-        if starts_word || !character.is_alphabetic() {
-            spaced_text.push(' ');
+        if (starts_word || !character.is_alphabetic()) && !words.ends_with(' ') {
+            words.push(' ');
         }
-        if character.is_alphabetic() {
-            spaced_text.extend(character.to_lowercase());
+        if character.is_ascii_alphabetic() {
+            words.push(character.to_ascii_lowercase());
+        } else if character.is_alphabetic() {
+            words.extend(character.to_lowercase());
         }
     }
-    spaced_text.split_whitespace().map(String::from).collect()
+    words
 }
 
 pub fn is_listed(list: &str, word: &str) -> bool {

@@ -135,9 +135,28 @@ pub fn hash_value(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 
-/// Does not allocate, because all cores would contend for the allocator.
+/// Ignores separators, except that `1.5 m` is not `15 m`, and `-5 m` is not `5 m`. Does not allocate,
+/// because all cores would contend for the allocator.
 fn hash_normalized_text(text: &str) -> u64 {
-    hash_characters(text.chars().filter(|&character| !is_separator(character)))
+    let (mut previous, mut follows_digit, mut mark) = (' ', false, None);
+    hash_characters(
+        text.chars()
+            .flat_map(|character| {
+                let is_minus = character == '-' && !previous.is_alphanumeric();
+                previous = character;
+                if is_separator(character) {
+                    mark = if follows_digit && !is_minus {
+                        Some(' ')
+                    } else {
+                        is_minus.then_some('-')
+                    };
+                    return [None, None];
+                }
+                follows_digit = character.is_ascii_digit();
+                [mark.take().filter(|_| follows_digit), Some(character)]
+            })
+            .flatten(),
+    )
 }
 
 pub fn normalize_unicode(text: &str) -> Cow<'_, str> {
@@ -228,6 +247,11 @@ mod tests {
             ("1924-01-02", "2024-01-02", None, false),
             ("2024-01-02T06:30:10", "2024-01-02T06:30:20", None, false),
             ("♂", "♀", None, false),
+            ("1.5 m", "15 m", None, false),
+            ("-5 m", "5 m", None, false),
+            ("[-4.5,51.2]", "[4.5,51.2]", None, false),
+            ("[-4.5,-51.2]", "[ -4.5, -51.2 ]", None, true),
+            ("Plot-1: 3,5 m", "plot 1 3.5m", None, true),
             ("6:30", "6:31", None, false),
             ("1000", "1", None, false),
             ("10", "1", None, false),

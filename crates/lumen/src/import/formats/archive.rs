@@ -14,6 +14,7 @@ use super::row::Row;
 use super::zip_content::{get_file_name, list_entries};
 use super::{InputFile, check_file_size};
 use crate::import::Quotes;
+use crate::import::privacy::has_row_mark;
 use crate::import::row_errors::SuspiciousRow;
 use crate::import::rows::{RowCollector, RowLink};
 
@@ -43,6 +44,7 @@ impl Archive<'_> {
 
     fn open_lines(&mut self, table: &Table, location: &str) -> anyhow::Result<LineReader<'_>> {
         let entry = self.zip.by_name(&self.resolve_location(location)?)?;
+        check_file_size(entry.size())?;
         self.input.progress.set_length(entry.size());
         self.input.progress.set_position(0);
         let source: Box<dyn Read> = Box::new(self.input.progress.wrap_read(entry));
@@ -142,20 +144,34 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
             .sum(),
     )?;
     collector.timestamps.declared_order = tables[0].date_order;
-    let has_extensions = selected_tables.iter().any(|table| !table.is_core);
     let id_hasher = RandomState::new();
+    let hash_id =
+        |table: &Table, row: &Row| Some(id_hasher.hash_one(row.get_text(table.key_index?).trim()));
+    // A mark in any extension, published or not, concerns the location in its core row.
+    let mut row_counts = vec![None; tables.len()];
+    let mut has_links = selected_tables.iter().any(|table| !table.is_core);
+    for (table, row_count) in tables.iter().zip(&mut row_counts).skip(1) {
+        let result = archive.scan_table(table, |row| {
+            if has_row_mark(&name_cells(&table.fields, row))
+                && let Some(id) = hash_id(table, row)
+            {
+                collector.mark_core_row(id);
+                has_links = true;
+            }
+            Ok(())
+        });
+        // The errors of a selected table are reported when it is read.
+        *row_count = result.ok();
+    }
     let get_link = |table: &Table, row: &Row| {
-        let id = id_hasher.hash_one(
-            row.get_text(table.key_index.filter(|_| has_extensions)?)
-                .trim(),
-        );
+        let id = hash_id(table, row).filter(|_| has_links)?;
         Some(if table.is_core {
             RowLink::Core(id)
         } else {
             RowLink::Extension(id)
         })
     };
-    for table in &tables {
+    for (table, row_count) in tables.iter().zip(row_counts) {
         let name = &table.locations[0];
         if is_selected(&table) {
             for location in &table.locations {
@@ -174,23 +190,13 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
                 collector.add_omitted_core_row(name_cells(&table.fields, row))
             })?;
             collector.omit_table(name, Some(row_count), "--table does not name it");
-        } else if core_only || !selected_names.is_empty() {
-            collector.omit_table(
-                name,
-                None,
-                if core_only {
-                    "of --core-only"
-                } else {
-                    "--table does not name it"
-                },
-            );
         } else {
-            let row_count = archive.scan_table(table, |_| Ok(())).ok();
-            collector.omit_table(
-                name,
-                row_count,
-                "it repeats the rows of another table. --table can select it",
-            );
+            let cause = match (core_only, selected_names.is_empty()) {
+                (true, _) => "of --core-only",
+                (false, false) => "--table does not name it",
+                (false, true) => "it repeats the rows of another table. --table can select it",
+            };
+            collector.omit_table(name, row_count, cause);
         }
     }
     Ok(())

@@ -53,6 +53,9 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
         }
         read_document(input.read_lines_from(1)?, path, &mut |json| {
             item_number += 1;
+            if item_number == 1 && path.is_none() {
+                check_first_item(json)?;
+            }
             collector.check_row(item_number, 0, |collector| {
                 let members = serde_json::from_str(json)
                     .map_err(|_| anyhow!("expected a JSON object, with a name for each value"))?;
@@ -75,7 +78,10 @@ fn check_for_wrapper(
         paths.iter().any(|path| is_wrapper_name(path)),
     ) {
         (true, has_wrapper_name) => {
-            has_wrapper_name || !outline.has_observation_member || !is_line_based
+            has_wrapper_name
+                || !outline.has_observation_member
+                || !is_line_based
+                || outline.has_taxon_in_item && !outline.has_taxon
         }
         (false, has_wrapper_name) => has_wrapper_name && !outline.has_observation_member,
     };
@@ -87,7 +93,8 @@ fn check_for_wrapper(
         collector.selection.ask_for_table(message, paths)
     } else if outline.is_single_object
         && (!outline.has_scalar_member
-            || (!is_line_based || outline.has_other_list) && !outline.has_observation_member)
+            || (!is_line_based || outline.has_other_list || outline.has_document_member)
+                && !outline.has_observation_member)
     {
         refuse_content("a single JSON object instead of an array with one object per observation")
     } else {
@@ -96,6 +103,23 @@ fn check_for_wrapper(
     match is_line_based {
         true => bail!(question.with_choice("Publish each line as one record", "format", "jsonl")),
         false => bail!(question),
+    }
+}
+
+/// Refuses an array of wrappers, as a script writes that collects the pages of an API.
+fn check_first_item(json: &str) -> anyhow::Result<()> {
+    let outline = DocumentOutline::from_text(json.as_bytes(), false)?;
+    match outline
+        .array_paths
+        .iter()
+        .find(|path| is_wrapper_name(path))
+    {
+        Some(path) if !outline.has_observation_member && !outline.has_taxon => {
+            bail!(refuse_content(&format!(
+                "a list of wrappers, such as the pages of an API response, with rows in {path:?}"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

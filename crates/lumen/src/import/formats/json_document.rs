@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use super::lines::MAX_ROW_BYTES;
 use crate::import::columns::{Column, MAX_COLUMN_COUNT};
 use crate::import::vocabulary::{is_listed, is_observation_column, split_words};
+use crate::payload::Members;
 
 const BUFFER_BYTES: usize = 16 << 10;
 /// Indentation can take several times the bytes of the values.
@@ -24,6 +25,11 @@ const RESPONSE_WORDS: &str =
 /// An array with one of these names has the rows, whatever else its object has.
 const WRAPPER_WORDS: &str =
     "results result features data items records rows observations occurrences sightings entries";
+
+/// Members of a manifest, a configuration, an error response or a bare geometry.
+const DOCUMENT_NAMES: &str = "version dependencies devdependencies scripts main extends $schema \
+    compileroptions settings config error errors message detail token access_token coordinates";
+const TAXON_WORDS: &str = "species taxon scientific* vernacular* soort* espece especie";
 
 pub fn is_wrapper_name(path: &str) -> bool {
     split_words(path)
@@ -59,6 +65,11 @@ pub struct DocumentOutline {
     pub has_observation_member: bool,
     /// Whether it has a list that is no array of objects, or a member that refers to one.
     pub has_other_list: bool,
+    /// Whether it has one of [`DOCUMENT_NAMES`].
+    pub has_document_member: bool,
+    /// Whether a member outside the arrays names a taxon, and whether one of an item does.
+    pub has_taxon: bool,
+    pub has_taxon_in_item: bool,
     /// A member outside the arrays that marks the document as private.
     pub private_mark: Option<String>,
 }
@@ -80,6 +91,16 @@ impl DocumentOutline {
     }
 
     fn add_event(&mut self, event: Event) {
+        let (Event::Item { path, .. } | Event::Scalar { path, .. }) = event;
+        let outer_name = path.split('.').next().unwrap_or(path);
+        self.has_document_member |= DOCUMENT_NAMES
+            .split_ascii_whitespace()
+            .any(|name| name.eq_ignore_ascii_case(outer_name));
+        let is_taxon = |name: &str| {
+            split_words(name)
+                .iter()
+                .any(|word| is_listed(TAXON_WORDS, word))
+        };
         match event {
             Event::Item { path, json } => {
                 self.has_other_list |= json.starts_with('[');
@@ -89,9 +110,13 @@ impl DocumentOutline {
                     && !paths.iter().any(|known_path| known_path == path)
                 {
                     paths.push(path.into());
+                    let members = Members::from_payload(json.as_bytes());
+                    self.has_taxon_in_item |= members
+                        .is_some_and(|members| members.0.iter().any(|(name, _)| is_taxon(name)));
                 }
             }
             Event::Scalar { path, name, text } => {
+                self.has_taxon |= is_taxon(path);
                 self.has_scalar_member |= path == name;
                 self.has_other_list |= is_wrapper_name(path);
                 self.has_observation_member |= (path, text) == ("type", "Feature");

@@ -38,7 +38,7 @@ const TOTAL_LABELS: [&str; 22] = [
 const SUMMARY_WORDS: &str =
     "total* totaal* subtotal* sum summe gesamt* mean average median gemiddeld* mittelwert moyenne";
 /// A note starts with one of these.
-const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end \
+const NOTE_WORDS: &str = "export* generated created printed downloaded source note notes copyright page end eof \
     last legend rows row records bron quelle erstellt geexporteerd fuente";
 const MIN_WORDS_IN_NOTE: usize = 4;
 /// A note is split at its commas.

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail};
 
 use super::InputFile;
-use super::delimited::read_row;
+use super::delimited::{Dialect, read_row};
 use super::dialect::infer_dialect;
 use super::layout::Layout;
 use super::row::Row;
@@ -19,9 +19,6 @@ pub const ROW_LABEL_COLUMN: &str = "column_1";
 
 pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (dialect, layout) = infer_dialect(input, collector.options)?;
-    if collector.options.header_line.is_none() {
-        check_for_plain_text(&layout, dialect)?;
-    }
     let mut lines = input.read_lines_from(1)?;
     for _ in 1..layout.header.line_number {
         let (_, line) = lines.read_line()?.context("the file has changed")?;
@@ -30,18 +27,21 @@ pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> 
     }
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
-    read_table(&layout, Some(dialect.separator), rows, |_| false, collector)
+    read_table(&layout, Some(dialect), rows, |_| false, collector)
 }
 
-/// `rows` are all rows below the header. `separator` is `None` for a sheet.
+/// `rows` are all rows below the header. `dialect` is `None` for a sheet.
 pub fn read_table(
     layout: &Layout,
-    separator: Option<char>,
+    dialect: Option<Dialect>,
     rows: impl Iterator<Item = anyhow::Result<Row>>,
     is_hidden: impl Fn(u64) -> bool,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
     let header = &layout.header;
+    if collector.options.header_line.is_none() {
+        check_for_plain_text(layout, dialect)?;
+    }
     layout.check_header(collector)?;
     check_column_count(header.get_width())
         .and_then(|()| check_column_names(&Vec::from_iter(header.iter_values())))
@@ -66,7 +66,7 @@ pub fn read_table(
             .hidden_columns
             .extend(has_private_mark(text).then(|| name.to_string()));
     }
-    let mut classifier = RowClassifier::new(layout, separator);
+    let mut classifier = RowClassifier::new(layout, dialect.map(|dialect| dialect.separator));
     let mut rows = rows.peekable();
     while let Some(row) = rows
         .next()

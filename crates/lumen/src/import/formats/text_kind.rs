@@ -7,7 +7,7 @@ use super::delimited::Dialect;
 use super::layout::Layout;
 use super::refuse_content;
 use super::row::Row;
-use crate::import::vocabulary::is_observation_column;
+use crate::import::vocabulary::{is_listed, is_observation_column, split_words};
 use crate::import::{ImportFormat, ImportOptions, Question};
 
 /// Formats by the start of their first line, in lowercase.
@@ -29,6 +29,7 @@ const MARKUP_KINDS: [(&str, &str); 5] = [
     ("<svg", "an SVG image"),
 ];
 const SENTENCE_ENDINGS: [char; 7] = ['.', '!', '?', ':', '。', '！', '？'];
+const NOTES_WORDS: &str = "note notes remarks comment comments";
 const MAX_WORDS_IN_VALUE: usize = 5;
 const MIN_WORDS_IN_WRAPPED_LINE: usize = 8;
 
@@ -123,7 +124,8 @@ fn is_prose(line: &str) -> bool {
 
 /// Any text is a table with one column, and most prose and source code is one with two. So a header
 /// without a usual name must at least consist of names.
-pub fn check_for_plain_text(layout: &Layout, dialect: Dialect) -> Result<(), Question> {
+/// `dialect` is `None` for a sheet.
+pub fn check_for_plain_text(layout: &Layout, dialect: Option<Dialect>) -> Result<(), Question> {
     let Layout { header, sample, .. } = layout;
     let count_words = |text: &str| text.split_whitespace().count();
     let has_usual_name = header
@@ -143,7 +145,28 @@ pub fn check_for_plain_text(layout: &Layout, dialect: Dialect) -> Result<(), Que
                 || has_columns
                 || count_words(text) > MAX_WORDS_IN_VALUE
         };
-        name.contains(['.', ':', '=', '#', '[', '*', '!', ','])
+        // A title above short lines, as in a shopping list, has the shape of a table too.
+        let count_values = |is_counted: fn(&str) -> bool| {
+            sample
+                .iter()
+                .filter(|row| is_counted(row.text.trim()))
+                .count()
+        };
+        let is_list = if split_words(name)
+            .iter()
+            .any(|word| is_listed(NOTES_WORDS, word))
+        {
+            2 * count_values(|text| text.contains(' ')) > sample.len()
+        } else {
+            let code_count =
+                count_values(|text| text.contains(char::is_numeric) && !text.contains(' '));
+            !has_usual_name
+                && name.len() > 1
+                && (2 * code_count < sample.len() || !name.starts_with(char::is_alphabetic))
+        };
+        // The check of the header asks about a title with a blank line below it.
+        is_list && sample.first().is_some_and(|row| row.blank_line_count == 0)
+            || name.contains(['.', ':', '=', '#', '[', '*', '!', ','])
             || name.contains("  ")
             || header.get_cell_count() > 1 && !has_usual_name
             || count_words(name) > 1 && !has_usual_name
@@ -151,7 +174,9 @@ pub fn check_for_plain_text(layout: &Layout, dialect: Dialect) -> Result<(), Que
     } else {
         let is_fragment = |name: &str| {
             name.matches(['(', '[', '{']).count() != name.matches([')', ']', '}']).count()
-                || dialect.has_separator_space && dialect.separator == ',' && count_words(name) > 2
+                || dialect
+                    .is_some_and(|dialect| dialect.has_separator_space && dialect.separator == ',')
+                    && count_words(name) > 2
         };
         !has_usual_name && header.iter_values().any(is_fragment)
     };

@@ -1,72 +1,56 @@
-//! Recognizes private columns, private rows and contact details.
+//! Recognizes private columns and rows by their names and values.
 //!
-//! The import cache omits private cells, so a change here needs a new `HASH_CONTEXT` there.
+//! The import cache omits private cells, so a change in this directory needs a new `HASH_CONTEXT` there.
 
-use std::sync::LazyLock;
+use super::contacts::has_contact_details;
+use super::phrases::{has_private_mark, has_private_word};
+use crate::import::columns::Column;
+use crate::import::vocabulary::{is_listed, is_missing_value, separate_words};
 
-use regex::bytes::Regex;
-
-use crate::import::vocabulary::{is_listed, is_missing_value, split_words};
-
-const PRIVATE_WORDS: &str = "*privat* privad* priv prive privee prives privees prywatn* soukrom* \
-    *confidential confidential* confidentiel* confidencia* riservat* vertraulich* vertrouwelijk* \
-    secret secrete secreto secreta geheim* hemlig* sensitive gevoelig* hidden verborgen versteckt cachee cachees oculto oculta dolj* skjul* \
-    restricted \
-    embargo* withheld unobscured приватн* конфиденц* *非公開* *私密* *保密*";
-/// Matched against the concatenated words.
-const PRIVATE_PHRASES: &str = "*donotpublish* *dontpublish* *donotshare* *notpublic* *nonpublic* \
-    *notforpubli* *nopublish* *internalnote* *internalcomment* *internaluse* *internalonly* \
-    *nietpubl* *nietopenbaar* *nichtoffentlich* *nichtveroffentlich* *nepaspublier* *nopublicar*";
+/// Matched against the concatenated words of a name.
+const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
+    *notpublic* *nonpublic* *notforpubli* *nopublish*";
+/// These mark a name only in brackets, or beside [`ROW_WORDS`] and [`VALUE_WORDS`], unlike in
+/// `internal temperature`.
+const AMBIGUOUS_PRIVATE_WORDS: &str =
+    "internal intern interne interno personal unpublished masked hide dnp";
 /// These resemble private names. `informationWithheld` describes what the row does not contain.
 const PUBLIC_NAMES: &str = "*privateer* *privation* informationwithheld";
 const PRIVACY_LEVEL_WORDS: &str = "*privacy* *obscured obscur* confidentiality confidentialite \
-    privacidad vervaag* vervaging floutage";
+    sensitivity privacidad vervaag* vervaging floutage";
 const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar publiceren \
-    offentlich veroffentlichen publier publicar publico";
+    offentlich veroffentlichen publier publicar publico published consent permission diffusion publiczn* publikus";
+const ACCESS_WORDS: &str = "access visibility sharing";
+/// In a column of [`ACCESS_WORDS`], which can also describe a path or the weather.
+const RESTRICTED_VALUES: &str = "internal friends members only* denied";
 /// With only such further words, a name is about the whole row.
 const ROW_WORDS: &str = "is may can ok to do not for flag status record row observation sighting \
-    species taxon data until date";
+    species taxon data donnee* until date";
+const LOCATION_WORDS: &str = "location coordinates";
 /// A private column with one of these words is no flag.
 const VALUE_WORDS: &str =
     "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
 const CONTACT_WORDS: &str = "*email email* *emailaddress mail mailadres* courriel correo epost \
-    phone phones phonenumber cellphone telephon* telefo* fax whatsapp password *電話* *电话* *メール* \
+    phone phones phonenumber cellphone telephon* telefo* fax whatsapp password iban cellnumber dateofbirth apikey accesstoken \
+    sahkoposti correio elettronica telnr rufnummer handynummer mobilnummer celular cellulare puhelin* tlf \
+    wohnadresse kontaktdaten contactgegevens *手机* *電話* *电话* *メール* \
     *邮箱* телефон* почта";
 /// These name contact details only beside [`PERSON_WORDS`], unlike in `contact call`.
 const AMBIGUOUS_CONTACT_WORDS: &str = "contact contacts kontakt contacto tel mobile mobiel mobil \
-    gsm handy address adres adresse anschrift direccion";
+    movil portable gsm handy address adres adresse anschrift direccion";
 const PERSON_WORDS: &str = "observer recorder collector volunteer user owner landowner person name \
-    home postal street work number no nr details info information ip of";
+    home postal street work number no nr details info information ip of mailing billing \
+    emergency des de du beobachter* observateur waarnemer";
 const TRUE_VALUES: &str = "true t 1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
-const FALSE_VALUES: &str = "false f no n 0 nee nein non nej não onwaar falsch faux unchecked off";
+const FALSE_VALUES: &str =
+    "false f no n 0 0.0 nee nein non nej nie nem não denied onwaar falsch faux unchecked off";
 const OPEN_VALUES: &str = "open public none visible openbaar öffentlich";
 /// In these columns, the value `private` describes the land.
 const LAND_WORDS: &str = "land* owner* ownership property tenure habitat";
 
-const MARK_PATTERN: &str = concat!(
-    // The whole cell, or a label at its start.
-    r"^\W*(priv(ate?|é|ée|e|ad[oa]|at[oa])|obscured|sensitive|restricted|secret|hidden|embargo(ed)?|geheim|vervaagd|",
-    r"no[nt].?public)( (record|observation|location|species))?(\W*$| *[:!\])]| +- )|",
-    // A phrase anywhere.
-    r"[(\[]private[)\]]|confiden[tc]i[ae]l|vertraulich|vertrouwelijk|(do not|don't|don’t) (publish|share|disclose)|",
-    r"not (for publi|to be published)|keep (this |it |location )?(private|secret)|niet publiceren|",
-    r"nicht veröffentlichen|ne pas (publier|diffuser)|no publicar|非公開|",
-    r"(?-i:\bPRIVATE\b)|\b(is|marked) (private|secret|sensitive)\b|sensitive (location|site|record)|",
-    // A name and value inside a cell, as in `dynamicProperties`.
-    r#"privacy"? *[:=] *"?(private|obscured)|private"? *[:=] *"?(true|yes|\{)|private[_ ]?(lat|lon|lng|coord)"#,
-);
-const CONTACT_PATTERN: &str = concat!(
-    r"(^|[^a-z0-9._+/-])[a-z0-9._+-]+(@|[(\[]at[)\]] ?)[a-z0-9-]+(\.[a-z0-9-]+)*\.[a-z]{2,}|",
-    r"(^|[\s(:])\+[1-9]([ ()/-]{0,2}\d){9,14}($|[\s),;]|\.( |$))|",
-    r"(^|\s)(\(\d{3}\) ?|\d{3}-)\d{3}-\d{4}($|[\s,;.])|",
-    r"(^|\s)0[1-9](\d{1,2}( \d\d){3}|( \d\d){4}|\d{1,3} \d{3,4} ?\d{3,4})($|[\s,;.])|",
-    r"\b(tel|phone|telephone|telefoon|telefon|mobile|gsm)\W{1,3}\d([ ()./-]{0,2}\d){8,}",
-);
-
-/// Without Unicode classes, the patterns compile in under a millisecond.
-fn compile_pattern(pattern: &str) -> Regex {
-    Regex::new(&format!("(?i-u){pattern}")).expect("the pattern is valid")
-}
+const PAIR_SEPARATORS: [char; 6] = [',', ';', '|', '&', '{', '}'];
+/// A longer text before a colon is a sentence.
+const MAX_EMBEDDED_NAME_BYTES: usize = 40;
 
 /// What the name of a column says about privacy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,11 +70,14 @@ pub enum ColumnRole {
     PrivacyLevel,
     /// A negation makes the row private, as in `public`.
     Consent,
+    /// Some values make the row private, as in `visibility`.
+    Access,
 }
 
 impl ColumnRole {
     pub fn from_name(name: &str) -> Self {
-        let words = split_words(name);
+        let spaced_words = separate_words(name);
+        let words = Vec::from_iter(spaced_words.split_whitespace());
         let has_word = |list| words.iter().any(|word| is_listed(list, word));
         let has_only = |lists: &[&str]| {
             words
@@ -99,9 +86,21 @@ impl ColumnRole {
         };
         // Also finds a word that irregular case has split.
         let joined_words = words.concat();
-        let is_private = has_word(PRIVATE_WORDS)
-            || is_listed(PRIVATE_WORDS, &joined_words)
-            || is_listed(PRIVATE_PHRASES, &joined_words);
+        let has_ambiguous_mark = has_word(AMBIGUOUS_PRIVATE_WORDS)
+            && !joined_words.ends_with("id")
+            && (name.ends_with([')', ']'])
+                && is_listed(AMBIGUOUS_PRIVATE_WORDS, words[words.len() - 1])
+                || has_only(&[
+                    AMBIGUOUS_PRIVATE_WORDS,
+                    ROW_WORDS,
+                    LOCATION_WORDS,
+                    VALUE_WORDS,
+                ]));
+        let is_private = has_private_word(&spaced_words)
+            || has_private_word(&format!(" {joined_words} "))
+            || is_listed(PRIVATE_COMPOUNDS, &joined_words)
+            || has_ambiguous_mark
+            || name.contains('🔒');
         if is_listed(PUBLIC_NAMES, &joined_words) {
             Self::Ordinary
         } else if has_word(PRIVACY_LEVEL_WORDS)
@@ -124,12 +123,16 @@ impl ColumnRole {
                 Self::PrivateValueOrFlag
             }
         } else if has_word(CONTACT_WORDS)
+            || is_listed(CONTACT_WORDS, &joined_words)
+            || has_contact_details(name)
             || has_word(AMBIGUOUS_CONTACT_WORDS)
                 && has_only(&[AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
         {
             Self::Contact
-        } else if has_word(CONSENT_WORDS) && has_only(&[CONSENT_WORDS, ROW_WORDS]) {
+        } else if has_word(CONSENT_WORDS) && has_only(&[CONSENT_WORDS, ROW_WORDS, LOCATION_WORDS]) {
             Self::Consent
+        } else if has_word(ACCESS_WORDS) {
+            Self::Access
         } else if has_word(LAND_WORDS) {
             Self::Land
         } else {
@@ -154,7 +157,14 @@ impl ColumnRole {
             Self::PrivateValueOrFlag if is_value_listed(TRUE_VALUES, text) => true,
             Self::Consent if is_value_listed(FALSE_VALUES, text) => true,
             Self::Land if text.eq_ignore_ascii_case("private") => false,
-            _ => has_private_mark(text),
+            Self::Access if is_value_listed(RESTRICTED_VALUES, text) => true,
+            _ if iter_embedded_cells(text).next().is_none() => has_private_mark(text),
+            _ => text
+                .split(PAIR_SEPARATORS)
+                .any(|part| match iter_embedded_cells(part).next() {
+                    Some((role, value)) => role.marks_row(value),
+                    None => has_private_mark(part),
+                }),
         }
     }
 
@@ -162,11 +172,18 @@ impl ColumnRole {
     pub fn has_private_value(self, text: &str) -> bool {
         let text = text.trim();
         match self {
-            Self::PrivateValueOrFlag | Self::PrivateFlag => {
+            Self::PrivateValueOrFlag | Self::PrivateFlag | Self::Contact => {
                 !is_negation(text) && !is_value_listed(TRUE_VALUES, text)
             }
-            Self::Private | Self::Contact => !is_missing_value(text),
-            _ => has_contact_details(text),
+            Self::Private => !is_missing_value(text),
+            _ => {
+                has_contact_details(text)
+                    || iter_embedded_cells(text).any(|(role, value)| {
+                        role.is_private()
+                            && value.contains(char::is_numeric)
+                            && role.has_private_value(value)
+                    })
+            }
         }
     }
 }
@@ -181,20 +198,20 @@ fn is_negation(text: &str) -> bool {
         || is_value_listed(OPEN_VALUES, text)
 }
 
-/// Whether `text` says that something must not be published.
-pub fn has_private_mark(text: &str) -> bool {
-    static PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(MARK_PATTERN));
-    text.len() >= 5 && text.bytes().any(|byte| byte >= b'A') && PATTERN.is_match(text.as_bytes())
-}
-
-/// Whether `text` contains an email address or a telephone number.
-fn has_contact_details(text: &str) -> bool {
-    static PATTERN: LazyLock<Regex> = LazyLock::new(|| compile_pattern(CONTACT_PATTERN));
-    let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
-    let may_have_number = digit_count >= 9
-        && !text
-            .bytes()
-            .all(|byte| byte.is_ascii_digit() || byte == b'.');
-    (may_have_number || memchr::memchr3(b'@', b'(', b'[', text.as_bytes()).is_some())
-        && PATTERN.is_match(text.as_bytes())
+/// The role and value of each pair such as `sensitive=yes` in `text`, as in `dynamicProperties`, whose
+/// name concerns privacy. No value has a further pair.
+fn iter_embedded_cells(text: &str) -> impl Iterator<Item = (ColumnRole, &str)> {
+    let has_pairs = memchr::memchr2(b':', b'=', text.as_bytes()).is_some();
+    let parts = has_pairs.then(|| text.split(PAIR_SEPARATORS));
+    parts.into_iter().flatten().filter_map(|part| {
+        let (name, value) = part.split_once([':', '='])?;
+        let is_name = name.len() <= MAX_EMBEDDED_NAME_BYTES
+            && !name.contains(char::is_numeric)
+            && name.split_whitespace().count() <= 2
+            && !value.contains([':', '=']);
+        let role = is_name.then(|| Column::from_name(name).role)?;
+        let value = value.trim_matches([' ', '"', '\'']);
+        let is_relevant = !matches!(role, ColumnRole::Ordinary | ColumnRole::Land);
+        (is_relevant && !value.is_empty()).then_some((role, value))
+    })
 }

@@ -1,6 +1,8 @@
 //! Withholds private columns, private rows and contact details until the user chooses.
 
+mod contacts;
 mod marks;
+mod phrases;
 
 use std::borrow::Cow;
 use std::hash::BuildHasher;
@@ -12,7 +14,8 @@ use super::json_filter::{JsonFilter, Value, is_nested};
 use super::{
     ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
 };
-pub use marks::{ColumnRole, has_private_mark};
+pub use marks::ColumnRole;
+pub use phrases::has_private_mark;
 
 /// The private rows that a question names.
 const MAX_NAMED_ROW_COUNT: usize = 5;
@@ -37,6 +40,13 @@ pub fn remove_private_values<'a>(
             .then(|| replacement.map_or(text, |json| json.get().to_owned().into())),
         _ => is_public(role, Value::Text(&text)).then_some(text),
     }
+}
+
+/// Whether one of `cells` makes their row private.
+pub fn has_row_mark(cells: &[(&str, &str)]) -> bool {
+    cells
+        .iter()
+        .any(|(name, text)| !text.is_empty() && Column::from_name(name).role.marks_row(text))
 }
 
 /// What the cells of one row have shown.
@@ -223,7 +233,7 @@ impl<'a> PrivacyFilter<'a> {
                 );
                 if !names.is_empty() {
                     notes.push(format!(
-                        "Dropped: the cells with contact details in {}.",
+                        "Dropped: the cells with private values in {}.",
                         format_names(names)
                     ));
                 }
@@ -238,7 +248,8 @@ impl<'a> PrivacyFilter<'a> {
                         ColumnRole::Private
                         | ColumnRole::PrivateValueOrFlag
                         | ColumnRole::PrivateFlag => "has a value, and is marked private",
-                        role if !is_whole || role == ColumnRole::Contact => "has contact details",
+                        ColumnRole::Contact => "has contact details",
+                        _ if !is_whole => "has contact details or another private value",
                         _ => "has a value, and is hidden or marked private",
                     };
                     format!("{location}: column {name:?} {cause}")

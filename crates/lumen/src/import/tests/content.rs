@@ -103,6 +103,9 @@ fn content_that_is_no_table_is_refused_by_name() {
             b"CREATE TABLE t (a int, b text);\nINSERT INTO t VALUES (1,2);\n",
             "plain text",
         ),
+        (b"Groceries\nmilk\neggs\nbread\n", "plain text"),
+        (b"Notes\nsaw a heron\nit rained\n", "plain text"),
+        (b">seq1\nACGT\n>seq2\nGGTA\n", "plain text"),
         (b"[survey]\nsite=pond\n", "plain text"),
         (b"BEGIN:VCARD\nN:Example;Ann\nEND:VCARD\n", "vCard"),
         (
@@ -155,6 +158,8 @@ fn tables_that_resemble_other_content_are_read() {
         "BMI,site\n1,a\n2,b\n",
         "<5 mm,>5 mm\n1,2\n3,4\n",
         "[Spring survey]\n\na,b\n1,2\n3,4\n",
+        "Bird\nHeron\nStork\n",
+        "ring\nA123\nB456\n",
         "species\nParus major\nArdea cinerea Linnaeus\n",
         "Scientific name\nParus major\nArdea cinerea\n",
         "species, note\nHeron, it flew off.\nStork, it stayed.\n",
@@ -164,6 +169,12 @@ fn tables_that_resemble_other_content_are_read() {
     assert_eq!(
         get_preview("Field notes!\nIt rained.\n", "--header-line 1").row_count,
         1
+    );
+    let letter = workbooks::create_sheet("Hello all\nThe survey starts on Monday.");
+    assert_error(
+        workbooks::create_workbook(&[(r#"name="A""#, &letter)]),
+        "",
+        "plain text",
     );
 }
 

@@ -39,6 +39,7 @@ fn wrapper_is_named_and_its_array_can_be_selected() {
             "features",
         ),
         (format!(r#"{{"count":2,"vogels":[{items}]}}"#), "vogels"),
+        (format!(r#"{{"site":"Pond","vogels":[{items}]}}"#), "vogels"),
         (
             format!("{{\n\"data\": {{\"page\":1,\"list\":[{items}]}}\n}}"),
             "data.list",
@@ -94,6 +95,22 @@ fn json_without_one_object_per_observation_is_refused() {
         (
             r#"{"version":1,"observations":{"a":{"species":"A"}}}"#,
             "a single JSON object",
+        ),
+        (
+            r#"{"name":"tool","version":"1.0.0","main":"index.js"}"#,
+            "a single JSON object",
+        ),
+        (
+            r#"{"error":"Unauthorized","status":401}"#,
+            "a single JSON object",
+        ),
+        (
+            r#"{"type":"Point","coordinates":[1,2]}"#,
+            "a single JSON object",
+        ),
+        (
+            r#"[{"page":1,"results":[{"species":"A"}]}]"#,
+            "a list of wrappers",
         ),
         (&long_item, "exceeds the maximum"),
     ] {

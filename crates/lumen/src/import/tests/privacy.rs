@@ -53,6 +53,12 @@ fn private_columns_and_contact_details_are_found_in_any_spelling() {
         "hidden_location",
         "secret site",
         "非公開の緯度",
+        "위도 (비공개)",
+        "широта (секретно)",
+        "szerokość (poufne)",
+        "Breite (intern)",
+        "internal_lat",
+        "lat (not to be shared)",
     ];
     let contact_names = [
         "observer_email",
@@ -62,6 +68,10 @@ fn private_columns_and_contact_details_are_found_in_any_spelling() {
         "Telefoonnummer",
         "home address",
         "contact",
+        "e-post",
+        "Handynummer",
+        "mailing address",
+        "ann@example.org",
     ];
     for name in private_names.into_iter().chain(contact_names) {
         let content = format!("species,{name}\nHeron,\nEagle,50.1\n");
@@ -87,6 +97,16 @@ fn private_columns_and_contact_details_are_found_in_any_spelling() {
         "Ann (555) 123-4567",
         "tel. 0470123456",
         "Ann 0470 12 34 56",
+        "jürgen@müller.example",
+        "ann [at] example [dot] org",
+        "ann＠example.org",
+        "Ann 06-12345678",
+        "Ann 06.12.34.56.78",
+        "Ann 555.123.4567",
+        "Ann 0032 470 12 34 56",
+        "Ann +32\u{a0}470\u{a0}12\u{a0}34\u{a0}56",
+        "call 0470123456",
+        "lat_private=50.1",
     ] {
         let content = format!("species,observer\nHeron,Bob\nEagle,{text}\n");
         assert_error(
@@ -124,6 +144,19 @@ fn private_rows_need_their_own_decision() {
         ("remarks", "near a private road", "PRIVATE nest site"),
         ("remarks", "", "the location is secret"),
         ("dynamicProperties", "", "geoprivacy=private"),
+        (
+            "dynamicProperties",
+            r#"{"sensitive":false}"#,
+            r#"{"sex":"f","sensitive":true}"#,
+        ),
+        ("status", "Hidden Valley", "PRIVÉ"),
+        ("status", "unpublished data", "Конфиденциально"),
+        ("remarks", "hidden in reeds", "nest, private"),
+        ("remarks", "", "please keep the location secret"),
+        ("remarks", "", "não publicar"),
+        ("visibility", "poor", "friends"),
+        ("share_location", "yes", "no"),
+        ("hideCoordinates", "0", "1"),
     ] {
         let content = format!(
             "species;latitude;{name}\nHeron;10.1;{public_text}\nEagle;10.123456;{private_text}\n"
@@ -151,6 +184,11 @@ fn private_rows_need_their_own_decision() {
         "species,a,b\n,public,private\nEagle,1.1,1.123\n",
         "--skip-lines 2",
         "line 3: column \"b\"",
+    );
+    assert_error(
+        "Private nest records 2024\n\nspecies,count\nEagle,1\nOwl,2\n",
+        "",
+        "a title is",
     );
     for arguments in ["", "--header-line 3"] {
         assert_error(
@@ -205,11 +243,42 @@ fn ordinary_values_are_not_private() {
         ("photo", "https://example.org/a@2x.png"),
         ("species", "Secretarybird"),
         ("private", "false"),
+        ("date", "01 02 2024 10 30"),
+        ("date", "01.02.2024 10.30"),
+        ("coordinates", "05.123 04.567"),
+        ("grid", "0512345 5612345"),
+        ("internal temperature", "38"),
+        ("internal_id", "7"),
+        ("mobile", "yes"),
+        ("remarks", "contact: calling male"),
+        ("remarks", "2 @ 10.30"),
+        ("common name", "Whooper Swan (Cache Creek)"),
     ] {
         assert_eq!(
             get_preview(format!("n,{name}\n1,{text}\n"), "").row_count,
             1,
             "{name}"
         );
+    }
+}
+
+#[test]
+fn mark_in_an_extension_makes_its_core_row_private() {
+    for location in ["m.txt", "verbatim.txt"] {
+        let extension = format!(
+            r#"<extension><files><location>{location}</location></files><coreid index="0"/>
+            <field index="1" term="x/geoprivacy"/></extension>"#
+        );
+        let rows = "1\tEagle\t2024-01-31\n2\tHeron\t2024-01-31\n";
+        let archive =
+            create_occurrence_archive("", rows, &extension, &[(location, b"1,obscured\n")]);
+        for arguments in ["", "--core-only"] {
+            assert_error(&archive, arguments, "extension rows is private");
+            assert_payloads(
+                &archive,
+                &format!("{arguments} --private-rows drop"),
+                &[r#"{"id":"2","name":"Heron","date":"2024-01-31"}"#],
+            );
+        }
     }
 }

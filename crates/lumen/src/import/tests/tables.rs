@@ -160,6 +160,7 @@ fn footers_totals_and_further_tables_name_their_line() {
         ("\nsite,habitat\nNorth pond,water\n", 5),
         ("\nplot,cover,soil\nA,reed,clay\n", 5),
         ("site,habitat,observer\nNorth pond,water,Ann\n", 4),
+        ("site,area,soil\nPond,3,clay\n", 4),
         ("Species,Count,Site\nCrane,3,South wood\n", 4),
         ("Crane,3\nfour,South wood\n", 4),
     ] {

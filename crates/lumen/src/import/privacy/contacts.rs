@@ -1,0 +1,127 @@
+//! Recognizes email addresses and telephone numbers in free text.
+
+use std::borrow::Cow;
+
+use unicode_normalization::UnicodeNormalization;
+
+use crate::import::vocabulary::{is_listed, split_words};
+
+const DISGUISES: [(&str, &str); 7] = [
+    ("[", "("),
+    ("]", ")"),
+    (" (at) ", "@"),
+    ("(at)", "@"),
+    (" @ ", "@"),
+    ("%40", "@"),
+    (" (dot) ", "."),
+];
+/// As in `icon@2x.png`.
+const FILE_EXTENSIONS: &str = "png jpg jpeg gif webp svg tif tiff wav";
+/// After one of these, any long number is a telephone number.
+const LABEL_WORDS: &str = "tel* phone ph call mobile cell gsm whatsapp sms";
+const DIGIT_COUNTS: std::ops::RangeInclusive<usize> = 9..=15;
+
+pub fn has_contact_details(text: &str) -> bool {
+    let text: Cow<str> = match text.is_ascii() {
+        true => text.into(),
+        false => text.nfkc().collect(),
+    };
+    has_email_address(&text) || has_telephone_number(&text)
+}
+
+fn has_email_address(text: &str) -> bool {
+    if memchr::memchr3(b'@', b'%', b']', text.as_bytes()).is_none()
+        && !text.contains("at)")
+        && !text.contains(" dot ")
+    {
+        return false;
+    }
+    let mut text = text.to_lowercase();
+    if text.contains(" dot ") {
+        text = text.replace(" at ", "@").replace(" dot ", ".");
+    }
+    for (disguise, replacement) in DISGUISES {
+        text = text.replace(disguise, replacement);
+    }
+    text.match_indices('@').any(|(index, _)| {
+        let is_delimiter =
+            |character: char| !character.is_alphanumeric() && !".-".contains(character);
+        let domain = text[index + 1..]
+            .split(is_delimiter)
+            .next()
+            .unwrap_or_default();
+        let (_, suffix) = domain
+            .trim_end_matches('.')
+            .rsplit_once('.')
+            .unwrap_or_default();
+        text[..index].ends_with(|character: char| character.is_alphanumeric() || character == '_')
+            && suffix.len() > 1
+            && suffix.chars().all(char::is_alphabetic)
+            && !is_listed(FILE_EXTENSIONS, suffix)
+    })
+}
+
+fn has_telephone_number(text: &str) -> bool {
+    let bytes = text.as_bytes();
+    if bytes.iter().filter(|byte| byte.is_ascii_digit()).count() < *DIGIT_COUNTS.start() {
+        return false;
+    }
+    let can_start = |&index: &usize| {
+        matches!(bytes[index], b'+' | b'(' | b'0'..=b'9')
+            && (index == 0
+                || matches!(
+                    bytes[index - 1],
+                    b' ' | b'(' | b':' | b',' | b';' | b'"' | b'\n'
+                ))
+    };
+    (0..bytes.len()).filter(can_start).any(|start| {
+        let is_part =
+            |byte: &&u8| matches!(byte, b'0'..=b'9' | b' ' | b'(' | b')' | b'/' | b'-' | b'.');
+        // The limit keeps a long list of numbers from taking quadratic time.
+        let end = start
+            + 1
+            + bytes[start + 1..]
+                .iter()
+                .take(40)
+                .take_while(is_part)
+                .count();
+        let number =
+            text[start..end].trim_end_matches(|character: char| !character.is_ascii_digit());
+        let next_byte = bytes.get(start + number.len()).unwrap_or(&b' ');
+        let has_label = || {
+            let prefix = &text[text.floor_char_boundary(start.saturating_sub(16))..start];
+            split_words(prefix)
+                .last()
+                .is_some_and(|word| is_listed(LABEL_WORDS, word))
+        };
+        let is_continuation =
+            bytes[start] != b'+' && matches!(bytes[..start], [.., b'0'..=b'9', b' ']);
+        !is_continuation
+            && DIGIT_COUNTS.contains(&number.bytes().filter(u8::is_ascii_digit).count())
+            && !next_byte.is_ascii_alphabetic()
+            && *next_byte != b':'
+            && (start > 0 && has_label() || has_telephone_shape(number.trim_start_matches('(')))
+    })
+}
+
+/// Tells a telephone number from coordinates, dates and identifiers with as many digits.
+fn has_telephone_shape(number: &str) -> bool {
+    let period_count = number.matches('.').count();
+    if period_count == 1 || period_count > 1 && number.contains(' ') {
+        return false;
+    }
+    let groups = number.split(|character: char| !character.is_ascii_digit());
+    let lengths = Vec::from_iter(groups.map(str::len).filter(|&length| length > 0));
+    let digit_count: usize = lengths.iter().sum();
+    match (number.as_bytes(), &lengths[..]) {
+        ([b'+', ..], _) => digit_count >= 10,
+        (_, [3, 3, 4] | [1, 3, 3, 4]) => true,
+        (_, [2, 2, 4, ..]) => false,
+        ([b'0', b'0', ..], [2 | 4, _, _, ..]) => digit_count >= 11,
+        ([b'0', b'1'..=b'9', ..], [3..=5, _]) if number.contains('-') => digit_count == 11,
+        ([b'0', b'1'..=b'9', ..], [2..=5, _, ..]) => {
+            digit_count <= 12 && (digit_count > 9 || lengths.len() > 2)
+        }
+        _ => false,
+    }
+}

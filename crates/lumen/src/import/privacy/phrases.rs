@@ -1,0 +1,79 @@
+//! Recognizes text that says that something must not be published.
+
+use std::sync::LazyLock;
+
+use aho_corasick::{AhoCorasick, AhoCorasickKind};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::import::vocabulary::{is_listed, separate_words};
+
+/// These mark any name or cell that contains them. `_` joins the words of a phrase.
+const EXPLICIT_MARKS: &str = "*confidential confidential* confidentiel* confidencia* vertraulich* \
+    vertrouwelijk* poufn* duvern* fortrolig* konfiden* luottamukselli* bizalmas конфиденц* \
+    donotpublish not_publish* not_for_publi* not_to_be_published dont_publish don_t_publish no_publish* \
+    not_share dont_share don_t_share not_for_shar* not_to_be_shared not_disclose* don_t_disclose \
+    do_not_distribute do_not_release do_not_post don_t_post not_make_public not_public non_publi* \
+    nonpublic* out_of_public internal_use* internal_only staff_only members_only is_private is_secret \
+    is_sensitive marked_private marked_sensitive keep_private keep_secret sensitive_location* \
+    sensitive_site* sensitive_record* niet_publ* niet_openbaar niet_delen nicht_offentlich* \
+    nichtoffentlich* nicht_veroffentlich* geheim_halten ne_pas_publier ne_pas_diffuser no_publica* \
+    nao_publica* non_pubbli* nie_publik* не_публик* *非公開* *不公开* *保密* *비공개*";
+/// These mark any name, but a cell only as a clause of their own, unlike in `private garden`.
+const PRIVATE_WORDS: &str = "*private *privat privat privata privato privati privates privater privaten privad* priv prive privee prives privees prywatn* soukrom* \
+    yksityi* riservat* secret secrete secreto secreta segret* sigilos* geheim* hemlig* hemmelig* \
+    salai* tajn* gizli sensitive sensitiv* sensible* sensibel gevoelig* hidden verborgen versteckt cache cachee \
+    cachees oculto oculta dolj* skjul* skyddad gesperrt restricted embargo* withheld redacted obscured \
+    unobscured vervaagd приватн* секрет* скрыт* ιδιωτικ* *私密* *秘密*";
+/// A clause with a private word may also have these.
+const CLAUSE_WORDS: &str = "a the this it is please keep under until record records row \
+    observation observations sighting species taxon data donnee* list nest site location locality \
+    coordinate* gps lat latitude lon lng longitude exact";
+
+/// Finds any pattern of a list in the result of [`separate_words`], in one pass.
+struct PhraseList(AhoCorasick);
+
+impl PhraseList {
+    fn new(list: &str) -> Self {
+        let patterns = list.split_ascii_whitespace().map(|pattern| {
+            let text = format!(" {} ", pattern.replace('_', " ").nfkd());
+            text.replace(" *", "").replace("* ", "")
+        });
+        let mut builder = AhoCorasick::builder();
+        // A DFA would take longer to build than a small file takes to import.
+        builder.kind(Some(AhoCorasickKind::ContiguousNFA));
+        Self(builder.build(patterns).expect("the list is small"))
+    }
+
+    fn is_found(&self, words: &str) -> bool {
+        self.0.is_match(words)
+    }
+}
+
+static EXPLICIT_LIST: LazyLock<PhraseList> = LazyLock::new(|| PhraseList::new(EXPLICIT_MARKS));
+static PRIVATE_LIST: LazyLock<PhraseList> = LazyLock::new(|| PhraseList::new(PRIVATE_WORDS));
+
+/// `words` is a result of [`separate_words`].
+pub fn has_private_word(words: &str) -> bool {
+    EXPLICIT_LIST.is_found(words) || PRIVATE_LIST.is_found(words)
+}
+
+/// Whether `text` says that something must not be published.
+pub fn has_private_mark(text: &str) -> bool {
+    if text.len() < 4 || text.bytes().all(|byte| byte < b'A') {
+        return false;
+    }
+    let is_mark = |clause: &str| {
+        let words = separate_words(clause);
+        let is_private = |word: &&str| PRIVATE_LIST.is_found(&format!(" {word} "));
+        let mut other_words = words.split_whitespace().filter(|word| !is_private(word));
+        PRIVATE_LIST.is_found(&words) && other_words.all(|word| is_listed(CLAUSE_WORDS, word))
+    };
+    let words = separate_words(text);
+    EXPLICIT_LIST.is_found(&words)
+        || PRIVATE_LIST.is_found(&words)
+            && (text.contains("PRIVATE")
+                || text
+                    .split(" - ")
+                    .flat_map(|part| part.split(|character| ",;:.!|#=()[]".contains(character)))
+                    .any(is_mark))
+}
