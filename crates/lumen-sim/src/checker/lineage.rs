@@ -186,6 +186,7 @@ pub(super) fn trace_lineages(
                 let lineage = tracer.lineages.entry(*peer_id).or_default();
                 *lineage = Lineage {
                     restore_count: lineage.restore_count + 1,
+                    unbroken_interval: lineage.unbroken_interval,
                     ..image.unwrap_or_default()
                 };
                 // A founder from before its first neighbor is older than every other store.
