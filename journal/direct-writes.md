@@ -22,7 +22,7 @@ seconds to fill. The chosen design also needs one round trip instead of two or t
 
 ## Each change
 
-Real processes by the method of [requests.md](../docs/performance/requests.md). The three versions ran at the same time, each on
+Real processes by the method of [all-public-scale.md](all-public-scale.md). The three versions ran at the same time, each on
 its own core, 3 times.
 
 | Version | Write: datagrams | CPU, ms | p50, ms | p99, ms | Absent read: datagrams | CPU, ms |

@@ -1,7 +1,7 @@
 # Availability and traffic after mass faults
 
 Runs on separate machines left three untraced faults. Each was reproduced with the `fault_schedule` example, whose
-[commands](../docs/performance/requests.md#under-faults-simulation) are in the docs. Figures are simulated, one run each unless stated.
+[commands](all-public-scale.md#under-faults-simulation) are in another entry. Figures are simulated, one run each unless stated.
 The real peers logged too little to prove that their causes were the same.
 
 ## Misses stayed `unavailable` for 2 minutes after a heal

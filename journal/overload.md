@@ -36,7 +36,7 @@ Rows 2 and 4 each hold several changes that were not measured separately. Row 4 
 
 ## Result
 
-[requests.md](../docs/performance/requests.md#overload) has the run on real processes. In `lumen-sim load` with 300 peers on 100
+[all-public-scale.md](all-public-scale.md#overload) has the run on real processes. In `lumen-sim load` with 300 peers on 100
 machines of unequal speed, 2,700 offered writes/s saved 237 per second, as many as 360 offered did. Latency was normal in the third
 10 s period afterward. The holders needed 191 s after the end of the load to converge, probably because saturated machines drop pushes.
 
@@ -126,7 +126,7 @@ The likely reason is that the scheduler favors a thread that only answers a data
 The time to verify and store other authors' writes did see it. Its mean passed 100 ms about 1 s into the overload and then stayed
 between 120 and 1,755 ms. Every peer has these samples, even one that never writes. They now limit a request to 49 records.
 
-The runs used [160 real peers on 2 cores](../docs/performance/requests.md#batches) of a host with a load average of 50 to 250.
+The runs used [160 real peers on 2 cores](all-public-scale.md#batches) of a host with a load average of 50 to 250.
 The first three of the new design ran beside the three old ones, with alternating cores.
 
 | Design | Records refused | Write p99, 10 to 20 s after | 30 to 40 s after | 50 to 60 s after |

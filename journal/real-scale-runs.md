@@ -1,6 +1,6 @@
 # Real runs after the datagram redesign
 
-[docs/scale.md](../docs/scale.md) has the current figures. This entry has what preceded them. All figures are from real processes, one run each.
+[all-public-scale.md](all-public-scale.md) has the last figures of these runs. This entry has what preceded them. All figures are from real processes, one run each.
 
 ## What a datagram costs outside the peer
 

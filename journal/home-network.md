@@ -1,0 +1,71 @@
+# Measuring in a home network
+
+Every published figure came from a network of public peers, although four volunteers in five are behind NAT. With a relay, as the
+operator guide asked for, peers ran another mode that no benchmark covered. This entry has the emulation that replaced it, what
+f7c349f did on it, and the faults of catch-up's scheduling that it showed. Figures are from real processes on AMD EPYC virtual
+machines unless they say simulated. [all-public-catch-up.md](all-public-catch-up.md) and [all-public-scale.md](all-public-scale.md) have the earlier figures.
+
+## The emulation
+
+| Option | Verdict |
+|---|---|
+| A router namespace per home, a bridge, and netem | Not built. The test kernel has no netem, and a second namespace doubles the cost of 2,000 peers. |
+| NAT in the benchmark's own code | Not built. It would test the transport against its authors' idea of a NAT. |
+| One namespace per peer with the kernel's source NAT, and a TUN device whose packets the benchmark delays | Chosen. The peer sees only a private address, and conntrack does the filtering and the 30 s timeout. A new conntrack zone drops the mappings at an address change. |
+
+Machines exchange these packets in UDP. A public address encodes its machine and host, so they need no routing protocol.
+
+**The first version corrupted packets.** On a device without checksum offload, the kernel's NAT gave segmented UDP sends wrong checksums,
+so a peer behind NAT lost every burst. f7c349f then needed up to 78 s for `overnight`, and peers without UDP were the fastest. The first guess was
+a fault of its transport. `InCsumErrors` in a peer's namespace showed the cause, and the shaper now clears the checksum. One of those
+runs reported `complete` while 14 saved records were missing: a wrong answer of f7c349f on a lossy link, which did not recur on the repaired one.
+
+## The catch-up population
+
+A ring in which the returning peer's slice is a small part needs several times the corpus on every machine, or a corpus selected by address.
+Instead, 8 sources hold the whole ring, and 24 peers with a quota of 1 MB stand for the rest of the network. Without them, a peer behind
+a symmetric NAT would have 1 or 2 forwarders. The price is that its look-up takes one hop.
+
+| Attempt | Result |
+|---|---|
+| Load the corpus through the API, as before | It filled the small peers' disks, which then reported problems. Stopping them during the load did not help: they returned with the whole ring as their slice. All stores are now filled before their peers start. |
+| SIGKILL the returning peers | With the departures that follow, the others suspected a partition. Their files are now copied while they run, and they exit cleanly. |
+| One returning peer per kind | A peer that returned within 25 s of its previous run needed 440 to 600 ms for a dial instead of 80, because the sources answered on its old route. That was a fault of the transport, since fixed, but no week's absence. Eight peers now take turns. |
+
+## f7c349f in a home network
+
+Two relays on 1 Gbit/s links, 8-core machines, one population per row pair.
+
+| Case | Runs | Public | Port-restricted | Symmetric | No UDP |
+|---|---|---|---|---|---|
+| `overnight`: median, maximum | 10 per kind | 1.64, 1.79 s | 1.62, 1.66 s | 1.62, 1.95 s | 1.60, 2.29 s |
+| `ordinary_week` | 10 per kind | 1.83, 2.05 s | 2.01, 2.22 s | 2.39, 3.33 s | 2.84, 3.30 s |
+| `peak_week`: both runs | 2 per kind | 9.5, 9.9 s | 9.2, 10.9 s | 13.7, 14.4 s | 13.3, 15.1 s |
+| `empty_disk` | 2 per kind | 19.5, 19.5 s | 17.5, 23.5 s | 20.2, 23.6 s | 24.8, 28.8 s |
+
+`overnight` moved 4.9 bytes on the link per missing byte. With 80 peers, an idle one sent 1.7 kB/s; writes took 168 ms at p50 and 580 ms at p99,
+reads 496 ms at p99, and a write after a wake-up 0.7 to 1.6 s. While a round in agreement ran, its two peers' links carried up to 82 kB, of which the API reported
+at most 8.1 kB. With a 7 s stall, 6 of 16 rounds failed, and 8 reported 16.5 to 19.1 kB.
+
+## Catch-up's scheduling
+
+| Fault | Evidence | Change | Effect |
+|---|---|---|---|
+| Holders of a sliver counted toward the 10 sources | Only 2 of 8 full sources were dialed. f7c349f, all public: `peak_week` 9.7 to 13.7 s, against 7.8 s without those holders. | Only a source with a tenth of the needed ranges counts. | Not measured alone |
+| All units went to the public sources, which connect first, and were preempted one by one | Traces | Surplus units move once a source announces a backlog. | Not measured alone |
+| The first rule for that moved units at a difference of 2, at any time | In `ordinary_week`, one unit moved 3 times and the transfer took 0.86 s. | A difference of 3, and only before any unit has finished or been split | |
+| Idle holders of a sliver caused preemptions, and a rate from before a move marked a source as slow | All public: `peak_week` 7.7 to 13.6 s, partly from the old route above | They count only with half of the unit, and no unit is preempted for speed just after a move. | 7.8 to 8.2 s in 3 runs |
+| Units waited 2 round trips for dials through NAT | A public source was connected 170 ms before the others. | They wait only for public sources. | `ordinary_week` was 30 to 80 ms slower in 3 alternating pairs. `overnight` took 0.65 to 1.06 s against 0.90 to 1.70 s, but on another machine and population. |
+| A new peer stayed `syncing`, with one thread busy for minutes | Stack samples in `assign_units`. By reading, the slice was still empty when it was read, and the transfers were not, so a unit was one address. | The transfers are clipped to the slice that was read. | Not seen again. No test forces the race. |
+
+Not tried: weighting a source's load by its round trip. In `ordinary_week`, the units of three slow sources ended 300 ms after the others.
+
+## The simulator
+
+| Option | Verdict |
+|---|---|
+| A model of introducers and hole punching | Not built. It would find no fault of the real logic. |
+| Every frame as packets through the router, with acknowledgements and retransmission | Not built. It needs a second QUIC, and multiplies the events. |
+| The real router on real packets for exchanges, handshakes and one ping per second of a busy connection; frames follow its routes | Chosen |
+
+One seed of slow churn took 4.1 s of CPU before, 3.9 s with the router among public peers, and 4.9 s in a home network. The first 81 seeds had 2 failures.
