@@ -20,8 +20,8 @@ pub(super) type Side = usize;
 pub(super) const CLIENT: Side = 0;
 pub(super) const SERVER: Side = 1;
 
-/// The bytes that each side sends in a handshake. Its first packet is real.
-const HANDSHAKE_BYTES_PER_SIDE: u64 = 5_500;
+/// Half of the 5 kB that a dial and its first request cost on real sockets. The first packet is real.
+const HANDSHAKE_BYTES_PER_SIDE: u64 = 2_500;
 const PACKET_OVERHEAD_BYTES: u64 = 30;
 const FRAME_OVERHEAD_BYTES: u64 = 5;
 const ACK_PACKET_BYTES: u64 = 35;
@@ -73,6 +73,16 @@ pub(super) struct LinkState {
 }
 
 impl LinkState {
+    /// A connection's traffic counts both hops of a forwarded packet.
+    fn count_connection_bytes(&mut self, sender: Side, byte_count: u64) {
+        let receiver = &mut self.sides[1 - sender];
+        let byte_count = byte_count * (1 + u64::from(receiver.forwarder.is_some()));
+        if !receiver.is_blocked {
+            receiver.traffic.bytes_received += byte_count;
+        }
+        self.sides[sender].traffic.bytes_sent += byte_count;
+    }
+
     pub fn get_round_trip_time(&self) -> Duration {
         self.sides.iter().map(|side| side.latency).sum()
     }
@@ -131,13 +141,15 @@ impl Link {
             let state = &mut *link.state.lock();
             for side in [CLIENT, SERVER] {
                 link.endpoints[side].state.lock().insert_link(&link, side);
-                link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE - PACKET_BYTES);
                 let side_state = &mut state.sides[side];
-                side_state.traffic.bytes_sent += PACKET_BYTES;
-                side_state.traffic.bytes_received += PACKET_BYTES;
                 side_state.pinged_at = Some(Instant::now());
                 side_state.latency = link.endpoints[CLIENT].get_latency_to(&link.endpoints[SERVER]);
                 link.schedule_keep_alive(side, Instant::now());
+            }
+            for side in [CLIENT, SERVER] {
+                link.refresh_side(state, 1 - side);
+                link.count_bytes(state, side, HANDSHAKE_BYTES_PER_SIDE - PACKET_BYTES);
+                state.count_connection_bytes(side, PACKET_BYTES);
             }
             link.send_frame(state, CLIENT, Frame::HandshakeDone, None);
         }
@@ -333,10 +345,9 @@ impl Link {
     }
 
     fn count_bytes(&self, state: &mut LinkState, sender: Side, byte_count: u64) {
-        state.sides[sender].traffic.bytes_sent += byte_count;
+        state.count_connection_bytes(sender, byte_count);
         self.endpoints[sender].state.lock().traffic.bytes_sent += byte_count;
         if !state.sides[1 - sender].is_blocked {
-            state.sides[1 - sender].traffic.bytes_received += byte_count;
             self.endpoints[1 - sender]
                 .state
                 .lock()

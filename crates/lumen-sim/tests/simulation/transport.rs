@@ -72,12 +72,12 @@ fn capacity_of_either_machine_limits_a_transfer() {
 }
 
 #[test]
-fn handshake_costs_a_round_trip_and_11_kilobytes() {
+fn handshake_costs_a_round_trip_and_5_kilobytes() {
     run_simulation(0, async |simulation| {
         let [client, _server] = connect_pair(&simulation).await;
         assert_eq!(simulation.get_elapsed_time(), Duration::from_millis(120));
         let traffic = client.connection.get_traffic();
-        assert!((11_000..11_200).contains(&(traffic.bytes_sent + traffic.bytes_received)));
+        assert!((5_000..5_200).contains(&(traffic.bytes_sent + traffic.bytes_received)));
     });
 }
 
