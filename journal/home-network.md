@@ -58,7 +58,36 @@ at most 8.1 kB. With a 7 s stall, 6 of 16 rounds failed, and 8 reported 16.5 to 
 | Units waited 2 round trips for dials through NAT | A public source was connected 170 ms before the others. | They wait only for public sources. | `ordinary_week` was 30 to 80 ms slower in 3 alternating pairs. `overnight` took 0.65 to 1.06 s against 0.90 to 1.70 s, but on another machine and population. |
 | A new peer stayed `syncing`, with one thread busy for minutes | Stack samples in `assign_units`. By reading, the slice was still empty when it was read, and the transfers were not, so a unit was one address. | The transfers are clipped to the slice that was read. | Not seen again. No test forces the race. |
 
-Not tried: weighting a source's load by its round trip. In `ordinary_week`, the units of three slow sources ended 300 ms after the others.
+In `ordinary_week`, the units of three sources ended 300 ms after the others. The guess was that they were forwarded, so a source with 1.5 times the
+median round trip got 2 units fewer. Over 312 runs on the same machines and seeds, the median went from 1.47 to 1.45 s and the p99 from 2.40 to 2.36 s. That
+is no gain, so it was dropped. Why those sources are slow is not known.
+
+Where the 1.5 s of a port-restricted peer's `ordinary_week` go, from three traces:
+
+| Step | Time |
+|---|---|
+| Process start and opening the store | About 0.3 s |
+| Finding the neighborhood and the first public source | 0.06 to 0.18 s |
+| Until its first batch shows a backlog, and the units move | 0.25 s |
+| The transfer: most sources; the slowest | 0.4 s; 0.73 s |
+| The checks with the other holders | 0.18 s, and 0.55 s in one trace |
+
+A peer without UDP needs about 0.45 s to its first source, and every later round trip is forwarded. In the large cases, a symmetric or TCP-only peer
+depends on the 7 public uplinks. Spreading its dials over the introducers cut the p99 of `peak_week` from 13.4 s (312 runs) to 11.1 s (210 runs).
+The targets of 6.5 and 12 s are below the downlink's time for the compressed records, so no scheduling meets them.
+
+## Joins on 50 one-core machines
+
+2,000 peers join at 20 per second through the founder, one run each. The last start is at about 135 s.
+
+| Build | Complete: p50, maximum | Writes saved in time | Rounds over 16 kB | Notes |
+|---|---|---|---|---|
+| The first transport with introducers | Stopped at about 290 s, with most sampled peers not joined | | | The founder sent 273 MB in 130 s, held 390 TCP connections and dropped 27,000 datagrams. |
+| Views delegated to nearer peers | 146, 346 s | 85.8% | 2 | |
+| The contact spared measurements and repeated responses | 150, 293 s | 92.7% | 5, up to 17.5 kB | Every write was saved from 100 s into the load on. |
+
+The founder got under a fifth of its core. The rest went to its 39 neighbors on that machine, the emulation (13%), the machine's tunnel (13%), its agent (12%)
+and stolen time (20%). Joins that it delayed then arrived in bursts, which saturated the other machines.
 
 ## The simulator
 
