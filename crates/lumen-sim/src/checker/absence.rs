@@ -177,7 +177,10 @@ impl AbsenceClaim<'_> {
     /// let them answer.
     fn iter_reachable_holders(&self) -> impl Iterator<Item = (&PeerId, &PeerTimeline<'_>)> {
         self.timeline.peers.iter().filter(|(_, peer)| {
-            let interval = self.interval.extend_backward(DISCOVERY_TIME);
+            let interval = self
+                .interval
+                .extend_backward(DISCOVERY_TIME)
+                .extend_forward(MAX_SAMPLING_DELAY);
             peer.is_holder_throughout(self.id.address(), interval)
                 && peer.is_healthy_throughout(self.interval)
                 && !self.is_separated_from(peer)
