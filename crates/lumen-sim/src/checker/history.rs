@@ -131,7 +131,7 @@ pub enum Observation {
     /// fails if it spends the minute before its last inspection `syncing` or without a slice.
     RunTruncated,
     /// No chain of surviving addresses, in either direction, connects the peer to one that has a
-    /// slice, itself included. Optional.
+    /// slice, or to enough of them to save a write while others are online. Optional.
     RingUnreachable { peer_id: PeerId },
     /// The peer's index gained and lost these records since its previous sample, at most a second
     /// ago. Optional: without it, only the copies that a `saved` response names are known.

@@ -7,7 +7,7 @@
 //! A file with too few addresses is no excuse: a group also gets no ticket if a peer with a
 //! faultless disk should have stored an address outside it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use lumen_store::{StateFiles, StoreError};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
-use crate::checker::{Observation, RING_MERGE_TIME};
+use crate::checker::{Observation, REQUIRED_MACHINE_COUNT, RING_MERGE_TIME};
 use crate::{HostKind, MachineIndex, SimulatedPeer};
 
 const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
@@ -215,14 +215,18 @@ pub(super) fn record_unreachable_ring(cluster: &Cluster<'_>, author: &SimulatedP
         .borrow()
         .seen_at
         .contains_key(&peer_id);
-    if !is_sampled || !author.is_online() || has_slice(author) {
+    if !is_sampled || !author.is_online() {
         return;
     }
     let (own_groups, other_groups): (Vec<_>, Vec<_>) = (find_groups(cluster).into_iter())
         .partition(|group| group.iter().any(|peer| peer.peer_id() == peer_id));
-    let group = own_groups.concat();
-    if !group.iter().any(has_slice) && !should_have_address(cluster, &group, &other_groups.concat())
-    {
+    let (group, others) = (own_groups.concat(), other_groups.concat());
+    let members = group.iter().filter(|peer| has_slice(peer));
+    let machine_count =
+        BTreeSet::from_iter(members.chain([author]).map(SimulatedPeer::machine)).len();
+    let is_cut_off = !group.iter().any(has_slice)
+        || (machine_count < REQUIRED_MACHINE_COUNT && others.iter().any(has_slice));
+    if is_cut_off && !should_have_address(cluster, &group, &others) {
         (cluster.simulation).record_observation(Observation::RingUnreachable { peer_id });
     }
 }
