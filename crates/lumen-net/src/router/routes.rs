@@ -95,6 +95,8 @@ pub(super) struct Peer {
     pub address: PeerAddress,
     /// The route in use, and when it last delivered a packet.
     pub selection: Option<(Route, Instant)>,
+    /// When `selection` last changed to another route.
+    selected_at: Instant,
     /// A route that will replace the silent `selection` once it is validated. It gets copies meanwhile.
     pub successor: Option<Route>,
     /// The latest routes that have delivered a sealed packet, newest first.
@@ -151,6 +153,7 @@ impl Router {
         self.peers.get_or_insert(now, short_id, || Peer {
             address: PeerAddress::new(peer_id, Vec::new()),
             selection: None,
+            selected_at: now,
             successor: None,
             known_routes: Default::default(),
             quic_hop: None,
@@ -197,7 +200,8 @@ impl Router {
             && selected != route
             && now - received_at < ROUTE_LIFETIME
         {
-            if is_selection_validated
+            // After hole punching, the forwarded response overtakes the validation of the direct route.
+            if (is_selection_validated || now - peer.selected_at < RESPONSE_TIMEOUT)
                 && route.get_cost() >= selected.get_cost()
                 && now - received_at < RESPONSE_TIMEOUT
             {
@@ -210,6 +214,9 @@ impl Router {
         }
         if route.is_direct_udp() {
             peer.punch_backoff = Backoff::default();
+        }
+        if peer.selection.is_none_or(|(selected, _)| selected != route) {
+            peer.selected_at = now;
         }
         (peer.selection, peer.successor) = (Some((route, now)), None);
         (peer.has_unanswered_packet, peer.probe_backoff) = Default::default();
