@@ -73,3 +73,11 @@ measured alone.
 The meter of a stream was the counter of its connection, so writes and pushes on that connection counted toward a round. That is the likely cause
 by reading; the run was not traced. A test with two streams shows the fix. A requested round now probes in an exchange even with an open
 connection, so agreement is counted exactly. QUIC has no byte count for each stream, so a stream that shares its connection scales its payload.
+
+## Open
+
+- On saturated machines, 5 rounds of the load test reported 16.1 to 17.5 kB and moved no record. By reading, their probes differed by records in
+  flight, and a forwarded dial followed: 9.6 kB, plus 4.8 kB for each retransmitted flight (arithmetic). Two remedies were not tried: an initial
+  round-trip time taken from the probe, and dropping the second packet of a retransmitted flight on a forwarded route.
+- Without UDP, `overnight` took 1.3 to 1.9 s against 0.8 to 1.1 s for a public peer (real processes, 20,000 records, a busy machine, 4 runs). Each
+  start waits 150 ms for UDP, and each new public peer costs a TCP handshake. Storing the last reachability would save the first.

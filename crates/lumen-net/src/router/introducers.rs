@@ -23,6 +23,9 @@ const DELAY_FACTOR: u32 = 4;
 const MAX_ANSWER_DELAY: Duration = Duration::from_secs(2);
 /// A failed introducer without a replacement stays advertised for this long.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Maintenance runs at least this often. If it is this late, the process was stopped, and may be on
+/// another network now.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CANDIDATES: usize = 64;
 /// While introducers are missing, this many candidates are tried per [`RESPONSE_TIMEOUT`].
 const TRIAL_BATCH_SIZE: usize = 4;
@@ -226,6 +229,11 @@ impl Router {
     }
 
     pub(super) fn maintain_introducers(&mut self, now: Instant) {
+        if (self.introducers.next_maintenance_at)
+            .is_some_and(|time| now - time >= MAINTENANCE_INTERVAL)
+        {
+            self.verify_introducers(now);
+        }
         if self.is_public() {
             self.introducers.registrations.clear();
             self.introducers.working_count = 0;
@@ -249,7 +257,11 @@ impl Router {
             let failure_at = entry
                 .unanswered_since
                 .map(|time| time + entry.get_failure_timeout());
-            [Some(entry.get_next_send_time()), failure_at]
+            [
+                Some(entry.get_next_send_time()),
+                failure_at,
+                Some(now + MAINTENANCE_INTERVAL),
+            ]
         });
         let needs_trials =
             !self.is_public() && introducers.working_count < PeerAddress::MAX_INTRODUCERS;
