@@ -129,13 +129,27 @@ pub(super) async fn run_persistence_loop(membership: Arc<Membership>, has_new_ti
     }
     loop {
         let differs_from_file = |current: &Arc<Neighborhood>| {
-            let unwritten_count = (current.neighbors.iter())
-                .filter(|peer| written_addresses.get(&peer.peer_id()) != Some(&peer.address))
-                .count();
-            let outdated_count =
-                written_addresses.len() + unwritten_count - current.neighbors.len();
+            let has_changed = |is_counted: fn(&PeerAddress) -> bool| {
+                let addresses = current
+                    .neighbors
+                    .iter()
+                    .map(|peer| &peer.address)
+                    .filter(|it| is_counted(it));
+                let count = addresses.clone().count();
+                let unwritten_count = addresses
+                    .filter(|it| written_addresses.get(&it.peer_id) != Some(it))
+                    .count();
+                let written_count = written_addresses
+                    .values()
+                    .filter(|it| is_counted(it))
+                    .count();
+                unwritten_count.max((written_count + unwritten_count).saturating_sub(count)) * 5
+                    > count
+            };
+            // After an outage, only the public ones can be contacted.
             current.is_known
-                && (unwritten_count.max(outdated_count) * 5 > current.neighbors.len()
+                && (has_changed(|_| true)
+                    || has_changed(|address| address.is_public)
                     || current.is_partition_suspected != was_partition_suspected)
         };
         tokio::select! {
