@@ -22,6 +22,10 @@ const SNAPSHOT_RESERVE_BYTES: u64 = 2 * SNAPSHOT_ENTRY_BYTES;
 const RECEIPT_RESERVE_BYTES: u64 = 256;
 /// One for the copies of a compaction, and one for tombstones and the growth of other files.
 const RESERVED_LOG_FILE_COUNT: u64 = 2;
+/// Replicas leave this fraction of the quota, up to the maximum, to the peer's own records. Otherwise
+/// other authors could keep a volunteer from writing, although other holders have room.
+const AUTHOR_SHARE_DIVISOR: u64 = 32;
+const MAX_AUTHOR_SHARE_BYTES: u64 = 16 << 20;
 /// The disk bytes of a replica beyond the record itself: its frame and two index snapshots.
 pub const REPLICA_OVERHEAD_BYTES: u64 = RECORD_OVERHEAD_BYTES + SNAPSHOT_RESERVE_BYTES;
 
@@ -87,14 +91,19 @@ impl Store {
             + catalog.outbox.len() as u64 * RECEIPT_RESERVE_BYTES
     }
 
-    /// The bytes that new records and their overhead may take now, under the quota and, once it has
+    /// The bytes that new replicas and their overhead may take now, under the quota and, once it has
     /// been full, on the disk.
     pub fn get_room_bytes(&self) -> u64 {
         let catalog = self.catalog.read();
         let used_bytes =
             self.get_directory_bytes(&catalog) + self.get_metadata_growth_bytes(&catalog);
         let disk_room_bytes = self.get_capacity_bytes().saturating_sub(used_bytes);
-        self.get_available_bytes(&catalog).min(disk_room_bytes)
+        let available_bytes = self.get_available_bytes(&catalog);
+        (available_bytes.saturating_sub(self.get_author_share_bytes())).min(disk_room_bytes)
+    }
+
+    pub(crate) fn get_author_share_bytes(&self) -> u64 {
+        MAX_AUTHOR_SHARE_BYTES.min(self.options.quota_bytes / AUTHOR_SHARE_DIVISOR)
     }
 
     /// The part of the quota that new records may take.

@@ -230,6 +230,7 @@ impl Store {
         let mut group = Group {
             entries: Vec::with_capacity(requests.iter().map(Vec::len).sum()),
             replica_counts: Vec::new(),
+            author_share_bytes: self.get_author_share_bytes(),
             available_bytes: if has_reserve {
                 self.get_available_bytes(&catalog)
             } else {
@@ -275,6 +276,8 @@ struct Group {
     /// For each request, the number of its replicas in `entries`.
     replica_counts: Vec<usize>,
     available_bytes: u64,
+    /// The part of `available_bytes` that replicas may not take.
+    author_share_bytes: u64,
 }
 
 impl Group {
@@ -311,7 +314,9 @@ impl Group {
             };
             self.entries.push(entry);
         }
-        let remaining_bytes = self.available_bytes.checked_sub(request_cost_bytes);
+        let has_replica = self.entries[first_index..].iter().any(LogEntry::is_replica);
+        let remaining_bytes = (self.available_bytes.checked_sub(request_cost_bytes))
+            .filter(|&remaining_bytes| !has_replica || remaining_bytes >= self.author_share_bytes);
         if remaining_bytes.is_none() {
             self.entries.truncate(first_index);
         }

@@ -64,6 +64,20 @@ fn handoff_frees_space_when_every_holder_is_full_and_lacks_a_record() {
     }
 }
 
+#[test]
+fn peer_whose_quota_is_filled_with_replicas_saves_its_own_writes() {
+    run_simulation(1, async |simulation| {
+        let author = simulation
+            .add_configured_peers(1, set_quota)
+            .await
+            .remove(0);
+        simulation.add_peers(3).await;
+        fill_store(&author, &simulation.create_records(1000, PAYLOAD_BYTES));
+        assert!(author.peer().store().is_full());
+        (author.save_records(&simulation.create_records(5, PAYLOAD_BYTES))).await;
+    });
+}
+
 /// With 4 machines, no peer can withdraw a range.
 #[test]
 fn no_record_is_sent_to_a_peer_without_room() {
