@@ -31,7 +31,7 @@ They showed that a sheet of notes should cause no question. Against a peer whose
 The whole bioblitz file with reversed columns had its last row taken for a footer, since it starts with `source:`; a note now has at most 4 values.
 Of 400 random selections of the samples' rows and columns, none was then refused, and one got a needless question about its header.
 
-Still published: a one-word title above short lines, such as a shopping list, which is a valid table of one column.
+Still published: a one-word title above short lines, such as a shopping list, which is a valid table of one column. A [review](import-review.md) fixed that.
 
 ## Speed
 
@@ -68,3 +68,4 @@ on each side (arithmetic). Keys without dates need no knowledge of the other sid
 
 One weakness remains. An added column counts as added only if no comparable published row has it. So an archive with `<coreId>`, whose extension rows f7c349f published without
 their link, gets them published again with it if the author has another archive with similar extension columns. The first fixture for the upgrade test hit this by accident.
+The [review](import-review.md) fixed it.

@@ -18,21 +18,30 @@ const DISGUISES: [(&str, &str); 7] = [
 /// As in `icon@2x.png`.
 const FILE_EXTENSIONS: &str = "png jpg jpeg gif webp svg tif tiff wav";
 /// After one of these, any long number is a telephone number.
-const LABEL_WORDS: &str = "tel* phone ph call mobile cell gsm whatsapp sms";
+const LABEL_WORDS: &str = "tel* phone ph mobile cell gsm whatsapp sms";
 const DIGIT_COUNTS: std::ops::RangeInclusive<usize> = 9..=15;
 
 pub fn has_contact_details(text: &str) -> bool {
+    let (mut digit_count, mut space_count, mut has_symbol) = (0, 0, false);
+    for byte in text.bytes() {
+        digit_count += usize::from(byte.is_ascii_digit());
+        space_count += usize::from(byte == b' ');
+        // 0xef starts the full-width forms.
+        has_symbol |= matches!(byte, b'@' | b'%' | b']' | b')' | 0xef);
+    }
+    let may_have_address = has_symbol || space_count >= 4 && text.contains(" dot ");
+    let may_have_number = digit_count >= *DIGIT_COUNTS.start();
     let text: Cow<str> = match text.is_ascii() {
-        true => text.into(),
-        false => text.nfkc().collect(),
+        false if may_have_address || may_have_number => text.nfkc().collect(),
+        _ => text.into(),
     };
-    has_email_address(&text) || has_telephone_number(&text)
+    may_have_address && has_email_address(&text) || may_have_number && has_telephone_number(&text)
 }
 
 fn has_email_address(text: &str) -> bool {
-    if memchr::memchr3(b'@', b'%', b']', text.as_bytes()).is_none()
-        && !text.contains("at)")
-        && !text.contains(" dot ")
+    if !["@", "%40", "at)", "at]", " dot "]
+        .iter()
+        .any(|part| text.contains(part))
     {
         return false;
     }
@@ -63,9 +72,6 @@ fn has_email_address(text: &str) -> bool {
 
 fn has_telephone_number(text: &str) -> bool {
     let bytes = text.as_bytes();
-    if bytes.iter().filter(|byte| byte.is_ascii_digit()).count() < *DIGIT_COUNTS.start() {
-        return false;
-    }
     let can_start = |&index: &usize| {
         matches!(bytes[index], b'+' | b'(' | b'0'..=b'9')
             && (index == 0
@@ -90,9 +96,9 @@ fn has_telephone_number(text: &str) -> bool {
         let next_byte = bytes.get(start + number.len()).unwrap_or(&b' ');
         let has_label = || {
             let prefix = &text[text.floor_char_boundary(start.saturating_sub(16))..start];
-            split_words(prefix)
-                .last()
-                .is_some_and(|word| is_listed(LABEL_WORDS, word))
+            split_words(prefix).last().is_some_and(|word| {
+                is_listed(LABEL_WORDS, word) || word == "call" && number.starts_with('0')
+            })
         };
         let is_continuation =
             bytes[start] != b'+' && matches!(bytes[..start], [.., b'0'..=b'9', b' ']);

@@ -5,7 +5,7 @@
 use super::contacts::has_contact_details;
 use super::phrases::{has_private_mark, has_private_word};
 use crate::import::columns::Column;
-use crate::import::vocabulary::{is_listed, is_missing_value, separate_words};
+use crate::import::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words};
 
 /// Matched against the concatenated words of a name.
 const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
@@ -17,7 +17,7 @@ const AMBIGUOUS_PRIVATE_WORDS: &str =
 /// These resemble private names. `informationWithheld` describes what the row does not contain.
 const PUBLIC_NAMES: &str = "*privateer* *privation* informationwithheld";
 const PRIVACY_LEVEL_WORDS: &str = "*privacy* *obscured obscur* confidentiality confidentialite \
-    sensitivity privacidad vervaag* vervaging floutage";
+    privacidad vervaag* vervaging floutage";
 const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar publiceren \
     offentlich veroffentlichen publier publicar publico published consent permission diffusion publiczn* publikus";
 const ACCESS_WORDS: &str = "access visibility sharing";
@@ -32,7 +32,7 @@ const VALUE_WORDS: &str =
     "*lat *latitude *lon *longitude lng x y count number id note* comment* remark*";
 const CONTACT_WORDS: &str = "*email email* *emailaddress mail mailadres* courriel correo epost \
     phone phones phonenumber cellphone telephon* telefo* fax whatsapp password iban cellnumber dateofbirth apikey accesstoken \
-    sahkoposti correio elettronica telnr rufnummer handynummer mobilnummer celular cellulare puhelin* tlf \
+    sahkoposti correio postaelettronica telnr rufnummer handynummer mobilnummer celular cellulare puhelin* tlf \
     wohnadresse kontaktdaten contactgegevens *手机* *電話* *电话* *メール* \
     *邮箱* телефон* почта";
 /// These name contact details only beside [`PERSON_WORDS`], unlike in `contact call`.
@@ -87,7 +87,7 @@ impl ColumnRole {
         // Also finds a word that irregular case has split.
         let joined_words = words.concat();
         let has_ambiguous_mark = has_word(AMBIGUOUS_PRIVATE_WORDS)
-            && !joined_words.ends_with("id")
+            && !is_listed("*id hide masked", &joined_words)
             && (name.ends_with([')', ']'])
                 && is_listed(AMBIGUOUS_PRIVATE_WORDS, words[words.len() - 1])
                 || has_only(&[
@@ -103,7 +103,9 @@ impl ColumnRole {
             || name.contains('🔒');
         if is_listed(PUBLIC_NAMES, &joined_words) {
             Self::Ordinary
-        } else if has_word(PRIVACY_LEVEL_WORDS)
+        } else if (has_word(PRIVACY_LEVEL_WORDS)
+            || has_word("sensitivity")
+                && has_only(&["sensitivity level", ROW_WORDS, LOCATION_WORDS]))
             && !joined_words.contains("unobscured")
             && !joined_words.contains("privat")
         {
@@ -162,6 +164,10 @@ impl ColumnRole {
             _ => text
                 .split(PAIR_SEPARATORS)
                 .any(|part| match iter_embedded_cells(part).next() {
+                    // A label such as `secret location:` is about the row. A number is a private value.
+                    Some((Self::PrivateValueOrFlag, value)) if !is_numeric(value) => {
+                        !is_negation(value)
+                    }
                     Some((role, value)) => role.marks_row(value),
                     None => has_private_mark(part),
                 }),
@@ -172,6 +178,7 @@ impl ColumnRole {
     pub fn has_private_value(self, text: &str) -> bool {
         let text = text.trim();
         match self {
+            Self::Contact if is_numeric(text) => true,
             Self::PrivateValueOrFlag | Self::PrivateFlag | Self::Contact => {
                 !is_negation(text) && !is_value_listed(TRUE_VALUES, text)
             }
@@ -207,8 +214,8 @@ fn iter_embedded_cells(text: &str) -> impl Iterator<Item = (ColumnRole, &str)> {
         let (name, value) = part.split_once([':', '='])?;
         let is_name = name.len() <= MAX_EMBEDDED_NAME_BYTES
             && !name.contains(char::is_numeric)
-            && name.split_whitespace().count() <= 2
-            && !value.contains([':', '=']);
+            && !value.contains([':', '='])
+            && name.split_whitespace().count() <= 2;
         let role = is_name.then(|| Column::from_name(name).role)?;
         let value = value.trim_matches([' ', '"', '\'']);
         let is_relevant = !matches!(role, ColumnRole::Ordinary | ColumnRole::Land);

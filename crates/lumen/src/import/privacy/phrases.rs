@@ -10,7 +10,7 @@ use crate::import::vocabulary::{is_listed, separate_words};
 /// These mark any name or cell that contains them. `_` joins the words of a phrase.
 const EXPLICIT_MARKS: &str = "*confidential confidential* confidentiel* confidencia* vertraulich* \
     vertrouwelijk* poufn* duvern* fortrolig* konfiden* luottamukselli* bizalmas конфиденц* \
-    donotpublish not_publish* not_for_publi* not_to_be_published dont_publish don_t_publish no_publish* \
+    donotpublish not_publish not_for_publi* not_to_be_published dont_publish don_t_publish no_publish* \
     not_share dont_share don_t_share not_for_shar* not_to_be_shared not_disclose* don_t_disclose \
     do_not_distribute do_not_release do_not_post don_t_post not_make_public not_public non_publi* \
     nonpublic* out_of_public internal_use* internal_only staff_only members_only is_private is_secret \
@@ -21,13 +21,16 @@ const EXPLICIT_MARKS: &str = "*confidential confidential* confidentiel* confiden
 /// These mark any name, but a cell only as a clause of their own, unlike in `private garden`.
 const PRIVATE_WORDS: &str = "*private *privat privat privata privato privati privates privater privaten privad* priv prive privee prives privees prywatn* soukrom* \
     yksityi* riservat* secret secrete secreto secreta segret* sigilos* geheim* hemlig* hemmelig* \
-    salai* tajn* gizli sensitive sensitiv* sensible* sensibel gevoelig* hidden verborgen versteckt cache cachee \
+    salainen salattu tajne tajny gizli sensitive sensitiv sensitiva sensitivt sensible* sensibel gevoelig* hidden verborgen versteckt cachee \
     cachees oculto oculta dolj* skjul* skyddad gesperrt restricted embargo* withheld redacted obscured \
-    unobscured vervaagd приватн* секрет* скрыт* ιδιωτικ* *私密* *秘密*";
+    unobscured not_published vervaagd приватн* секрет* скрыт* ιδιωτικ* *私密* *秘密*";
 /// A clause with a private word may also have these.
 const CLAUSE_WORDS: &str = "a the this it is please keep under until record records row \
     observation observations sighting species taxon data donnee* list nest site location locality \
     coordinate* gps lat latitude lon lng longitude exact";
+const CLAUSE_SEPARATORS: [char; 13] = [
+    '\n', ',', ';', ':', '.', '!', '|', '#', '=', '(', ')', '[', ']',
+];
 
 /// Finds any pattern of a list in the result of [`separate_words`], in one pass.
 struct PhraseList(AhoCorasick);
@@ -50,11 +53,12 @@ impl PhraseList {
 }
 
 static EXPLICIT_LIST: LazyLock<PhraseList> = LazyLock::new(|| PhraseList::new(EXPLICIT_MARKS));
-static PRIVATE_LIST: LazyLock<PhraseList> = LazyLock::new(|| PhraseList::new(PRIVATE_WORDS));
+static COMBINED_LIST: LazyLock<PhraseList> =
+    LazyLock::new(|| PhraseList::new(&format!("{EXPLICIT_MARKS} {PRIVATE_WORDS}")));
 
 /// `words` is a result of [`separate_words`].
 pub fn has_private_word(words: &str) -> bool {
-    EXPLICIT_LIST.is_found(words) || PRIVATE_LIST.is_found(words)
+    COMBINED_LIST.is_found(words)
 }
 
 /// Whether `text` says that something must not be published.
@@ -64,16 +68,14 @@ pub fn has_private_mark(text: &str) -> bool {
     }
     let is_mark = |clause: &str| {
         let words = separate_words(clause);
-        let is_private = |word: &&str| PRIVATE_LIST.is_found(&format!(" {word} "));
-        let mut other_words = words.split_whitespace().filter(|word| !is_private(word));
-        PRIVATE_LIST.is_found(&words) && other_words.all(|word| is_listed(CLAUSE_WORDS, word))
+        let is_allowed =
+            |word| is_listed(CLAUSE_WORDS, word) || has_private_word(&format!(" {word} "));
+        has_private_word(&words) && words.split_whitespace().all(is_allowed)
     };
+    let mut clauses = text
+        .split(" - ")
+        .flat_map(|part| part.split(CLAUSE_SEPARATORS));
     let words = separate_words(text);
-    EXPLICIT_LIST.is_found(&words)
-        || PRIVATE_LIST.is_found(&words)
-            && (text.contains("PRIVATE")
-                || text
-                    .split(" - ")
-                    .flat_map(|part| part.split(|character| ",;:.!|#=()[]".contains(character)))
-                    .any(is_mark))
+    has_private_word(&words)
+        && (EXPLICIT_LIST.is_found(&words) || text.contains("PRIVATE") || clauses.any(is_mark))
 }

@@ -154,6 +154,11 @@ fn private_rows_need_their_own_decision() {
         ("remarks", "hidden in reeds", "nest, private"),
         ("remarks", "", "please keep the location secret"),
         ("remarks", "", "não publicar"),
+        (
+            "remarks",
+            "sensitive location: no",
+            "secret location: the barn",
+        ),
         ("visibility", "poor", "friends"),
         ("share_location", "yes", "no"),
         ("hideCoordinates", "0", "1"),
@@ -250,9 +255,13 @@ fn ordinary_values_are_not_private() {
         ("internal temperature", "38"),
         ("internal_id", "7"),
         ("mobile", "yes"),
+        ("hide", "Tower"),
+        ("sensor_sensitivity", "12"),
+        ("source", "pers. comm. - not published"),
+        ("remarks", "alarm call 120 240 360 480"),
         ("remarks", "contact: calling male"),
         ("remarks", "2 @ 10.30"),
-        ("common name", "Whooper Swan (Cache Creek)"),
+        ("locality", "Cache (Utah)"),
     ] {
         assert_eq!(
             get_preview(format!("n,{name}\n1,{text}\n"), "").row_count,
