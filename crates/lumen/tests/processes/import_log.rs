@@ -92,7 +92,8 @@ async fn interrupted_import_is_a_problem_until_it_is_repeated_or_dismissed() -> 
 async fn import_log_of_version_1_opens() -> Result<()> {
     let mut cluster = TestCluster::start(1).await?;
     cluster.peers[0].terminate().await?;
-    let file_system = lumen_store::OsFileSystem::open(cluster.get_data_directory(0))?;
+    // A child that another test is spawning would inherit a lock, and hold it until its exec.
+    let file_system = lumen_store::OsFileSystem::open_without_lock(cluster.get_data_directory(0))?;
     let text = r#"[{"id": 7, "started_at_us": 1800000000000000, "state": "running",
         "file_name": "list.csv", "file_bytes": 9, "is_upload": true, "options": {},
         "phase": "Saving", "phase_fraction": 0.25, "published_count": 77683, "pending_count": 0,
