@@ -92,13 +92,17 @@ async fn interrupted_import_is_a_problem_until_it_is_repeated_or_dismissed() -> 
 async fn import_log_of_version_1_opens() -> Result<()> {
     let mut cluster = TestCluster::start(1).await?;
     cluster.peers[0].terminate().await?;
-    // A child that another test is spawning would inherit a lock, and hold it until its exec.
-    let file_system = lumen_store::OsFileSystem::open_without_lock(cluster.get_data_directory(0))?;
+    // A child that another test is spawning can inherit the lock, so it is that of another directory.
+    let directory = tempfile::tempdir()?;
+    let file_system = lumen_store::OsFileSystem::open(directory.path())?;
     let text = r#"[{"id": 7, "started_at_us": 1800000000000000, "state": "running",
         "file_name": "list.csv", "file_bytes": 9, "is_upload": true, "options": {},
         "phase": "Saving", "phase_fraction": 0.25, "published_count": 77683, "pending_count": 0,
         "plan": {"rows_digest": "00", "new_count": 300000, "duplicate_count": 0}, "error": null}]"#;
     lumen_store::StateFiles::new(file_system).write_value("imports", 1, &text)?;
+    let [source, target] =
+        [directory.path(), cluster.get_data_directory(0)].map(|path| path.join("imports.state"));
+    std::fs::copy(source, target)?;
     cluster.peers[0].restart().await?;
     let status = get_stdout(&mut cluster.build_command(0, &["status"]));
     let expected =
