@@ -64,6 +64,8 @@ machines now never expires. Smaller losses still do. At 100% churn per hour a 20
 | The checker's campaign, 1 seed in 200 | After a restart of all, a range stayed `partial` for good. Its holder set named peers that had withdrawn just before, and were online outside the view. | A withdrawal leaves the set at once, and awaited holders are looked up. |
 | The checker's campaign, 2 seeds in 1,100 | All holders withdrew in a failed `leave` and took the range back. They had every record, but had given up their claim to them. | The claim ends at the first deletion, not at the withdrawal. |
 | The checker's seed 501406 | A false `complete`: 3 of 4 holders were full, and the only one with the record was skipped after 0.5 s of packet loss. | A lagging source says so in its claim, and then no holder is skipped. |
+| The checker's seed 701725 | A false `not_found`. A complete store that had refused a record met a fork's claim in its checks, inherited its gaps, and then seemed to continue it. | Only an incomplete store inherits. |
+| 16 real machines | Two machines were destroyed 59 s before a power loss of all. They were still in the holder sets, with one replaced peer, so no range became complete again. | A departed holder stays for 10 s instead of 2 minutes. Its departure was seen, so it is churn. |
 | An independent reading | If the only complete holder failed every transfer, the range stayed `syncing`. Suspected holders also delayed `partial`, and so writes. | Neither delays anything but `complete`. |
 | The checker's campaign | Comparing claims took over 55% of a 125-peer run after a mass suspend. | Claims are compared only once the quorum is decided. |
 

@@ -57,6 +57,7 @@ check_rule "departed holders stay in the set" 6,3,0,1 holders.rs 'now - time < D
 check_rule "a transfer counts toward no quorum" rules evidence.rs '|it| it.checked_at.is_some()' '|_| true'
 check_rule "lagging sources exempt no holder" rules evidence.rs '!are_sources_lagging' 'true'
 check_rule "newer claims are inherited" rules evidence.rs '!open_claims.iter().any(is_own)' 'false'
+check_rule "a complete store inherits no claim" rules evidence.rs '!is_current(self.own_claim)' 'true'
 check_rule "only known ranges are judged" rules machine/judgment.rs 'self.view.known_range' 'AddressRange::FULL'
 check_rule "withdrawn ranges keep their claims" rules machine/mod.rs '.take(MAX_WITHDRAWN_CLAIM_COUNT)' '.take(0)'
 check_rule "deleted records are not claimed" rules machine/mod.rs 'claim.stored_through = Timestamp::MIN' 'drop(claim)'

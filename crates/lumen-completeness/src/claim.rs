@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Two recorded times that differ by less do not order their events: a holder set is refreshed
-/// every 5 minutes, keeps a departed holder for 2, and two network times can differ by 8.
+/// every 5 minutes, two network times can differ by 8, and 2 are a margin.
 pub const TIME_RESOLUTION: Duration = Duration::from_mins(15);
 /// Up to this time after its holder set, a loss of holders is judged as if this peer had stayed online.
 /// Membership compares the neighbors with its stored contacts for as long.

@@ -194,12 +194,14 @@ impl<'a> Situation<'a> {
                     .min(),
             }
         };
+        // A complete store would pass the inherited gaps off as its own.
+        let may_inherit = !is_current(self.own_claim);
         let is_own = |claim: &&Claim| claim.to_lineage() == self.own_claim.to_lineage();
         Judgment {
             progress,
             has_quorum: has_quorum && open_claims.is_empty(),
             inherited_claim: (open_claims.first().copied())
-                .filter(|_| !open_claims.iter().any(is_own)),
+                .filter(|_| may_inherit && !open_claims.iter().any(is_own)),
             peers,
         }
     }

@@ -9,9 +9,9 @@ use lumen_core::{AddressRange, PeerId, RingMap};
 
 use crate::{Holder, Neighbor, View};
 
-/// How long a departed holder stays in the set: the records that it acknowledged last may not have
-/// reached this store before.
-const DEPARTED_HOLDER_RETENTION: Duration = Duration::from_mins(2);
+/// How long a holder stays in the set after it has left the view. Peers that lose power together are
+/// detected one by one, before a partition is suspected.
+const DEPARTED_HOLDER_RETENTION: Duration = Duration::from_secs(10);
 
 /// The peers that acknowledge writes or recently did, with the time of their departure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -235,6 +235,24 @@ fn holder_leaves_the_set_at_once_where_it_is_seen_to_withdraw() {
 }
 
 #[test]
+fn complete_store_inherits_no_claim_that_it_does_not_continue() {
+    let mut peer = Peer::found_network();
+    let gaps = peer.get_claim(0).gaps.clone();
+    peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
+    peer.send_event(Event::RecordsUnstored(FULL));
+    peer.finish_round(1, create_claim(Timestamp(0), &[1, 2]), None);
+    for _ in 0..2 {
+        peer.send_event(Event::Tick);
+        peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
+    }
+    assert_eq!(peer.get_claim(0).gaps, gaps);
+    assert_eq!(
+        peer.get_answer().verdict,
+        Verdict::Vetoed(Veto::UnstoredRecord)
+    );
+}
+
+#[test]
 fn withdrawn_range_keeps_its_holders_and_until_a_deletion_its_records() {
     let mut peer = Peer::found_network();
     peer.send_event(Event::ViewChanged(create_view(

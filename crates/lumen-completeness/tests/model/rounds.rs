@@ -70,7 +70,7 @@ impl World {
     /// record spreads as late as it can.
     pub fn settle_network(&mut self) {
         loop {
-            self.now += Duration::from_secs(1);
+            self.now += Duration::from_millis(100);
             self.update_views();
             let list_states = |world: &Self| {
                 Vec::from_iter(world.iter_online().map(|index| world.get_state(index)))
@@ -136,7 +136,7 @@ impl World {
                 .any(|it| self.peers[it].was_complete && self.peers[it].disk.has_record);
             for holder in holders.iter().take(usize::from(!is_delivered)) {
                 for (delay, range) in [(0, RANGE), (1, AddressRange::EMPTY)] {
-                    let sequence_number = 2 * self.now.as_secs() - delay;
+                    let sequence_number = self.now.as_millis() as u64 - delay;
                     let announcement = Announcement {
                         process_id: 0,
                         sequence_number,
@@ -187,8 +187,9 @@ impl World {
             }
             let has_copy =
                 |it: usize| self.peers[it].disk.has_record && self.peers[it].was_complete;
+            let sources = self.get_responsive_peers(index);
             let is_reconciled =
-                !self.peers[index].is_full && self.get_responsive_peers(index).count() > 0;
+                sources.count() > 0 && !(self.peers[index].is_full && sources.iter().any(has_copy));
             self.peers[index].is_lagging =
                 !is_reconciled && self.get_neighbors(index).iter().any(has_copy);
         }
