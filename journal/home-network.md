@@ -85,9 +85,19 @@ The targets of 6.5 and 12 s are below the downlink's time for the compressed rec
 | The first transport with introducers | Stopped at about 290 s, with most sampled peers not joined | | | The founder sent 273 MB in 130 s, held 390 TCP connections and dropped 27,000 datagrams. |
 | Views delegated to nearer peers | 146, 346 s | 85.8% | 2 | |
 | The contact spared measurements and repeated responses | 150, 293 s | 92.7% | 5, up to 17.5 kB | Every write was saved from 100 s into the load on. |
+| The founder and one relay on an 8-core machine | 104, 167 s | 100% | 0 | The last start was at about 150 s. One machine was lost, and checked as an empty history. |
 
-The founder got under a fifth of its core. The rest went to its 39 neighbors on that machine, the emulation (13%), the machine's tunnel (13%), its agent (12%)
+In the first three runs the founder got under a fifth of its core. The rest went to its 39 neighbors on that machine, the emulation (13%), the machine's tunnel (13%), its agent (12%)
 and stolen time (20%). Joins that it delayed then arrived in bursts, which saturated the other machines.
+
+## A trial of the 16-machine fault run
+
+One run on real processes at 343c8ab, with the seed and schedule of [the fifth check](fifth-check.md), the first 520 s of it 25 s late. The largest round in
+agreement was 11,656 B, and none of 28,195 saved records was lost or read as `not_found`. It failed with 6 violations of Availability:
+
+- 807 of 5,820 savable writes were late, from the restart of half of the machines on. Restarting peers sent 100 to 250 kB/s each and saturated the cores.
+- After the power loss of all machines, no peer became `complete` again in 15 minutes, and 5 saved records were `unavailable` after convergence. The
+  sampled peer waited for last holders on the 2 machines destroyed a minute earlier, and on at least one live machine.
 
 ## The simulator
 
