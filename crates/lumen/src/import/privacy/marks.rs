@@ -9,7 +9,7 @@ use crate::import::vocabulary::{is_listed, is_missing_value, is_numeric, separat
 
 /// Matched against the concatenated words of a name.
 const PRIVATE_COMPOUNDS: &str = "*privat* *confidential* *donotpublish* *dontpublish* *donotshare* \
-    *notpublic* *nonpublic* *notforpubli* *nopublish*";
+    *notpublic* *nonpublic* *notforpubli* *nopublish* *sigilos*";
 /// These mark a name only in brackets, or beside [`ROW_WORDS`] and [`VALUE_WORDS`], unlike in
 /// `internal temperature`.
 const AMBIGUOUS_PRIVATE_WORDS: &str =

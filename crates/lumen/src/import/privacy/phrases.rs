@@ -20,7 +20,7 @@ const EXPLICIT_MARKS: &str = "*confidential confidential* confidentiel* confiden
     nao_publica* non_pubbli* nie_publik* не_публик* *非公開* *不公开* *保密* *비공개*";
 /// These mark any name, but a cell only as a clause of their own, unlike in `private garden`.
 const PRIVATE_WORDS: &str = "*private *privat privat privata privato privati privates privater privaten privad* priv prive privee prives privees prywatn* soukrom* \
-    yksityi* riservat* secret secrete secreto secreta segret* sigilos* geheim* hemlig* hemmelig* \
+    yksityi* riservat* secret secrete secreto secreta segret* geheim* hemlig* hemmelig* \
     salainen salattu tajne tajny gizli sensitive sensitiv sensitiva sensitivt sensible* sensibel gevoelig* hidden verborgen versteckt cachee \
     cachees oculto oculta dolj* skjul* skyddad gesperrt restricted embargo* withheld redacted obscured \
     unobscured not_published vervaagd приватн* секрет* скрыт* ιδιωτικ* *私密* *秘密*";
