@@ -20,7 +20,7 @@ save names. No run had more than 300 records, a slow link, a full network, or an
 
 ## Does it find the known faults?
 
-The peer code of `f7c349f` ran under the checker and scenarios of `df9b509` plus the next commits' narrower exception, on the old simulator's
+The peer code of `f7c349f` ran under the checker and scenarios of `abbbee1`, on the old simulator's
 network without NAT. Each row is `run 0..100 --fault KIND --alone`.
 
 | Fault of the old code | Kind | Failing seeds | First |
@@ -31,7 +31,7 @@ network without NAT. Each row is `run 0..100 --fault KIND --alone`.
 | Former holders recover by majority | `staggered-outage` | 47, and 1 with Availability | 0, 2, 3, 8 |
 | The same with old images, and a newer store that catches up from the founder's image | `outage-with-old-images` | 53 | 1, 2, 3, 4 |
 
-The default draw failed 16 of seeds 0..340. `long-outage` found nothing in 100 seeds.
+The default draw failed 15 of seeds 0..340. `long-outage` found nothing in 100 seeds.
 
 ## Decisions
 
@@ -60,6 +60,8 @@ The default draw failed 16 of seeds 0..340. `long-outage` found nothing in 100 s
 |---|---|
 | A miss can be exempt without an injected partition | P3 counts a machine that is off as unreachable. |
 | A group that returns into a partition need not wait 2 minutes | That rule mirrored a timer, after which nothing more was known. The group now needs its last holders, at any time. |
+| A replica that has handed a record off no longer counts as a copy | It has none. |
+| A late write is exempt if its author has addresses of fewer than 4 machines | Behind NAT, that follows when every public peer moves. |
 | Machines that stopped just before a partition and have returned count as remaining | They are the reader's neighbors. |
 | An old image at a holder, or `lumen recover`, lifts the rule that the record had spread before a partition | The store cannot know. |
 | Writes and catch-ups are not judged without a public peer, nor are copies that had no route by then | Peers behind NAT cannot find each other. |
@@ -88,7 +90,7 @@ Seeds replay only on the commit that found them.
 | Code; scenarios | Seconds per seed, 8 threads on 8 virtual cores |
 |---|---|
 | `f7c349f`; its own (thin LTO, 270 seeds) | 3.6 |
-| `f7c349f`; the new ones (no LTO, 340 seeds) | 5.6 |
+| `f7c349f`; the new ones (no LTO, 340 seeds, two runs on shared hosts) | 4.1 and 5.6 |
 | The new code; the first version of the new ones (no LTO, without and with NAT) | 8.8 and 10 |
 | The same after one suspend per run instead of a loop, shorter outage stages, and polling one address instead of waiting 3 minutes | 8.1 |
 

@@ -135,14 +135,13 @@ impl AbsenceClaim<'_> {
     fn find_reachable_copy(&self) -> Option<&PeerId> {
         let since_save = Interval::new(self.save.time, self.interval.end);
         let is_partitioned = self.timeline.is_partitioned_during(self.interval);
-        // A replica that has handed the record off proves that it had spread before a partition.
         let has_deleted_copy = |peer_id: &PeerId| {
             (self.timeline.get_indexed_copies(self.id).iter())
                 .any(|(id, indexed)| id == peer_id && indexed.end <= self.interval.end)
         };
         let original_ids = self.save.get_peer_ids().filter(|peer_id| {
             !(self.timeline.get_peer(peer_id)).has_lost_data_during(since_save)
-                && (is_partitioned || !has_deleted_copy(peer_id))
+                && !has_deleted_copy(peer_id)
         });
         // A peer that has just returned, or has just fetched its copy across a healed partition, may
         // be in a ring that has yet to find the reader's.

@@ -97,6 +97,7 @@ impl Lineage {
 
 struct Tracer<'a> {
     timeline: &'a Timeline<'a>,
+    address: Address,
     lineages: BTreeMap<PeerId, Lineage>,
     /// The state of the address at each online peer.
     online_states: BTreeMap<PeerId, Option<ChunkState>>,
@@ -113,6 +114,7 @@ pub(super) fn trace_lineages(
 ) -> BTreeMap<PeerId, Lineage> {
     let mut tracer = Tracer {
         timeline,
+        address,
         lineages: BTreeMap::new(),
         online_states: BTreeMap::new(),
         offline_states: BTreeMap::new(),
@@ -246,6 +248,8 @@ impl Tracer<'_> {
             *other_id != peer_id
                 && other.is_unbroken_since(time.saturating_sub(DETECTION_DELAY))
                 && (other.unbroken_interval).is_some_and(|unbroken| unbroken.start <= recent.start)
+                && (other_peer.get_states(self.address, recent))
+                    .all(|state| state == Some(ChunkState::Complete))
                 && !self.timeline.are_separated(peer, other_peer, recent)
         };
         if lineage.is_unbroken() {
