@@ -24,6 +24,8 @@ const MAX_SAMPLES: usize = 64;
 const MIN_RETAINED_SAMPLES: usize = 8;
 /// The explanation of a jump is final once this many machines have voted on it.
 const MAX_JUMP_VOTES: usize = 15;
+/// The votes that writes await before a jump counts as a step of the own clock.
+const MIN_STEP_VOTES: usize = 3;
 
 /// A relayed clock lags by the latency of each hop, so differences up to this much are ignored.
 const RELAY_TOLERANCE_US: u64 = 5_000_000;
@@ -272,10 +274,15 @@ impl NetworkTime {
         }
     }
 
-    /// Whether a recent jump is unexplained, so that network time may lag by a suspend.
+    /// Whether a recent jump is unexplained, so that network time may lag by a suspend. One machine
+    /// with a wrong clock does not explain it as a step of the own clock.
     pub fn is_uncertain(&self, now: Instant) -> bool {
-        self.has_median()
-            && (self.unexplained_jump.as_ref()).is_some_and(|jump| now < jump.deadline)
+        let open_vote = (self.jump_vote.as_ref()).filter(|vote| {
+            vote.get_correction_us() == 0
+                && vote.votes.len() < MIN_STEP_VOTES.min(self.samples.len())
+        });
+        let jump = (self.unexplained_jump.as_ref()).or(open_vote.map(|vote| &vote.jump));
+        self.has_median() && jump.is_some_and(|jump| now < jump.deadline)
     }
 
     /// Whether there are enough samples to outvote the own clock.
