@@ -7,7 +7,8 @@ use bytes::Bytes;
 use lumen_completeness::Claim;
 use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_net::{
-    MAX_FRAME_BYTES, NetError, Service, Stream, TrafficMeter, decode_message, encode_message,
+    MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, decode_message,
+    encode_message,
 };
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
@@ -16,6 +17,7 @@ use super::frame::{Acceptance, Frame, Purpose, Request, Response, Selection};
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
 use super::{RoundOutcome, SyncError, SyncReport};
+use crate::ingest::MAX_ARRIVAL_AGE;
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use lumen_core::ranges::{MAX_CHUNK_COUNT, clip_chunks, merge_ranges};
@@ -95,33 +97,42 @@ impl Initiator<'_> {
 
     /// Compares the root digests in datagrams, and dials for a round only if they differ. A dial would
     /// take the route of an unanswered probe, and on a stalled link its retransmissions can exceed 16 kB.
+    ///
+    /// Without a connection, a difference is probed once more after a pause. A record in flight makes the
+    /// digests differ briefly, and a forwarded handshake costs 10 to 15 kB.
     pub async fn probe_before_dialing(&self) -> Result<RoundOutcome, SyncError> {
-        let (round, request) = self.create_probe(Vec::new()).await;
-        let (response, traffic): (Result<Response, _>, _) = (self.replication.network)
-            .send_datagram_request(
-                &self.peer.address,
-                Service::Sync,
-                &request,
-                EXPECTED_PROBE_RESPONSE_BYTES,
-                REQUESTED_PROBE_TIMEOUT,
-            )
-            .await;
-        let has_response = response.is_ok();
-        let result = match response {
-            Ok(response) => self.evaluate_probe(round, &request, response).await,
-            Err(NetError::Timeout) => Err(NetError::Timeout.into()),
-            Err(_) => Ok(None),
-        };
-        let mut outcome = match result.transpose() {
-            Some(result) => self.record_result(result)?,
-            None => {
-                let mut outcome = self.run_round(None).await?;
-                outcome.report.round_trips += u32::from(has_response);
-                outcome
+        let network = &self.replication.network;
+        let (mut probe_traffic, mut response_count) = (Traffic::default(), 0);
+        let mut outcome = loop {
+            let (round, request) = self.create_probe(Vec::new()).await;
+            let (response, traffic): (Result<Response, _>, _) = network
+                .send_datagram_request(
+                    &self.peer.address,
+                    Service::Sync,
+                    &request,
+                    EXPECTED_PROBE_RESPONSE_BYTES,
+                    REQUESTED_PROBE_TIMEOUT,
+                )
+                .await;
+            probe_traffic = probe_traffic + traffic;
+            let has_response = response.is_ok();
+            let result = match response {
+                Ok(response) => self.evaluate_probe(round, &request, response).await,
+                Err(NetError::Timeout) => Err(NetError::Timeout.into()),
+                Err(_) => Ok(None),
+            };
+            if let Some(result) = result.transpose() {
+                break self.record_result(result)?;
             }
+            response_count += u32::from(has_response);
+            if !has_response || response_count > 1 || network.is_connected(&self.peer.peer_id()) {
+                break self.run_round(None).await?;
+            }
+            tokio::time::sleep(MAX_ARRIVAL_AGE / 2).await;
         };
-        outcome.report.bytes_sent += traffic.bytes_sent;
-        outcome.report.bytes_received += traffic.bytes_received;
+        outcome.report.round_trips += response_count;
+        outcome.report.bytes_sent += probe_traffic.bytes_sent;
+        outcome.report.bytes_received += probe_traffic.bytes_received;
         Ok(outcome)
     }
 
