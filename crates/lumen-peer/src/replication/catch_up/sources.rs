@@ -68,12 +68,7 @@ fn is_major_source(source: &Source, ranges: &[AddressRange]) -> bool {
     length * TARGET_SOURCE_COUNT as u64 >= ranges.iter().map(|range| range.length()).sum()
 }
 
-fn is_source_needed(
-    source: &Source,
-    usable: &[&Source],
-    ranges: &[AddressRange],
-    target_count: usize,
-) -> bool {
+fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]) -> bool {
     let covered = Vec::from_iter(
         usable
             .iter()
@@ -81,7 +76,7 @@ fn is_source_needed(
     );
     let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
     let major_sources = usable.iter().filter(|other| is_major_source(other, ranges));
-    (is_major_source(source, ranges) && major_sources.count() < target_count)
+    (is_major_source(source, ranges) && major_sources.count() < TARGET_SOURCE_COUNT)
         || iter_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
             .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
             .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
@@ -206,20 +201,13 @@ impl Sources {
             .with_rng(|rng| undialed.shuffle(rng));
         undialed.sort_by_cached_key(|source| (source.penalty, !is_major_source(source, ranges)));
         let hedge_delay = self.get_hedge_delay();
-        // Until a record arrives, the ranges may be empty, and further handshakes would gain nothing.
-        let target_count = match self.replication.store.get_index().is_empty() {
-            true => 0,
-            false => TARGET_SOURCE_COUNT,
-        };
         for source in undialed {
             let is_usable = |source: &&Source| {
                 source.penalty == 0
                     && !matches!(source.link, Link::Dialing { started_at } if now - started_at >= hedge_delay)
             };
             let usable = Vec::from_iter(sources.iter().filter(is_usable));
-            if sources.len() < MAX_SOURCE_COUNT
-                && is_source_needed(&source, &usable, ranges, target_count)
-            {
+            if sources.len() < MAX_SOURCE_COUNT && is_source_needed(&source, &usable, ranges) {
                 self.start_dial(source.peer.clone());
                 sources.push(source);
             }
