@@ -60,7 +60,7 @@ The default draw failed 15 of seeds 0..340. `long-outage` found nothing in 100 s
 |---|---|
 | A miss can be exempt without an injected partition | P3 counts a machine that is off as unreachable. |
 | A group that returns into a partition need not wait 2 minutes | That rule mirrored a timer, after which nothing more was known. The group now needs its last holders, at any time. |
-| A replica that has handed a record off no longer counts as a copy | It has none. |
+| A replica that has handed a record off no longer counts as a copy, also for survival; every later copy does | It has none. |
 | A late write is exempt if its author has addresses of fewer than 4 machines | Behind NAT, that follows when every public peer moves. |
 | Machines that stopped just before a partition and have returned count as remaining | They are the reader's neighbors. |
 | An old image at a holder, or `lumen recover`, lifts the rule that the record had spread before a partition | The store cannot know. |

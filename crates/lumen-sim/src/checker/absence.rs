@@ -135,13 +135,9 @@ impl AbsenceClaim<'_> {
     fn find_reachable_copy(&self) -> Option<&PeerId> {
         let since_save = Interval::new(self.save.time, self.interval.end);
         let is_partitioned = self.timeline.is_partitioned_during(self.interval);
-        let has_deleted_copy = |peer_id: &PeerId| {
-            (self.timeline.get_indexed_copies(self.id).iter())
-                .any(|(id, indexed)| id == peer_id && indexed.end <= self.interval.end)
-        };
         let original_ids = self.save.get_peer_ids().filter(|peer_id| {
             !(self.timeline.get_peer(peer_id)).has_lost_data_during(since_save)
-                && !has_deleted_copy(peer_id)
+                && !(self.timeline).has_deleted_copy(self.id, peer_id, self.interval.end)
         });
         // A peer that has just returned, or has just fetched its copy across a healed partition, may
         // be in a ring that has yet to find the reader's.

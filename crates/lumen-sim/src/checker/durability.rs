@@ -1,6 +1,6 @@
 //! P1: a saved record is fsynced at its author and at holders on 3 other machines, and survives.
 
-use lumen_core::{PeerId, RecordId};
+use lumen_core::{PeerId, RecordId, Timestamp};
 
 use super::timeline::{Interval, Save, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
@@ -119,7 +119,7 @@ fn find_invalid_acknowledgement(
     })
 }
 
-/// An intact author keeps its record, and some disk has it unless all 4 original copies were hit.
+/// An intact author keeps its record, and some disk has it unless faults hit every known copy.
 pub(super) fn check_survival(timeline: &Timeline, report: &mut Report) {
     for (id, record, save) in timeline.get_saved_records() {
         let is_intact = |peer_id| {
@@ -127,19 +127,27 @@ pub(super) fn check_survival(timeline: &Timeline, report: &mut Report) {
                 .get_peer(peer_id)
                 .has_lost_data_since(record.submitted_at)
         };
-        let message =
-            if save.get_peer_ids().any(is_intact) && timeline.get_final_copies(id).is_empty() {
-                format!("saved record {id:?} is on no disk")
-            } else if is_intact(&save.author_id)
-                && !timeline.get_peer(&save.author_id).has_record_at_end(id)
-            {
-                format!(
-                    "saved record {id:?} is not on the intact disk of its author {:?}",
-                    save.author_id
-                )
-            } else {
-                continue;
-            };
+        // The inspection of its deletion judges a replica that was handed off.
+        let mut kept_ids = (save.get_peer_ids())
+            .filter(|peer_id| !timeline.has_deleted_copy(id, peer_id, Timestamp::MAX));
+        let mut later_ids = timeline
+            .get_indexed_copies(id)
+            .iter()
+            .filter(|(_, indexed)| indexed.end == Timestamp::MAX)
+            .map(|(peer_id, _)| peer_id);
+        let has_intact_copy = kept_ids.any(is_intact) || later_ids.any(is_intact);
+        let message = if has_intact_copy && timeline.get_final_copies(id).is_empty() {
+            format!("saved record {id:?} is on no disk")
+        } else if is_intact(&save.author_id)
+            && !timeline.get_peer(&save.author_id).has_record_at_end(id)
+        {
+            format!(
+                "saved record {id:?} is not on the intact disk of its author {:?}",
+                save.author_id
+            )
+        } else {
+            continue;
+        };
         report.add_violation(Property::Durability, save.time, message);
     }
 }

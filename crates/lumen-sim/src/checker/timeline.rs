@@ -318,6 +318,12 @@ impl<'a> Timeline<'a> {
         (self.indexed_copies.get(&id.prefix())).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether the record `id` had left the peer's index by `time`, as after a handoff.
+    pub fn has_deleted_copy(&self, id: &RecordId, peer_id: &PeerId, time: Timestamp) -> bool {
+        (self.get_indexed_copies(id).iter())
+            .any(|(copy_id, indexed)| copy_id == peer_id && indexed.end < time)
+    }
+
     /// The peers whose index had an undamaged copy of the record `id` throughout `interval`.
     pub fn iter_intact_copies(
         &self,

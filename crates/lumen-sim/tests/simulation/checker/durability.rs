@@ -63,3 +63,27 @@ fn record_lost_with_two_disks_fails() {
     }
     history.assert_violations(&[Property::Durability]);
 }
+
+#[test]
+fn record_must_survive_on_the_intact_disks_that_have_not_handed_it_off() {
+    let is_loss_wrong = |lost_indexes: &[u8]| {
+        let mut history = History::new().add_copies(SAVE_SECONDS, &[3, 4]);
+        let handoff = Observation::IndexChanged {
+            peer_id: get_peer_id(3),
+            added_ids: Vec::new(),
+            removed_ids: vec![history.record.id().prefix()],
+        };
+        history = history.add_event(SAVE_SECONDS + 10, handoff);
+        for peer_id in lost_indexes.iter().copied().map(get_peer_id) {
+            history = history.add_event(SAVE_SECONDS + 20, Observation::DiskLost { peer_id });
+        }
+        (0..10)
+            .fold(history, |history, index| {
+                history.add_inventory(20, index, &[])
+            })
+            .has_violation(Property::Durability)
+    };
+    assert!(!is_loss_wrong(&[0, 1, 2, 4]));
+    assert!(is_loss_wrong(&[0, 1, 2]));
+    assert!(is_loss_wrong(&[0, 1, 4]));
+}
