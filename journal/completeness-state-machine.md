@@ -96,3 +96,8 @@ These tests asserted the old behavior, and were replaced:
 
 The two were not run inside one process: the new machine needs claims from rounds, which the old wire format lacks. They were compared on the same directed tests, where
 they differ only as listed above and in the two tests that the old code failed, and on the same campaign seeds under the new checker.
+
+## Larger bounds
+
+These passed with the rules as they were before the last three were added: `5,2,1,2` (1.5 million states), `6,3,0,3` (1.1 million), `7,3,0,2` (3.5 million) and
+`7,2,1,1` (12.4 million). `6,3,1,1` was stopped unfinished.

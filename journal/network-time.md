@@ -38,3 +38,8 @@ A forward jump that no sample explains within 10 s counts as a suspend, which ad
 faults, a cut-off peer's clock went from an hour slow to right. Its network time was then an hour ahead of every clock, and it accepted
 a record dated +3,045 s. Such a jump now advances network time only up to the own clock. The price: after a real suspend, a peer with
 a slow clock is slow until its first sample, as after a start without a connection.
+
+## A step with too few votes
+
+After a suspend, the first sample explained the jump. If it came from a wrong clock, the jump counted as a step of the own clock, and a write with the true
+time was refused. Writes now wait for 3 votes before they are judged by that explanation.

@@ -50,3 +50,8 @@ In a network whose peers all have equal uptimes, 4 contacts are worse than 8.
 The contacts file still expected machines that had announced their departure, so a crashed peer counted them as lost. Writing the file after removals fixes the
 reported case, but not departures during the downtime. So `Found` also lists the departures of the last 10 minutes, with their ages, which keeps them from
 living forever as they pass from peer to peer. Signed tombstones would be 15 times larger, and prove no more: a responder can already invent a peer on any machine.
+
+## A new public neighbor
+
+In two simulated outages, separate rings formed. By reading, the only public peer that others could contact was new, and one change among many neighbors
+did not rewrite the contacts file for 5 minutes. A change of the public neighbors now does so at once.

@@ -78,3 +78,6 @@ is then really full: its 7,900 copies take about 86% of the usable quotas. A quo
 One peer in five needs more than that to be the fourth holder of an address (arithmetic), so it may neither withdraw nor store more.
 In a simulation at a tenth of the size, 5 to 7 of 20 peers end full, and a write needs 3 holders among the others. Lifting that needs slices
 that can move or split, or a limit on each author's share.
+
+A share of the quota for the peer's own records (1/32, at most 16 MiB) turned every `507` into a pending write, which is on disk and is retried. It did not
+raise the count of saved writes: three runs ended with 9, 13 and 5 of 20, since the holders are as full as before.
