@@ -323,3 +323,29 @@ impl NetworkTime {
         Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_US: i64 = 3_600_000_000;
+
+    #[test]
+    fn one_wrong_clock_does_not_explain_a_suspend_as_a_step() {
+        let now = Instant::now();
+        let mut time = NetworkTime::new(Timestamp(0), now);
+        let machines = ["a", "b", "c", "d", "e"].map(MachineHash::from_machine_id);
+        for machine in machines {
+            time.add_sample(machine, Timestamp(0), now, now);
+        }
+        time.observe_own_clock(Timestamp(HOUR_US), now);
+
+        time.add_sample(machines[0], Timestamp(0), now, now);
+        assert!(time.is_uncertain(now));
+
+        for machine in &machines[1..3] {
+            time.add_sample(*machine, Timestamp(HOUR_US), now, now);
+        }
+        assert!(!time.is_uncertain(now));
+    }
+}
