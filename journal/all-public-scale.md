@@ -6,7 +6,7 @@ the simulator had no NAT. Several options of the commands have changed since.
 ## Separate machines: real processes
 
 One-core virtual machines with 40 peers each, 80 ms round trip, MTU 1500, commit f8203e3. All peers join through one ticket. For 610 s,
-each machine then takes 3.2 writes/s and 1 read/s with the [default workload](fault-testing.md): Zipf authors, hot keys, 20% churn
+each machine then takes 3.2 writes/s and 1 read/s with the [default workload](../docs/fault-testing.md): Zipf authors, hot keys, 20% churn
 per hour and clocks up to 4 minutes off. At 241 s, 5% of the machines lose power for good. At 451 s, half of the machines are cut off
 for a minute. Traffic passes through tunnels on the same cores, and processor speeds differ by up to 2x.
 
@@ -56,7 +56,7 @@ On 1,000 machines:
 
 | Property | Count | Finding |
 |---|---|---|
-| RoundCost (P5) | 57 of 38,978 rounds | Manual rounds without records cost 16,077 to 25,594 B, which matches handshakes on stalled links. The run predates the probe in datagrams, with which a smaller [miss remains](guarantees.md#p5-agreement-is-cheap). |
+| RoundCost (P5) | 57 of 38,978 rounds | Manual rounds without records cost 16,077 to 25,594 B, which matches handshakes on stalled links. The run predates the probe in datagrams, with which a smaller [miss remains](../docs/guarantees.md#p5-agreement-is-cheap). |
 | Durability (P1) | 1 of 5.6 million acknowledged replicas | An inspection lacked a record whose save another machine had timed 6 ms earlier. The next one, 5 s later, had it. System clocks that differ by 46 ms explain this, but they were not measured. That is within the 100 ms that the current checker allows. |
 
 ## Overload: real processes
@@ -157,7 +157,7 @@ The load starts at 442 s, machines die at 502 s, and the partition lasts from 53
 | Writes after the heal | `--healed-seconds` adds them, and `--steps` multiplies the write rate. |
 | Some inspections | Fsynced copies are inspected for every save at 1,000 peers, 1 in 100 at 10,000, and 1 in 1,600 at 40,000. Deletions are sampled every 1, 10 and 40 s. Every disk is inspected at the end. Coverage is sampled every 10 s, and counts the peers on both sides of a partition. |
 
-The [slice model](performance/membership.md#slices-a-model-over-the-real-sizing-rules) has the data that slice changes move at full archive
+The [slice model](../docs/performance/membership.md#slices-a-model-over-the-real-sizing-rules) has the data that slice changes move at full archive
 size. It meets the target over 3 days, and misses it on the first.
 
 ## Single writes and reads
