@@ -72,7 +72,7 @@ machines now never expires. Smaller losses still do. At 100% churn per hour a 20
 Two further counterexamples were errors of the model's own record of events: it forgot departed holders at once, and ordered simultaneous stores differently.
 
 The model's first version caught 4 of the first 19 disabled rules. Its bounds were too shallow for forks, which need 3 reconfigurations, and its exception
-ignored outdated stores. Bounds per kind of fault and a stricter predicate fixed that. `check_rules.sh` prints each counterexample.
+ignored outdated stores. Bounds per kind of fault and a stricter predicate fixed that. `check_rules.sh` prints each counterexample. On the final rules it catches all 36: 21 by the model and 15 by `tests/rules.rs`.
 
 ## Cost
 
@@ -107,7 +107,7 @@ These passed with the rules as they were before the last three were added: `5,2,
 | Steps | Result | What a fix needs |
 |---|---|---|
 | 3 leaves, 4 is full, save on 0 to 2, wait, 0 to 2 crash, 4 gets room | 4 has refused the record, checks the remaining holders (none), and confirms absence. | The last holders frozen at the refusal, and awaited while every source lags. In a full network that would stop ranges under plain churn, unless it is bounded. |
-| 3 leaves, save on 0 to 2, wait, only 0 and 3 stay, 0 returns from its first image | 0 is complete alone, and the reader gets `not_found`. By reading, 3 has dropped its claim with its slice. | A claim that outlives the slice, and a check of peers that are no holders. |
+| 3 leaves, save on 0 to 2, wait, only 0 and 3 stay, 0 returns from its first image | 0 is complete alone, and a read through 3 gives `not_found`. By reading, 3 keeps its claim, but a reader outside its slice does not use it. | The reader's withdrawn claim in the comparison of lineages. |
 
 Both were found after the code had been frozen for the campaign and the fault run, and are not fixed. Ignoring a lagging holder without a reachable copy hides the first; that
 change of the model was not kept.

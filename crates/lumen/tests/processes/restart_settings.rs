@@ -76,10 +76,19 @@ async fn peer_runs_after_the_address_of_an_earlier_listen_option_is_gone() -> Re
     let mut cluster = TestCluster::start(1).await?;
     cluster.peers[0].terminate().await?;
     let directory = cluster.get_data_directory(0);
-    let open_files = || OsFileSystem::open(directory).map(StateFiles::new);
+    let open_files = || OsFileSystem::open_without_lock(directory).map(StateFiles::new);
     // No machine has an address of this block, which is reserved for documentation.
     let vanished: SocketAddr = "203.0.113.77:0".parse()?;
-    open_files()?.write_value("listen-address", 1, &vanished)?;
+    // A child that another test is spawning can inherit the lock, so it is that of another directory.
+    let fixture = tempfile::tempdir()?;
+    StateFiles::new(OsFileSystem::open(fixture.path())?).write_value(
+        "listen-address",
+        1,
+        &vanished,
+    )?;
+    let [source, target] =
+        [fixture.path(), directory].map(|path| path.join("listen-address.state"));
+    std::fs::copy(source, target)?;
     let mut child = std::process::Command::new(BINARY)
         .env_clear()
         .args([
