@@ -107,7 +107,7 @@ These passed with the rules as they were before the last three were added: `5,2,
 | Steps | Result | What a fix needs |
 |---|---|---|
 | 3 leaves, 4 is full, save on 0 to 2, wait, 0 to 2 crash, 4 gets room | 4 has refused the record, checks the remaining holders (none), and confirms absence. | The last holders frozen at the refusal, and awaited while every source lags. In a full network that would stop ranges under plain churn, unless it is bounded. |
-| 3 leaves, save on 0 to 2, wait, only 0 and 3 stay, 0 returns from its first image | 0 is complete alone, and a read through 3 gives `not_found`. By reading, 3 keeps its claim, but a reader outside its slice does not use it. | The reader's withdrawn claim in the comparison of lineages. |
+| 3 leaves, save on 0 to 2, wait, only 0 and 3 stay, 0 returns from its first image | 0 is complete alone, and a read through it gives `not_found`. 3 keeps its claim, so a read through 3 is `unavailable`. | A check of the neighbors that are no holders, by a store without any recorded holder. |
 
 Both were found after the code had been frozen for the campaign and the fault run, and are not fixed. Ignoring a lagging holder without a reachable copy hides the first; that
 change of the model was not kept.
