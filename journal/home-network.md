@@ -76,6 +76,9 @@ A peer without UDP needs about 0.45 s to its first source, and every later round
 depends on the 7 public uplinks. Spreading its dials over the introducers cut the p99 of `peak_week` from 13.4 s (312 runs) to 11.1 s (210 runs).
 The targets of 6.5 and 12 s are below the downlink's time for the compressed records, so no scheduling meets them.
 
+At 343c8ab, 312 runs per case had a median and p99 of 0.85 and 1.58 s, 1.47 and 2.40 s, 8.73 and 13.41 s, and 15.45 and 23.66 s. Among 200 peers at 9ae406c,
+one of 20 wake-ups took 3.6 s and one read of an absent record 2.0 s. Neither was traced, and neither recurred in the one run at 2330413.
+
 ## Joins on 50 one-core machines
 
 2,000 peers join at 20 per second through the founder, one run each. The last start is at about 135 s.
@@ -86,6 +89,7 @@ The targets of 6.5 and 12 s are below the downlink's time for the compressed rec
 | Views delegated to nearer peers | 146, 346 s | 85.8% | 2 | |
 | The contact spared measurements and repeated responses | 150, 293 s | 92.7% | 5, up to 17.5 kB | Every write was saved from 100 s into the load on. |
 | The founder and one relay on an 8-core machine | 104, 167 s | 100% | 0 | The last start was at about 150 s. One machine was lost, and checked as an empty history. |
+| 2330413, no relay, on 50 new machines | 77, 142 s | 100% | 0 | The last start was at about 115 s. Whether the code or a faster founder's machine made the difference is not known. |
 
 In the first three runs the founder got under a fifth of its core. The rest went to its 39 neighbors on that machine, the emulation (13%), the machine's tunnel (13%), its agent (12%)
 and stolen time (20%). Joins that it delayed then arrived in bursts, which saturated the other machines.
