@@ -374,12 +374,12 @@ impl AbsenceClaim<'_> {
                 && (peer.is_online_throughout(Interval::from_instant(start))
                     || peer.is_online_during(self.interval))
         });
-        // A holder on this side may have returned with an image from before the record had spread.
+        // This side's holders may descend from an image from before the record had spread.
         let spread_at = self.save.time.saturating_add(CONVERGENCE_DEADLINE);
         let is_forgotten = self.timeline.rollbacks.iter().any(|(peer_id, rollback)| {
             let peer = self.timeline.get_peer(peer_id);
             let since_rollback = Interval::new(rollback.end, self.interval.end);
-            !partition.separates(self.reader, peer)
+            (rollback.end < start || !partition.separates(self.reader, peer))
                 && peer.is_online_during(Interval::new(
                     rollback.end.saturating_add(SIMULTANEITY_MARGIN),
                     self.interval.end,
