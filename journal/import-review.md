@@ -76,3 +76,5 @@ Aho-Corasick and a scan for the shapes of addresses and numbers replace the two 
 - A letter in a sheet, a list of API pages and one-line manifests were published. A single JSON object is refused only if it has a member such as `version`, because one line of a sensor's log has no usual name either.
 - 18 option sets on 5 formats, plain and in gzip, and variants of the 5 samples showed no ignored option and no misread.
 - Not read: comments on the cells of a workbook, and marks on an omitted sheet of notes.
+
+`protected=yes`, `hide=yes` and `visible=no` now ask too, since a needless question costs less than a published nest. The probe files were not rerun.

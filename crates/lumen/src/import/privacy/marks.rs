@@ -19,7 +19,10 @@ const PUBLIC_NAMES: &str = "*privateer* *privation* informationwithheld";
 const PRIVACY_LEVEL_WORDS: &str = "*privacy* *obscured obscur* confidentiality confidentialite \
     privacidad vervaag* vervaging floutage";
 const CONSENT_WORDS: &str = "public publish publishable share shareable openbaar publiceren \
-    offentlich veroffentlichen publier publicar publico published consent permission diffusion publiczn* publikus";
+    offentlich veroffentlichen publier publicar publico published consent permission diffusion publiczn* publikus \
+    visible";
+/// A column with such a name can also hold other values, such as the name of a bird hide.
+const AMBIGUOUS_FLAG_WORDS: &str = "protected protect hide masked mask";
 const ACCESS_WORDS: &str = "access visibility sharing";
 /// In a column of [`ACCESS_WORDS`], which can also describe a path or the weather.
 const RESTRICTED_VALUES: &str = "internal friends members only* denied";
@@ -68,6 +71,8 @@ pub enum ColumnRole {
     PrivateFlag,
     /// The same, but the column itself is public, as in `geoprivacy`.
     PrivacyLevel,
+    /// Only an affirmation makes the row private, as in `protected`.
+    AmbiguousFlag,
     /// A negation makes the row private, as in `public`.
     Consent,
     /// Some values make the row private, as in `visibility`.
@@ -133,6 +138,10 @@ impl ColumnRole {
             Self::Contact
         } else if has_word(CONSENT_WORDS) && has_only(&[CONSENT_WORDS, ROW_WORDS, LOCATION_WORDS]) {
             Self::Consent
+        } else if has_word(AMBIGUOUS_FLAG_WORDS)
+            && has_only(&[AMBIGUOUS_FLAG_WORDS, ROW_WORDS, LOCATION_WORDS])
+        {
+            Self::AmbiguousFlag
         } else if has_word(ACCESS_WORDS) {
             Self::Access
         } else if has_word(LAND_WORDS) {
@@ -156,7 +165,11 @@ impl ColumnRole {
         match self {
             _ if text.is_empty() => false,
             Self::PrivateFlag | Self::PrivacyLevel => !is_negation(text),
-            Self::PrivateValueOrFlag if is_value_listed(TRUE_VALUES, text) => true,
+            Self::PrivateValueOrFlag | Self::AmbiguousFlag
+                if is_value_listed(TRUE_VALUES, text) =>
+            {
+                true
+            }
             Self::Consent if is_value_listed(FALSE_VALUES, text) => true,
             Self::Land if text.eq_ignore_ascii_case("private") => false,
             Self::Access if is_value_listed(RESTRICTED_VALUES, text) => true,

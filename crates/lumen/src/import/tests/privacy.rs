@@ -232,6 +232,20 @@ fn marks_are_found_at_any_depth_of_json() {
 }
 
 #[test]
+fn ambiguous_names_mark_a_row_by_their_value() {
+    for (name, text) in [
+        ("protected", "yes"),
+        ("isProtected", "TRUE"),
+        ("hide", "yes"),
+        ("masked", "1"),
+        ("visible", "no"),
+        ("remarks", "protected=yes"),
+    ] {
+        assert_error(format!("n,{name}\n1,{text}\n"), "", "--private-rows");
+    }
+}
+
+#[test]
 fn ordinary_values_are_not_private() {
     for (name, text) in [
         ("confidence", "high"),
@@ -256,6 +270,9 @@ fn ordinary_values_are_not_private() {
         ("internal_id", "7"),
         ("mobile", "yes"),
         ("hide", "Tower"),
+        ("protected", "no"),
+        ("protected area", "yes"),
+        ("visible", "yes"),
         ("sensor_sensitivity", "12"),
         ("source", "pers. comm. - not published"),
         ("remarks", "alarm call 120 240 360 480"),
