@@ -68,6 +68,9 @@ The default draw failed 15 of seeds 0..340. `long-outage` found nothing in 100 s
 | After a new ticket for a lost group, only neighbors count as sources for 2 minutes | It is a second ring (regression seed 2547). |
 | A round is not judged if a peer with an impaired disk lacks a record of the other | The peers do not agree. |
 
+The rule on public peers probably also exempts each run's first 100 writes, which come within 15 s of the founding. 36% of the saved writes are
+now judged for their latency, against 69% before.
+
 A store that returns outdated counts as returned, and a loss is evident only from half of all machines on. Both are wider than the predicate.
 
 ## What it found in the new code
@@ -83,6 +86,11 @@ A store that returns outdated counts as returned, and a loss is evident only fro
 | A ticket of a peer that had not joined lost its only public contact | 500699 |
 | Agreeing rounds of 16.0 to 16.8 kB behind NAT | 501425 |
 
+The final campaign, at `2330413`, failed 13 of 10,000 seeds; `docs/simulation.md` lists them. These earlier failures were never explained:
+701725 and 702031 at `13e18ca`, and 800155 at `e1a6350`, all a `not_found` after old images. In 500974 and 800733, the only reachable copy was at its
+author, whose audit had not delivered it yet. That is documented, but wider than P3, so the checker still fails it. In 400791, two rings did
+not merge within 90 s after an outage.
+
 Seeds replay only on the commit that found them.
 
 ## CPU time
@@ -94,7 +102,7 @@ Seeds replay only on the commit that found them.
 | The new code; the first version of the new ones (no LTO, without and with NAT) | 8.8 and 10 |
 | The same after one suspend per run instead of a loop, shorter outage stages, and polling one address instead of waiting 3 minutes | 8.1 |
 
-The target of 3.5 s is missed. The profile is flat, with no symbol above 5%. Networks of over 50 peers are only 21% of the time, so
+The final campaign took 9.4 s. The target of 3.5 s is missed. The profile is flat, with no symbol above 5%. Networks of over 50 peers are only 21% of the time, so
 smaller networks would gain little, and would change the regression seeds' scenarios.
 
 ## Safety rules that the campaign does not reach
