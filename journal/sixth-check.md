@@ -11,7 +11,7 @@ in a home network, and changed no code. All figures are from real processes. Not
 those of the earlier run. Every fault began within 2 s of its planned time. The differences:
 
 - Each peer has its own emulated router and home link, in the mix of NAT kinds of the requirements, without a relay.
-- All peers are 80 ms apart. Before, only the two sites were, so a write to the own site took 0.025 s.
+- All peers are 80 ms apart. Before, only the two sites were.
 - The emulation runs on the machine's one core, beside its peers. **So these runs cannot separate the cost of the new code from that of the emulation.**
 - The peers' MTU is 1500, inside tunnels with a larger one. A peer behind NAT gets a new address at each restart, replacement, suspension and power loss.
 - A destroyed machine loses power and never starts again, so that its history can be collected.
@@ -54,12 +54,12 @@ Read-only samples of the load average and of the peers' status were added, all b
 
 Nine in ten of these were refused as overloaded. Admission reacted to real delay: the peers logged that responses took seconds longer than usual.
 
-- **After a restart**, every peer sent 100 to 230 kB/s for about a minute, and the median catch-up of the run took 59 s. The refusals began at 130 s,
+- **After a restart**, the mean peer sent 100 to 230 kB/s for about a minute, and the median catch-up of the run took 59 s. The refusals began at 130 s,
   before any packet loss. By arithmetic, a peer had missed about 300 records then, or 0.12 MB. From 577 s to the end, the mean peer ran 1,694 rounds and sent 32 MB,
   with 6.3 MB of discovery and 1.5 MB of records. By reading, each restarted peer checks every holder of its slice, which here is about half of all peers, and
   dials each one whose digest differs. The bytes were not attributed further, and no profile was taken.
 - **After the heal at 337 s**, the slow merge of the fifth check repeated. Machine 4's peers had grown to the whole ring each, and still covered it 8.6 times
-  at 560 s and 8.2 times at the end. Its load average was 11 in each sample up to 976 s.
+  at 560 s and 8.2 times at the end. Its load average was 11 to 13 in each sample up to 976 s.
 
 ### Not a violation for the checker: 132 peers stay `partial`
 
@@ -95,3 +95,8 @@ This is the documented behavior, and ends with `lumen recover`, which the schedu
 | Old, empty and damaged disks; suspension; new addresses | Among the faults |
 | Full, slow and failing disks; stepped clocks; long outages; misbehaving peers | Not among the faults |
 | Catch-up times, idle traffic and scale | No. The benchmarks were not repeated. |
+
+## Run 2, on `2330413`
+
+Its histories were not checked before the machines were given back, so it has no verdict. At 1,020 s, about 37 of 140 peers were `complete`, and the others still awaited
+the destroyed machines. The cores were saturated again after the mass restart.
