@@ -3,7 +3,8 @@
 The fault run of [the fifth check](fifth-check.md#the-repeat-on-ea79528) had failed P5 with 32,866 B. A checker without a part in the code repeated it
 in a home network, and changed no code. All figures are from real processes. Nothing was rerun to get a pass.
 
-**Run 1, on `6909c44`, kept P5 and failed Availability.** No saved record was lost and no read was wrong.
+**Both runs, on `6909c44` and then on `2330413`, kept P5 and failed Availability.** No saved record was lost and no read was wrong.
+In both, most peers ended `partial`, which the checker does not judge.
 
 ## Method
 
@@ -17,28 +18,28 @@ those of the earlier run. Every fault began within 2 s of its planned time. The 
 - A destroyed machine loses power and never starts again, so that its history can be collected.
 - The meter of a round [has changed](nat-transport.md#the-round-that-reported-32866-b), and so has the checker.
 
-Read-only samples of the load average and of the peers' status were added, all but one after the load. A separate script read the history for what the checker does not judge.
+Read-only samples of CPU use and of the peers' status were added, in each run all but one after the load. A separate script read the history for what the checker does not judge.
 
 ## Figures
 
-| | `ea79528`, no NAT | Run 1, `6909c44` |
-|---|---|---|
-| Violations | 1 of RoundCost | **1 of Availability** |
-| Saved records; lost | 35,556; 0 | 29,488; 0 |
-| Fewest machines with a record at the end, of 14 | | 12 |
-| Costliest round in agreement (limit 16,000 B); after the load | **32,866 B**; 453 B | 10,424 B; 1,188 B |
-| Such rounds; under load | 143; 6 | 145; 8 |
-| Savable writes that were late (limit 1%) | 5 of 5,622 | **730 of 5,555** |
-| Writes saved within 30 s, outside partitions | 96.6% | 75.7% |
-| Refused as overloaded, outside partitions | 360 | 4,688 |
-| Latency of those saved, p50 and p99 | 0.025 s, 22 s | 0.11 s, 6.9 s |
-| Convergence after the heal, p50 and maximum (limit 600 s) | 23 s, 50 s | 30 s, 144 s |
-| Of 140 peers at the end: with every saved record of the slice; `complete` | 140; 140 | 140; **8** |
-| Reads of records over 10 minutes old; `not_found` | 33,754; 0 | 31,578; 0 |
-| Longest time without a `not_found` for an absent record | About 300 s | **From 339 s to the last read, at 1,320 s** |
-| Longest time in which an address had no `complete` holder | 180 s | **From 565 s to the end, at 1,480 s** |
-| Catch-ups; `complete` while lacking an earlier record | 164; 1 | 123; 1 |
-| Sent per peer in the last 160 s, without requests | | 11.6 kB/s |
+| | `ea79528`, no NAT | Run 1, `6909c44` | Run 2, `2330413` |
+|---|---|---|---|
+| Violations | 1 of RoundCost | **1 of Availability** | **1 of Availability** |
+| Saved records; lost | 35,556; 0 | 29,488; 0 | 29,469; 0 |
+| Fewest machines with a record at the end, of 14 | | 12 | 13 |
+| Costliest round in agreement (limit 16,000 B); after the load | **32,866 B**; 453 B | 10,424 B; 1,188 B | 1,310 B; 1,214 B |
+| Such rounds; under load | 143; 6 | 145; 8 | 139; 4 |
+| Savable writes that were late (limit 1%) | 5 of 5,622 | **730 of 5,555** | **648 of 5,527** |
+| Writes saved within 30 s, outside partitions | 96.6% | 75.7% | 75.2% |
+| Refused as overloaded, outside partitions | 360 | 4,688 | 4,818 |
+| Latency of those saved, p50 and p99 | 0.025 s, 22 s | 0.11 s, 6.9 s | 0.13 s, 6.5 s |
+| Convergence after the heal, p50 and maximum (limit 600 s) | 23 s, 50 s | 30 s, 144 s | 15 s, 85 s |
+| Of 140 peers at the end: with every saved record of the slice; `complete` | 140; 140 | 140; **8** | 140; **37** |
+| Reads of records over 10 minutes old; `not_found` | 33,754; 0 | 31,578; 0 | 31,425; 0 |
+| Longest time without a `not_found` for an absent record | About 300 s | **From 339 s to the last read, at 1,320 s** | From 371 to 900 s |
+| Longest time in which an address had no `complete` holder | 180 s | **From 565 s to the end, at 1,480 s** | **The same** |
+| Catch-ups; `complete` while lacking an earlier record | 164; 1 | 123; 1 | 131; 1 |
+| Sent per peer in the last 160 s, without requests | | 11.6 kB/s | 5.7 kB/s |
 
 ## Run 1
 
@@ -75,6 +76,26 @@ This is the documented behavior, and ends with `lumen recover`, which the schedu
 - The one incomplete catch-up is that of the earlier run: the test flipped a byte at that peer at 446 s.
 - One pending write has no recorded save. The test erased its author's store.
 - The peers' logs are not fsynced, so the power losses removed most lines from before 565 s.
+
+## Run 2
+
+It ran on new machines. Its commit has three changes that matter here: `e603f44` keeps a departed holder for 10 s instead of 2 minutes, `2330413` probes
+a difference twice before a requested round dials, and the checker has further changes.
+
+**The violation repeated.** In the five periods above, 0, 1,001, 297, 1,122 and 2,786 writes were not saved in time. 45 s after the restart of all peers, 10 of 14 cores had no idle time.
+On those, the peers got 35 to 42%, the emulation and the clients 11 to 14%, the machine's tunnel 11 to 14%, its agent 8 to 12%, and its host took about 19%. So a machine's own traffic costs
+more here than on a real link, and a run with more cores would tell how much of the violation is left. None was made. The slow merge repeated too, again on machine 4.
+
+**`e603f44` did not have its intended effect.** All 103 `partial` peers still named machines 0 and 15, and 1 or 12. From 1,020 s on, 30% of the misses were `unavailable`,
+and 12 peers ended with `handoff_stalled`. Why holders that had died 59 s before the outage were still awaited was not determined. Two candidates, by reading:
+
+- Their removal needs membership's detection, which is slower under load, and then two ticks that can be 15 s apart.
+- Without the clocks of machines 0 and 15, network time steps back by 38 s. Claims are ordered by that time, so a set that still has them can look newer than one that does not.
+
+**The evidence for P5 under load is thin.** Of about 32 planned probes under load, 25 and 19 were recorded, and only 8 and 4 of those moved no record. Rounds that moved a few
+records, which P5 does not limit, cost as much as 17,969 B for 2. The meter changed together with the code, so the cause of the 32,866 B remains untraced.
+
+The incomplete catch-up and the pending write of run 1 repeated, after the same injected faults.
 
 ## What was judged
 
