@@ -116,8 +116,3 @@ The incomplete catch-up and the pending write of run 1 repeated, after the same 
 | Old, empty and damaged disks; suspension; new addresses | Among the faults |
 | Full, slow and failing disks; stepped clocks; long outages; misbehaving peers | Not among the faults |
 | Catch-up times, idle traffic and scale | No. The benchmarks were not repeated. |
-
-## Run 2, on `2330413`
-
-Its histories were not checked before the machines were given back, so it has no verdict. At 1,020 s, about 37 of 140 peers were `complete`, and the others still awaited
-the destroyed machines. The cores were saturated again after the mass restart.
