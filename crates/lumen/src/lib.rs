@@ -9,7 +9,6 @@ pub mod data_directory;
 pub mod export;
 pub mod import;
 pub mod import_log;
-mod payload;
 mod record_file;
 mod ring_walk;
 pub mod runtime;

@@ -7,10 +7,10 @@ use std::io::{BufRead, BufReader, Seek, Write};
 use bytes::Bytes;
 use indexmap::IndexSet;
 use lumen_core::Record;
+use lumen_query::Members;
 use rayon::prelude::*;
 
 use super::encoding::encode_opaque_payload;
-use crate::payload::Members;
 use crate::record_file::read_entry;
 
 /// The first columns of a CSV export.

@@ -1,9 +1,8 @@
 //! Removes members from JSON text at any depth, and keeps the spelling of all other values.
 
 use anyhow::ensure;
+use lumen_query::{Members, encode_object, get_cell_text};
 use serde_json::value::{RawValue, to_raw_value};
-
-use crate::payload::{Members, encode_object, get_cell_text};
 
 const MAX_NESTING_DEPTH: usize = 32;
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
+use lumen_query::{Members, encode_object};
 
 use super::columns::{Column, check_column_count, check_column_names};
 use super::json_filter::{JsonFilter, Value};
@@ -15,7 +16,6 @@ use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
 use super::{FileSummary, ImportOptions, Question, SOURCE_COLUMN, TableSummary, ValidatedFile};
-use crate::payload::{Members, encode_object};
 use crate::record_file::write_entry;
 
 /// The relation of the next row to others in a Darwin Core Archive, by the hash of a core row's ID.

@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 
 use anyhow::ensure;
+use lumen_query::Members;
 
 use super::columns::Column;
 use super::json_filter::is_nested;
 use super::vocabulary::{is_listed, is_missing_value, split_words};
 use super::{Question, QuestionKind};
-use crate::payload::Members;
 
 /// What a column contributes, in the order of the joined text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use lumen_core::Timestamp;
+use lumen_query::Members;
 
 use super::duplicates::ColumnSet;
 use super::formats::read_file;
@@ -15,7 +16,6 @@ use super::locations::RowLocations;
 use super::rows::RowCollector;
 use super::submission::read_batch;
 use super::{FileSummary, ImportFormat, ImportOptions, TableSummary, format_count};
-use crate::payload::Members;
 use crate::record_file::read_entry;
 
 const PREVIEW_ROW_COUNT: usize = 5;

@@ -2,10 +2,11 @@
 
 use std::borrow::Cow;
 
+use lumen_query::Members;
+
 use super::spelling::{Notation, Spelling, hash_value};
 use crate::import::columns::Column;
 use crate::import::privacy::remove_private_values;
-use crate::payload::Members;
 
 /// Values of [`Column::key`].
 pub type ColumnSet = foldhash::HashSet<u64>;

@@ -1,6 +1,8 @@
 //! Compares numbers that one side has rounded, by rounding both sides to the lower precision.
 
-use super::spelling::{MAX_EXACT_NUMBER, parse_number};
+use lumen_query::parse_number;
+
+use super::spelling::MAX_EXACT_NUMBER;
 
 /// Further numbers of a row share these slots.
 const SLOT_COUNT: usize = 16;

@@ -7,6 +7,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use lumen_query::parse_number;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
@@ -20,7 +21,6 @@ pub const MAX_EXACT_NUMBER: f64 = 1e15;
 /// A spreadsheet's serial date counts days.
 const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
 const SECONDS_PER_DAY: f64 = 86_400.0;
-const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
 
 /// How a cell is written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -178,22 +178,6 @@ fn hash_minute(timestamp: Timestamp) -> u64 {
         time.hour(),
         time.minute(),
     ))
-}
-
-/// A single comma or period is a decimal mark.
-pub fn parse_number(text: &str) -> Option<f64> {
-    let parse_decimal = |text: &str| {
-        text.parse()
-            .or_else(|_| text.replace(',', ".").parse())
-            .ok()
-    };
-    parse_decimal(text).or_else(|| {
-        let separator = text.matches(THOUSANDS_SEPARATORS).next()?;
-        let mut groups = text.split(separator).skip(1);
-        groups
-            .all(|group| group.bytes().take_while(u8::is_ascii_digit).count() == 3)
-            .then(|| parse_decimal(&text.replace(separator, "")))?
-    })
 }
 
 /// Also accepts a time without a date, and a date that ends with a two-digit year.

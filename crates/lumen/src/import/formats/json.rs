@@ -1,12 +1,12 @@
 //! Reads JSON Lines, and chooses the array that has the rows of a JSON document.
 
 use anyhow::{anyhow, bail};
+use lumen_query::Members;
 
 use super::json_document::{DocumentOutline, is_wrapper_name, read_document};
 use super::{InputFile, refuse_content};
 use crate::import::rows::RowCollector;
 use crate::import::{ImportFormat, format_names};
-use crate::payload::Members;
 
 pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let options = collector.options;

@@ -5,6 +5,7 @@ use std::fmt;
 use std::io::{self, BufReader, Read};
 
 use anyhow::Context;
+use lumen_query::Members;
 use serde::Deserializer;
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -12,7 +13,6 @@ use serde_json::value::RawValue;
 use super::lines::MAX_ROW_BYTES;
 use crate::import::columns::{Column, MAX_COLUMN_COUNT};
 use crate::import::vocabulary::{is_listed, is_observation_column, split_words};
-use crate::payload::Members;
 
 const BUFFER_BYTES: usize = 16 << 10;
 /// Indentation can take several times the bytes of the values.

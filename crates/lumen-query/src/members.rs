@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
 /// The members of a JSON object in their order, with repeated names and the spelling of each value.
-pub(crate) struct Members<'a>(pub Vec<(Cow<'a, str>, &'a RawValue)>);
+pub struct Members<'a>(pub Vec<(Cow<'a, str>, &'a RawValue)>);
 
 /// Borrows a JSON string unless it has escape sequences.
 #[derive(Deserialize)]
@@ -29,7 +29,7 @@ impl<'a> Members<'a> {
 }
 
 /// The content of a string, nothing for null, and the JSON text of any other value.
-pub(crate) fn get_cell_text(value: &RawValue) -> Cow<'_, str> {
+pub fn get_cell_text(value: &RawValue) -> Cow<'_, str> {
     match value.get() {
         "null" => "".into(),
         text if text.starts_with('"') => {
@@ -61,9 +61,7 @@ impl<'de> Visitor<'de> for Members<'de> {
 }
 
 /// Encodes `members` as a JSON object, in their order.
-pub(crate) fn encode_object<'a>(
-    members: impl IntoIterator<Item = (&'a str, impl Serialize)>,
-) -> Vec<u8> {
+pub fn encode_object<'a>(members: impl IntoIterator<Item = (&'a str, impl Serialize)>) -> Vec<u8> {
     let mut serializer = serde_json::Serializer::new(Vec::with_capacity(1024));
     serializer.collect_map(members).expect("names are strings");
     serializer.into_inner()

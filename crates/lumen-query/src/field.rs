@@ -1,0 +1,143 @@
+//! Finds the values of a payload by their names.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::{Members, QueryError};
+
+/// Bounds the recursion into a payload.
+const MAX_PATH_DEPTH: usize = 8;
+const MAX_PATH_BYTES: usize = 256;
+
+pub(crate) const SPECIES_ALIAS: &str = "@species";
+pub(crate) const LATITUDE_ALIAS: &str = "@latitude";
+pub(crate) const LONGITUDE_ALIAS: &str = "@longitude";
+
+/// The usual names of three fields, in the order in which a column prefers them.
+const ALIASES: [(&str, &str); 3] = [
+    (
+        SPECIES_ALIAS,
+        "species|scientificName|taxonName|taxon.name|Wetenschappelijke naam|\
+         properties.species|properties.scientificName",
+    ),
+    (
+        LATITUDE_ALIAS,
+        "decimalLatitude|latitude|lat|geometry.coordinates.1",
+    ),
+    (
+        LONGITUDE_ALIAS,
+        "decimalLongitude|longitude|lon|lng|long|geometry.coordinates.0",
+    ),
+];
+
+/// Alternative paths to one value. A path joins the names of nested members, or the indexes of array
+/// elements, with periods.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Field(pub Vec<String>);
+
+impl Field {
+    /// Parses paths or aliases that are separated by `|`.
+    pub fn parse(text: &str) -> Result<Self, QueryError> {
+        let paths = text.split('|').map(str::trim).flat_map(|path| {
+            let alias = ALIASES.iter().find(|(alias, _)| *alias == path);
+            alias.map_or(path, |(_, paths)| paths).split('|')
+        });
+        let field = Self(paths.map(String::from).collect());
+        field.check_paths()?;
+        Ok(field)
+    }
+
+    /// The name of the column that `text` selects: its first path, or its first alias without `@`.
+    pub fn get_column_name(text: &str) -> &str {
+        let path = text.split('|').next().unwrap_or(text).trim();
+        let is_alias = ALIASES.iter().any(|(alias, _)| *alias == path);
+        &path[usize::from(is_alias)..]
+    }
+
+    pub fn check_paths(&self) -> Result<(), QueryError> {
+        for path in &self.0 {
+            let cause = if path.is_empty() {
+                "a field name is empty".into()
+            } else if path.len() > MAX_PATH_BYTES {
+                format!("a field name has over {MAX_PATH_BYTES} bytes")
+            } else if path.split('.').count() > MAX_PATH_DEPTH {
+                format!("the field {path:?} has over {MAX_PATH_DEPTH} levels")
+            } else {
+                continue;
+            };
+            return Err(QueryError(cause));
+        }
+        Ok(())
+    }
+
+    /// The first value that satisfies `predicate`, in the order of the paths.
+    pub fn find_value<'a>(
+        &self,
+        members: &Members<'a>,
+        predicate: &impl Fn(&RawValue) -> bool,
+    ) -> Option<&'a RawValue> {
+        self.0
+            .iter()
+            .find_map(|path| find_in_members(members, path, predicate))
+    }
+}
+
+fn find_in_members<'a>(
+    members: &Members<'a>,
+    path: &str,
+    predicate: &impl Fn(&RawValue) -> bool,
+) -> Option<&'a RawValue> {
+    // Of members such as `n` and `N`, only the one with the exact name counts.
+    let has_exact_name = members.0.iter().any(|(name, _)| name == path);
+    members.0.iter().find_map(|(name, value)| {
+        let remainder = match has_exact_name {
+            true => (name == path).then_some(""),
+            false => strip_name(path, name),
+        };
+        find_in_value(value, remainder?, predicate)
+    })
+}
+
+/// `remainder` is empty, or a period and a path.
+fn find_in_value<'a>(
+    value: &'a RawValue,
+    remainder: &str,
+    predicate: &impl Fn(&RawValue) -> bool,
+) -> Option<&'a RawValue> {
+    if remainder.is_empty() {
+        return predicate(value).then_some(value);
+    }
+    let path = remainder.strip_prefix('.')?;
+    if value.get().starts_with('{') {
+        let members = Members::from_payload(value.get().as_bytes())?;
+        return find_in_members(&members, path, predicate);
+    }
+    let elements = parse_array(value)?;
+    let (first_name, next_remainder) = path.split_at(path.find('.').unwrap_or(path.len()));
+    match first_name.parse::<usize>() {
+        Ok(index) => find_in_value(elements.get(index)?, next_remainder, predicate),
+        Err(_) => elements
+            .into_iter()
+            .filter(|element| element.get().starts_with('{'))
+            .find_map(|element| find_in_value(element, remainder, predicate)),
+    }
+}
+
+pub(crate) fn parse_array(value: &RawValue) -> Option<Vec<&RawValue>> {
+    let text = value.get();
+    text.starts_with('[')
+        .then(|| serde_json::from_str(text).ok())?
+}
+
+/// What follows `name` in `path`, ignoring ASCII case, spaces and underscores.
+fn strip_name<'a>(path: &'a str, name: &str) -> Option<&'a str> {
+    let is_significant = |byte: &u8| !matches!(byte, b' ' | b'_');
+    let mut path_bytes = path.bytes();
+    for byte in name.bytes().filter(is_significant) {
+        if !path_bytes.find(is_significant)?.eq_ignore_ascii_case(&byte) {
+            return None;
+        }
+    }
+    let remainder = path.get(path.len() - path_bytes.len()..)?;
+    Some(remainder.trim_start_matches([' ', '_']))
+}
