@@ -43,3 +43,22 @@ a slow clock is slow until its first sample, as after a start without a connecti
 
 After a suspend, the first sample explained the jump. If it came from a wrong clock, the jump counted as a step of the own clock, and a write with the true
 time was refused. Writes now wait for 3 votes before they are judged by that explanation.
+
+## A clock that is set during a suspend
+
+Seeds 20005458 and 20008459 refused a record with the true time. The first reading of them, a neighbor's stepping clock, was wrong: in both,
+the refusing peer's own clock was set while it slept. The vote could choose only between no suspend and one as long as the jump.
+
+| Seed | Suspend | Own step | What the peer concluded |
+|---|---|---|---|
+| 20005458 | 1,200 s | -3,600 s | A backward jump, which it ignored. It also started no epoch. |
+| 20008459 | 7,107 s | +86,400 s | No vote matched the jump, so it kept samples that were 7,107 s too low. |
+
+| Option | Verdict |
+|---|---|
+| Shift the old samples by the median change of the machines sampled again | Not built. After a long suspend most responders have no old sample, so it is the median of the new ones with more state. |
+| Read `CLOCK_BOOTTIME` | Not built. It misses a paused virtual machine, so the rule for jumps would have to stay. |
+| Discard the samples at a jump in either direction, and wait for 4 new ones | Chosen. The vote is deleted, and a backward jump starts an epoch too. |
+
+The price: a peer that stays offline for 10 s after a suspend now uses its own clock even if that was known to be fast, as after a start
+without a connection. A step that cancels a suspend to within 20 s starts no epoch, and to within 1 s is not noticed.

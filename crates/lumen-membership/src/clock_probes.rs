@@ -1,5 +1,5 @@
-//! Pings neighbors for clock samples: after discovery, and when their relayed clocks give a median
-//! that the own samples do not support.
+//! Pings neighbors for clock samples: after discovery or a jump of the own clock, and when their
+//! relayed clocks give a median that the own samples do not support.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,11 +30,11 @@ impl Membership {
         if probed_at.is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL) {
             return;
         }
-        *probed_at = Some(Instant::now());
         let records = self.select_machines(|state, member| {
             !state.time.has_matching_sample(member.machine, member.clock)
         });
         let records = (self.environment).with_rng(|rng| records.sample(rng, PING_COUNT));
+        *probed_at = (!records.is_empty()).then(Instant::now);
         let _ = timeout(
             SLOW_ROUND_TRIP,
             self.ping_peers_until(records, is_confirmed),

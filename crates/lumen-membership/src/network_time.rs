@@ -1,8 +1,9 @@
 //! Network time, and the detection of jumps of the own wall clock.
 //!
-//! A sample is a remote clock minus the own monotonic clock, so a step of the own wall clock leaves
-//! the samples valid. A suspend stops the monotonic clock and makes them all too low by its length.
-//! Locally both look like a forward jump of the wall clock; the next samples tell them apart.
+//! A sample is a remote clock minus the own monotonic clock. A suspend stops the monotonic clock and
+//! makes every sample too low. Its only local sign is a jump of the wall clock, whose length and
+//! direction prove nothing, because the wall clock can also be set meanwhile. So each jump discards
+//! the samples.
 //!
 //! A peer samples only the few machines to which it sends requests, and small samples give
 //! neighbors different medians. So each entry of the view relays its peer's clock, and network time
@@ -22,10 +23,8 @@ use super::timing::{EVENT_LIFETIME, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 const MAX_SAMPLES: usize = 64;
 /// Samples expire only while more than this many remain.
 const MIN_RETAINED_SAMPLES: usize = 8;
-/// The explanation of a jump is final once this many machines have voted on it.
-const MAX_JUMP_VOTES: usize = 15;
-/// The votes that writes await before a jump counts as a step of the own clock.
-const MIN_STEP_VOTES: usize = 3;
+/// The samples that writes await after a jump. With the own clock, they outvote two wrong clocks.
+const SAMPLES_AFTER_JUMP: usize = 4;
 
 /// A relayed clock lags by the latency of each hop, so differences up to this much are ignored.
 const RELAY_TOLERANCE_US: u64 = 5_000_000;
@@ -50,10 +49,10 @@ impl ClockReading {
     }
 }
 
-/// The two of `sorted_offsets` between which one more offset is the lower median of them all.
-fn get_median_bounds(sorted_offsets: &[i64]) -> Option<(i64, i64)> {
+/// The lower median of `sorted_offsets` and `own_offset`; `None` with under 2 `sorted_offsets`.
+fn find_median(sorted_offsets: &[i64], own_offset: i64) -> Option<i64> {
     let middle = sorted_offsets.len() / 2;
-    (middle > 0).then(|| (sorted_offsets[middle - 1], sorted_offsets[middle]))
+    (middle > 0).then(|| own_offset.clamp(sorted_offsets[middle - 1], sorted_offsets[middle]))
 }
 
 struct Sample {
@@ -61,47 +60,12 @@ struct Sample {
     taken_at: Instant,
 }
 
+/// One or more jumps of the own wall clock, after which too few machines were sampled.
 struct Jump {
-    length_us: i64,
-    /// The part of `length_us` whose deadline had passed at a further jump. It still counts as a suspend.
-    expired_us: i64,
-    detected_at: Instant,
-    /// From then on, the jump counts as a suspend until a sample explains it.
-    /// A further jump does not extend it, because writes wait only that long.
+    /// The offset of network time before the first jump. A suspend can only have raised it.
+    min_offset_us: i64,
+    /// Writes wait for samples until then. A further jump does not extend it.
     deadline: Instant,
-}
-
-impl Jump {
-    /// How much of the jump counts as a suspend while no sample explains it.
-    fn get_suspend_us(&self, now: Instant) -> i64 {
-        if now >= self.deadline {
-            self.length_us
-        } else {
-            self.expired_us
-        }
-    }
-}
-
-/// The majority vote on whether a jump was a suspend. One machine cannot decide that, because its
-/// own clock may be wrong or may have stepped too.
-struct JumpVote {
-    jump: Jump,
-    /// The median offset before the jump.
-    median_us: Option<i64>,
-    /// For each machine sampled since the jump, whether its first sample showed a suspend.
-    votes: BTreeMap<MachineHash, bool>,
-}
-
-impl JumpVote {
-    /// How far the samples from before the jump are advanced under the current majority.
-    fn get_correction_us(&self) -> i64 {
-        let suspend_count = self.votes.values().filter(|vote| **vote).count();
-        if 2 * suspend_count > self.votes.len() {
-            self.jump.length_us
-        } else {
-            0
-        }
-    }
 }
 
 pub(super) struct NetworkTime {
@@ -109,14 +73,13 @@ pub(super) struct NetworkTime {
     /// The own wall clock minus the monotonic time since `origin`.
     own_offset_us: i64,
     samples: BTreeMap<MachineHash, Sample>,
-    /// The two sample offsets between which the own clock is the median.
-    median_bounds_us: Option<(i64, i64)>,
-    /// The lower and upper quartile of the sample offsets.
-    quartiles_us: Option<(i64, i64)>,
-    /// Like `median_bounds_us`, for the clocks of the other machines in the view.
-    view_bounds_us: Option<(i64, i64)>,
-    unexplained_jump: Option<Jump>,
-    jump_vote: Option<JumpVote>,
+    /// The offsets of `samples`, in ascending order.
+    sample_offsets_us: Vec<i64>,
+    /// The offsets of the other machines in the view, in ascending order.
+    view_offsets_us: Vec<i64>,
+    /// The response to an earlier request may predate a suspend.
+    last_jump_at: Instant,
+    jump: Option<Jump>,
 }
 
 impl NetworkTime {
@@ -125,11 +88,10 @@ impl NetworkTime {
             origin: now,
             own_offset_us: wall_time.0,
             samples: BTreeMap::new(),
-            median_bounds_us: None,
-            quartiles_us: None,
-            view_bounds_us: None,
-            unexplained_jump: None,
-            jump_vote: None,
+            sample_offsets_us: Vec::new(),
+            view_offsets_us: Vec::new(),
+            last_jump_at: now,
+            jump: None,
         }
     }
 
@@ -141,28 +103,24 @@ impl NetworkTime {
         (reading.time.0).saturating_sub(self.get_elapsed_us(reading.read_at))
     }
 
-    /// Records a reading of the own wall clock, and returns the length of a forward jump that
-    /// exceeds the error of a sample.
+    /// Records a reading of the own wall clock, and returns the length of a jump in either direction
+    /// that exceeds the error of a sample.
     pub fn observe_own_clock(&mut self, wall_time: Timestamp, now: Instant) -> Option<Duration> {
         let offset_us = wall_time.0.saturating_sub(self.get_elapsed_us(now));
-        let jump_us = offset_us.saturating_sub(self.own_offset_us).max(0);
-        self.own_offset_us = offset_us;
-        let jump = Duration::from_micros(jump_us.unsigned_abs());
-        if jump >= SLOW_ROUND_TRIP {
-            let earlier_jump = self.unexplained_jump.take();
-            let earlier_us = earlier_jump.as_ref().map_or(0, |jump| jump.length_us);
-            self.unexplained_jump = Some(Jump {
-                length_us: jump_us.saturating_add(earlier_us),
-                expired_us: earlier_jump
-                    .as_ref()
-                    .map_or(0, |jump| jump.get_suspend_us(now)),
-                detected_at: now,
-                deadline: earlier_jump
-                    .filter(|jump| now < jump.deadline)
-                    .map_or(now + SUSPICION_TIMEOUT, |jump| jump.deadline),
-            });
+        let length = Duration::from_micros(offset_us.abs_diff(self.own_offset_us));
+        if length >= SLOW_ROUND_TRIP {
+            if self.has_median() && !self.is_uncertain(now) {
+                self.jump = Some(Jump {
+                    min_offset_us: self.compute_median_us(),
+                    deadline: now + SUSPICION_TIMEOUT,
+                });
+            }
+            self.samples.clear();
+            self.sample_offsets_us.clear();
+            self.last_jump_at = now;
         }
-        (jump >= SLOW_ROUND_TRIP).then_some(jump)
+        self.own_offset_us = offset_us;
+        (length >= SLOW_ROUND_TRIP).then_some(length)
     }
 
     /// Records the clock of another machine, from the response to a request sent at `sent_at`.
@@ -174,11 +132,8 @@ impl NetworkTime {
         sent_at: Instant,
         now: Instant,
     ) -> Option<ClockReading> {
-        let spans_jump = (self.unexplained_jump.as_ref())
-            .or(self.jump_vote.as_ref().map(|vote| &vote.jump))
-            .is_some_and(|jump| sent_at < jump.detected_at);
         // The error of a sample can be half of its round-trip time.
-        if spans_jump || now - sent_at > 2 * SLOW_ROUND_TRIP {
+        if sent_at < self.last_jump_at || now - sent_at > 2 * SLOW_ROUND_TRIP {
             return None;
         }
         let reading = ClockReading {
@@ -186,14 +141,6 @@ impl NetworkTime {
             read_at: sent_at + (now - sent_at) / 2,
         };
         let offset_us = self.get_offset_us(reading);
-        if let Some(jump) = self.unexplained_jump.take() {
-            self.jump_vote = Some(JumpVote {
-                jump,
-                median_us: self.median_bounds_us.map(|(low, _)| low),
-                votes: BTreeMap::new(),
-            });
-        }
-        self.add_jump_vote(machine, offset_us);
         self.samples.insert(
             machine,
             Sample {
@@ -210,20 +157,9 @@ impl NetworkTime {
         {
             self.samples.remove(&oldest);
         }
-        let mut offsets: Vec<i64> = self
-            .samples
-            .values()
-            .map(|sample| sample.offset_us)
-            .collect();
-        offsets.sort_unstable();
-        self.median_bounds_us = get_median_bounds(&offsets);
-        let outlier_count = offsets.len() / SAMPLES_PER_OUTLIER;
-        self.quartiles_us = (outlier_count > 0).then(|| {
-            (
-                offsets[outlier_count],
-                offsets[offsets.len() - 1 - outlier_count],
-            )
-        });
+        self.sample_offsets_us =
+            Vec::from_iter(self.samples.values().map(|sample| sample.offset_us));
+        self.sample_offsets_us.sort_unstable();
         Some(reading)
     }
 
@@ -234,7 +170,11 @@ impl NetworkTime {
         let readings = clocks.into_iter().map(|(_, reading)| reading);
         let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
         offsets.sort_unstable();
-        self.view_bounds_us = get_median_bounds(&offsets);
+        self.view_offsets_us = offsets;
+        let is_view_sampled = (2..=self.samples.len()).contains(&self.view_offsets_us.len());
+        if is_view_sampled || self.samples.len() >= SAMPLES_AFTER_JUMP {
+            self.jump = None;
+        }
     }
 
     /// Whether the own sample of `machine` confirms `reading`.
@@ -244,82 +184,51 @@ impl NetworkTime {
         })
     }
 
-    /// Counts the first `offset_us` of `machine` after a jump, and keeps the earlier samples advanced
-    /// by the jump exactly while most votes show a suspend.
-    fn add_jump_vote(&mut self, machine: MachineHash, offset_us: i64) {
-        let Some(vote) = &mut self.jump_vote else {
-            return;
-        };
-        if vote.votes.len() >= MAX_JUMP_VOTES || vote.votes.contains_key(&machine) {
-            return;
-        }
-        let applied_us = vote.get_correction_us();
-        let previous_us =
-            (self.samples.get(&machine)).map(|sample| sample.offset_us.saturating_sub(applied_us));
-        let Some(previous_us) = previous_us.or(vote.median_us) else {
-            self.samples
-                .retain(|machine, _| vote.votes.contains_key(machine));
-            self.jump_vote = None;
-            return;
-        };
-        let length_us = vote.jump.length_us;
-        let error_us = offset_us.abs_diff(previous_us.saturating_add(length_us));
-        vote.votes
-            .insert(machine, error_us < length_us.unsigned_abs() / 2);
-        let change_us = vote.get_correction_us() - applied_us;
-        for (machine, sample) in &mut self.samples {
-            if !vote.votes.contains_key(machine) {
-                sample.offset_us = sample.offset_us.saturating_add(change_us);
-            }
-        }
-    }
-
-    /// Whether a recent jump is unexplained, so that network time may lag by a suspend. One machine
-    /// with a wrong clock does not explain it as a step of the own clock.
+    /// Whether too few machines were sampled since a recent jump, so that network time may lag by a
+    /// suspend.
     pub fn is_uncertain(&self, now: Instant) -> bool {
-        let open_vote = (self.jump_vote.as_ref()).filter(|vote| {
-            vote.get_correction_us() == 0
-                && vote.votes.len() < MIN_STEP_VOTES.min(self.samples.len())
-        });
-        let jump = (self.unexplained_jump.as_ref()).or(open_vote.map(|vote| &vote.jump));
-        self.has_median() && jump.is_some_and(|jump| now < jump.deadline)
+        self.jump.as_ref().is_some_and(|jump| now < jump.deadline)
     }
 
     /// Whether there are enough samples to outvote the own clock.
     pub fn has_median(&self) -> bool {
-        self.median_bounds_us.is_some()
+        self.samples.len() >= 2
     }
 
     /// Whether the own samples allow network time to be the median of the view.
     pub fn is_confirmed(&self) -> bool {
-        self.view_bounds_us.is_none_or(|(low, high)| {
-            let view_median_us = self.own_offset_us.clamp(low, high);
-            view_median_us.abs_diff(self.compute_median_us(self.own_offset_us))
-                <= RELAY_TOLERANCE_US
-        })
+        self.jump.is_none()
+            && find_median(&self.view_offsets_us, self.own_offset_us).is_none_or(|view_median_us| {
+                view_median_us.abs_diff(self.compute_median_us()) <= RELAY_TOLERANCE_US
+            })
     }
 
-    fn compute_median_us(&self, own_offset_us: i64) -> i64 {
-        let add_own_clock = |(low, high)| own_offset_us.clamp(low, high);
-        let sample_median_us = self.median_bounds_us.map_or(own_offset_us, add_own_clock);
-        match (self.view_bounds_us.map(add_own_clock), self.quartiles_us) {
+    fn compute_median_us(&self) -> i64 {
+        let (offsets, own_offset_us) = (&self.sample_offsets_us, self.own_offset_us);
+        let sample_median_us = find_median(offsets, own_offset_us).unwrap_or(own_offset_us);
+        let outlier_count = offsets.len() / SAMPLES_PER_OUTLIER;
+        find_median(&self.view_offsets_us, own_offset_us)
             // Within the tolerance, the samples are more precise.
-            (Some(view_median_us), Some((low, high)))
-                if view_median_us.abs_diff(sample_median_us) > RELAY_TOLERANCE_US =>
-            {
-                view_median_us.clamp(low, high)
-            }
-            _ => sample_median_us,
-        }
+            .filter(|median_us| median_us.abs_diff(sample_median_us) > RELAY_TOLERANCE_US)
+            .filter(|_| outlier_count > 0)
+            .map_or(sample_median_us, |median_us| {
+                median_us.clamp(
+                    offsets[outlier_count],
+                    offsets[offsets.len() - 1 - outlier_count],
+                )
+            })
     }
 
     /// The lower median of the known clocks; the own clock with fewer than 2 samples.
     pub fn get_time(&self, now: Instant) -> Timestamp {
-        let suspend_us =
-            (self.unexplained_jump.as_ref()).map_or(0, |jump| jump.get_suspend_us(now));
-        // The jump may instead have corrected a slow clock, so it counts only up to the own clock.
-        let median_us = self.compute_median_us(self.own_offset_us.saturating_sub(suspend_us));
-        let offset_us = (self.own_offset_us).clamp(median_us, median_us.saturating_add(suspend_us));
+        let offset_us = match &self.jump {
+            // Time advances only as far as the own clock and every sample agree.
+            Some(jump) if now < jump.deadline => (self.sample_offsets_us.first())
+                .map_or(i64::MIN, |&lowest_us| lowest_us.min(self.own_offset_us))
+                .max(jump.min_offset_us),
+            Some(jump) if !self.has_median() => self.own_offset_us.max(jump.min_offset_us),
+            _ => self.compute_median_us(),
+        };
         Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
     }
 }
@@ -330,22 +239,51 @@ mod tests {
 
     const HOUR_US: i64 = 3_600_000_000;
 
+    /// Network time 0 from 20 correct samples, at a peer whose own clock is at `own_us`.
+    fn create_sampled_time(own_us: i64, now: Instant) -> NetworkTime {
+        let mut time = NetworkTime::new(Timestamp(own_us), now);
+        (0..20).for_each(|index| add_sample(&mut time, index, 0, now));
+        time
+    }
+
+    fn add_sample(time: &mut NetworkTime, machine_index: usize, clock_us: i64, now: Instant) {
+        let machine = MachineHash::from_machine_id(&machine_index.to_string());
+        time.add_sample(machine, Timestamp(clock_us), now, now);
+        time.set_view_clocks(Vec::new());
+    }
+
+    /// Each combination of a suspend, an own clock error before and after it, and one wrong sample.
     #[test]
-    fn one_wrong_clock_does_not_explain_a_suspend_as_a_step() {
-        let now = Instant::now();
-        let mut time = NetworkTime::new(Timestamp(0), now);
-        let machines = ["a", "b", "c", "d", "e"].map(MachineHash::from_machine_id);
-        for machine in machines {
-            time.add_sample(machine, Timestamp(0), now, now);
+    fn time_is_exact_once_it_is_certain_after_a_jump() {
+        let errors_us = [-24 * HOUR_US, -HOUR_US, 0, HOUR_US, 24 * HOUR_US];
+        let error_pairs =
+            errors_us.map(|first_us| errors_us.map(|second_us| (first_us, second_us)));
+        for (before_us, after_us) in error_pairs.concat() {
+            for (suspend_us, wrong_us) in [0, HOUR_US / 3, 7 * HOUR_US]
+                .map(|suspend_us| errors_us.map(|wrong_us| (suspend_us, wrong_us)))
+                .concat()
+            {
+                let now = Instant::now();
+                let mut time = create_sampled_time(before_us, now);
+                time.observe_own_clock(Timestamp(suspend_us + after_us), now);
+                for (index, error_us) in [wrong_us, 0, 0, 0].into_iter().enumerate() {
+                    add_sample(&mut time, index, suspend_us + error_us, now);
+                    assert!(time.is_uncertain(now) || time.get_time(now).0 == suspend_us);
+                }
+                assert!(!time.is_uncertain(now));
+            }
         }
-        time.observe_own_clock(Timestamp(HOUR_US), now);
+    }
 
-        time.add_sample(machines[0], Timestamp(0), now, now);
-        assert!(time.is_uncertain(now));
-
-        for machine in &machines[1..3] {
-            time.add_sample(*machine, Timestamp(HOUR_US), now, now);
+    #[test]
+    fn time_without_samples_follows_the_own_clock_only_forward() {
+        for (own_us, expected_us) in [(HOUR_US / 3, HOUR_US / 3), (-HOUR_US, 0)] {
+            let start = Instant::now();
+            let mut time = create_sampled_time(HOUR_US, start);
+            time.observe_own_clock(Timestamp(own_us), start);
+            assert_eq!(time.get_time(start), Timestamp(0));
+            let expected = Timestamp(expected_us).saturating_add(SUSPICION_TIMEOUT);
+            assert_eq!(time.get_time(start + SUSPICION_TIMEOUT), expected);
         }
-        assert!(!time.is_uncertain(now));
     }
 }

@@ -140,7 +140,7 @@ impl State {
     }
 
     /// Reads both clocks. A gap in the monotonic one means that the process was stopped, and a
-    /// forward jump of the wall clock can mean that the machine was suspended.
+    /// jump of the wall clock in either direction can mean that the machine was suspended.
     pub fn advance_time(&mut self, wall_time: Timestamp, now: Instant) {
         let mut gap = now - self.now;
         let clock = ClockReading {
@@ -150,7 +150,7 @@ impl State {
         let previous_clock = std::mem::replace(&mut self.own.clock, clock);
         if let Some(jump) = self.time.observe_own_clock(wall_time, now) {
             gap = gap.saturating_add(jump);
-            // A response tells a clock step from a suspend.
+            // The responses replace the discarded samples.
             self.links.request_heartbeats();
         }
         if gap >= DETECTION_TIME {
@@ -196,6 +196,7 @@ impl State {
         self.view = View::new(self.own.position);
         self.table = RoutingTable::new(self.own.position);
         self.links = Links::default();
+        self.update_view_clocks();
         self.epoch += 1;
         self.view_generation += 1;
         let was_discovered = std::mem::take(&mut self.is_discovered);

@@ -231,5 +231,5 @@ fn further_jump_does_not_undo_a_suspend_whose_wait_has_ended() {
     // A write that has waited since the first jump ends its wait now.
     let now = start + Duration::from_secs(11);
     state.time.observe_own_clock(Timestamp(2 * HOUR_US), now);
-    assert_eq!(state.time.get_time(now), Timestamp(HOUR_US + 11_000_000));
+    assert_eq!(state.time.get_time(now), Timestamp(2 * HOUR_US));
 }

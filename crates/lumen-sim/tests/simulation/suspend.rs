@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{ChunkState, Timestamp};
 use lumen_peer::Clock;
+use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::{Instant, sleep};
 
@@ -75,4 +76,34 @@ fn write_between_two_suspends_is_not_dated_before_its_submission() {
             record.timestamp()
         );
     });
+}
+
+/// The jump of the author's wall clock is the sum of the suspend and of a step in either direction.
+#[test]
+fn true_time_is_admitted_after_a_suspend_during_which_the_own_clock_was_set() {
+    const SUSPEND: Duration = Duration::from_mins(20);
+    for (offset_before_us, offset_after_us) in [(DAY_US, 0), (0, DAY_US), (0, -DAY_US)] {
+        run_simulation(1, async |simulation| {
+            let peers = simulation.add_peers(12).await;
+            let (author, clock) = (peers[0].peer(), simulation.get_clock(peers[0].machine()));
+            clock.set_offset_us(offset_before_us);
+            sleep(Duration::from_mins(2)).await;
+            simulation.skip_time(SUSPEND);
+            clock.set_offset_us(offset_after_us);
+            assert_eq!(author.get_status().state, ChunkState::Syncing);
+
+            let (now, timeout) = (simulation.get_true_time(), Duration::from_secs(30));
+            let (present, future) = tokio::join!(
+                author.write_payload(Bytes::from("present"), Some(now), timeout),
+                author.write_payload(
+                    Bytes::from("future"),
+                    Some(now.saturating_add(SUSPEND)),
+                    timeout
+                ),
+            );
+            let (present, future) = (present.unwrap().status, future.unwrap().status);
+            assert_eq!(present, WriteStatus::Saved);
+            assert!(matches!(future, WriteStatus::Refused(_)), "{future:?}");
+        });
+    }
 }
