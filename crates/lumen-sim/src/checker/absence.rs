@@ -353,6 +353,20 @@ impl AbsenceClaim<'_> {
         })
     }
 
+    /// Whether the reader's side of `partition` was entirely offline at some time since it began, and
+    /// no peer from before that has returned.
+    fn is_side_replaced(&self, partition: &Partition) -> bool {
+        let mut side = Vec::from_iter(self.timeline.peers.values());
+        side.retain(|peer| !partition.separates(self.reader, peer));
+        let since_start = Interval::new(partition.interval.start, self.interval.start);
+        let mut stop_times = (side.iter()).flat_map(|peer| peer.iter_offline_times(since_start));
+        stop_times.any(|time| {
+            let before = Interval::new(Timestamp::MIN, time);
+            let after = Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), self.interval.end);
+            !(side.iter()).any(|peer| peer.is_online_during(before) && peer.is_online_during(after))
+        })
+    }
+
     fn get_partition_facts(&self, partition: &Partition) -> Miss {
         let start = partition.interval.start;
         let count_online_machines = |is_separated| {
@@ -363,8 +377,8 @@ impl AbsenceClaim<'_> {
         };
         let (near_machine_count, far_machine_count) =
             (count_online_machines(false), count_online_machines(true));
-        if near_machine_count == 0 {
-            // The whole side returned into the partition, so its evidence is an outage.
+        if near_machine_count == 0 || self.is_side_replaced(partition) {
+            // The whole side started in the partition, so its evidence is an outage.
             return Miss::default();
         }
         // Machines that stopped shortly before the partition and have returned remain neighbors.

@@ -6,7 +6,7 @@ use lumen_core::{PeerId, RecordId};
 
 use super::admission::get_admission_bounds;
 use super::timeline::{
-    Interval, PeerTimeline, RING_MERGE_TIME, Timeline, count_distinct_machines, iter_items_in_range,
+    Interval, PeerTimeline, Timeline, count_distinct_machines, iter_items_in_range,
 };
 use super::{CONVERGENCE_DEADLINE, Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
@@ -35,19 +35,16 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
                 })
                 .map(|(id, ..)| *id)
                 .collect();
-        // A group that has just got a new ticket may still be a ring of its own.
-        let is_partitioned = timeline.is_partitioned_during(interval)
-            || (timeline.reconnection_times.iter()).any(|time| {
-                Interval::from_instant(*time)
-                    .extend_forward(RING_MERGE_TIME)
-                    .overlaps(interval)
-            });
+        let is_partitioned = timeline.is_partitioned_during(interval);
         if !is_partitioned {
             report.catch_up_count += 1;
             report.incomplete_catch_up_count += u64::from(!missing_ids.is_empty());
         }
         // A side of a partition can consist of several rings that have no address of each other.
-        let is_in_ring = |id: &PeerId| !is_partitioned || neighbor_ids.contains(id);
+        let is_in_ring = |id: &PeerId| {
+            neighbor_ids.contains(id)
+                || !(is_partitioned || timeline.are_disconnected(peer_id, id, interval))
+        };
         let due_id = (missing_ids.iter())
             .find(|id| is_record_obtainable(timeline, peer, id, interval, is_in_ring));
         let is_judged = missing_ids.is_empty() || due_id.is_some();

@@ -174,8 +174,9 @@ pub enum Observation {
         machine: MachineName,
         is_behind_nat: bool,
     },
-    /// An operator gave a new ticket to a group that no surviving address connected to the others.
-    GroupReconnected,
+    /// The online peers form these groups, between which there is no neighbor and no surviving
+    /// address. Empty if they form one. Sample it every 5 s. Optional.
+    GroupsChanged { groups: Vec<BTreeSet<PeerId>> },
 }
 
 /// The records for which a response to a listing accounts.

@@ -31,8 +31,8 @@ pub use inventory::{DiskInspector, Inventory};
 pub use judged_peers::{JudgedPeers, PeerCounts};
 use lumen_core::{PeerId, Timestamp};
 use serde::Serialize;
-pub(crate) use timeline::RING_MERGE_TIME;
 use timeline::Timeline;
+pub(crate) use timeline::{GROUP_SAMPLING_INTERVAL, RING_MERGE_TIME};
 pub use unavailability::MissCounts;
 pub(crate) use unavailability::{MIN_PERSISTENCE_TIME, RECOVERY_DEADLINE};
 

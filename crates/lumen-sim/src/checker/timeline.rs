@@ -17,6 +17,9 @@ pub(crate) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 /// How much later than a change of a slice or an index its sample may be.
 pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
 
+/// The time between two samples of the groups.
+pub(crate) const GROUP_SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
+
 /// How long peers behind NAT take to register with a public peer that has become a member.
 const REGISTRATION_TIME: Duration = Duration::from_secs(15);
 
@@ -235,8 +238,6 @@ pub(super) struct Timeline<'a> {
     pub faults_ended_at: Option<Timestamp>,
     /// The intervals that restored disks have forgotten.
     pub rollbacks: Vec<(PeerId, Interval)>,
-    /// When operators reconnected a group with a new ticket.
-    pub reconnection_times: Vec<Timestamp>,
     /// When operators accepted the loss of machines.
     pub acceptance_times: Vec<Timestamp>,
     pub is_truncated: bool,
@@ -245,6 +246,7 @@ pub(super) struct Timeline<'a> {
     /// Whether each machine is behind NAT.
     nat_states: BTreeMap<&'a str, Series<bool>>,
     rings: Series<&'a [BTreeSet<PeerId>]>,
+    groups: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
     /// The peers whose slice ever overlapped each address bucket.
@@ -350,6 +352,23 @@ impl<'a> Timeline<'a> {
         interval: Interval,
     ) -> bool {
         (self.get_partitions(interval)).any(|partition| partition.separates(first, second))
+    }
+
+    /// Whether no address connects the groups of the two peers during `interval`, or none did so
+    /// recently that their rings need not have merged.
+    pub fn are_disconnected(
+        &self,
+        first_id: &PeerId,
+        second_id: &PeerId,
+        interval: Interval,
+    ) -> bool {
+        let interval =
+            (interval.extend_backward(RING_MERGE_TIME)).extend_forward(GROUP_SAMPLING_INTERVAL);
+        self.groups.get_values(interval).any(|groups| {
+            let find_group = |peer_id| groups.iter().position(|group| group.contains(peer_id));
+            (find_group(first_id).zip(find_group(second_id)))
+                .is_some_and(|(first_index, second_index)| first_index != second_index)
+        })
     }
 
     /// Whether a public member is online on the side of `peer`, without which peers behind NAT cannot
@@ -543,7 +562,7 @@ impl<'a> Timeline<'a> {
                 machine,
                 is_behind_nat,
             } => (self.nat_states.entry(machine).or_default()).set_value(time, *is_behind_nat),
-            Observation::GroupReconnected => self.reconnection_times.push(time),
+            Observation::GroupsChanged { groups } => self.groups.set_value(time, groups),
             Observation::LossAccepted { .. } => self.acceptance_times.push(time),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {

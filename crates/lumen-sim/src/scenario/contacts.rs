@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use lumen_core::PeerId;
 use lumen_net::PeerAddress;
@@ -18,10 +17,12 @@ use lumen_store::{StateFiles, StoreError};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
-use crate::checker::{Observation, REQUIRED_MACHINE_COUNT, RING_MERGE_TIME};
+use crate::checker::{
+    GROUP_SAMPLING_INTERVAL as SAMPLING_INTERVAL, Observation, REQUIRED_MACHINE_COUNT,
+    RING_MERGE_TIME,
+};
 use crate::{HostKind, MachineIndex, SimulatedPeer};
 
-const SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 /// The documented capacity of the contacts file.
 const STORED_NEIGHBOR_COUNT: usize = 64;
 
@@ -32,6 +33,8 @@ pub(super) struct ContactGraph {
     /// For each peer, when each address was last in its ticket or its neighborhood.
     seen_at: BTreeMap<PeerId, BTreeMap<Contact, Instant>>,
     stable_neighborhoods: BTreeMap<PeerId, StableNeighborhood>,
+    /// The last [`Observation::GroupsChanged`].
+    recorded_groups: Vec<BTreeSet<PeerId>>,
 }
 
 /// The last neighborhood that one process of a peer had for a whole [`SAMPLING_INTERVAL`].
@@ -75,17 +78,14 @@ impl ContactGraph {
     }
 }
 
-/// Returns the connected components of `peers`, largest first. An edge counts in both directions.
-pub(super) fn find_components(
-    mut peers: Vec<SimulatedPeer>,
-    has_edge: impl Fn(&SimulatedPeer, &SimulatedPeer) -> bool,
-) -> Vec<Vec<SimulatedPeer>> {
+/// Returns the connected components of `nodes`, largest first. An edge counts in both directions.
+fn find_components<T: Clone>(mut nodes: Vec<T>, has_edge: impl Fn(&T, &T) -> bool) -> Vec<Vec<T>> {
     let mut components = Vec::new();
-    while let Some(first_peer) = peers.pop() {
-        let (mut component, mut visited_count) = (vec![first_peer], 0);
+    while let Some(first_node) = nodes.pop() {
+        let (mut component, mut visited_count) = (vec![first_node], 0);
         while let Some(member) = component.get(visited_count).cloned() {
-            component.extend(peers.extract_if(.., |peer| {
-                has_edge(peer, &member) || has_edge(&member, peer)
+            component.extend(nodes.extract_if(.., |node| {
+                has_edge(node, &member) || has_edge(&member, node)
             }));
             visited_count += 1;
         }
@@ -126,7 +126,43 @@ fn has_had_disk_fault(cluster: &Cluster<'_>, subject_id: PeerId) -> bool {
 pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
     loop {
         sample_contacts(cluster);
+        record_groups(cluster);
         sleep(SAMPLING_INTERVAL).await;
+    }
+}
+
+/// The connected components of the online peers, which are adjacent if either lists the other.
+pub(super) fn find_rings(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
+    let peers = cluster.simulation.get_online_peers();
+    let edges = BTreeSet::from_iter(peers.iter().flat_map(|peer| {
+        (peer.peer().get_neighbors().into_iter()).map(|neighbor| (peer.index(), neighbor.peer_id()))
+    }));
+    find_components(peers, |peer, other| {
+        edges.contains(&(peer.index(), other.peer_id()))
+    })
+}
+
+pub(super) fn collect_peer_ids(peers: &[SimulatedPeer]) -> BTreeSet<PeerId> {
+    peers.iter().map(SimulatedPeer::peer_id).collect()
+}
+
+/// Records the groups of rings that no surviving address connects, except during a partition.
+fn record_groups(cluster: &Cluster<'_>) {
+    let mut groups = Vec::new();
+    if cluster.simulation.network().list_partitions().is_empty() {
+        let has_address = |ring: &Vec<SimulatedPeer>, other: &Vec<SimulatedPeer>| {
+            let graph = cluster.contact_graph.borrow();
+            (ring.iter()).any(|peer| other.iter().any(|contact| graph.has_edge(peer, contact)))
+                || should_have_address(cluster, ring, other)
+        };
+        let components = find_components(find_rings(cluster), has_address);
+        if components.len() > 1 {
+            groups.extend((components.iter()).map(|rings| collect_peer_ids(&rings.concat())));
+        }
+    }
+    let recorded_groups = &mut cluster.contact_graph.borrow_mut().recorded_groups;
+    if std::mem::replace(recorded_groups, groups.clone()) != groups {
+        (cluster.simulation).record_observation(Observation::GroupsChanged { groups });
     }
 }
 
@@ -256,6 +292,7 @@ async fn ensure_public_peer(cluster: &Cluster<'_>) {
 pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
     ensure_public_peer(cluster).await;
     sample_contacts(cluster);
+    record_groups(cluster);
     let mut components = find_groups(cluster);
     components
         .iter_mut()
@@ -271,7 +308,6 @@ pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
             peer_count = component.len(),
             "a group has no surviving address"
         );
-        (cluster.simulation).record_observation(Observation::GroupReconnected);
         peer.configure(|config| config.network = NetworkChoice::Join(vec![ticket]));
         peer.shut_down().await;
         cluster.start_peer(peer).await;
@@ -306,6 +342,8 @@ async fn form_ring_unless_two_members_remain(cluster: &Cluster<'_>) {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::scenario::Scenario;
     use crate::{Direction, run_simulation};

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::PeerId;
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
-use super::contacts::find_components;
+use super::contacts::{collect_peer_ids, find_rings};
 use super::workload::{ARCHIVE_RECORD_COUNT, read_record};
 use crate::checker::{CONVERGENCE_DEADLINE, Observation};
 use crate::{MachineIndex, SimulatedPeer};
@@ -46,7 +45,11 @@ async fn record_reconnections(cluster: &Cluster<'_>, partitions: &[BTreeSet<Mach
     let mut previous_rings = Vec::new();
     while !peers.is_empty() || previous_rings.len() != 1 {
         sleep(POLL_INTERVAL).await;
-        let rings = find_rings(cluster);
+        let rings = Vec::from_iter(
+            find_rings(cluster)
+                .iter()
+                .map(|ring| collect_peer_ids(ring)),
+        );
         if rings != std::mem::replace(&mut previous_rings, rings.clone()) {
             simulation.record_observation(Observation::RingsChanged { rings });
         }
@@ -55,19 +58,6 @@ async fn record_reconnections(cluster: &Cluster<'_>, partitions: &[BTreeSet<Mach
             simulation.record_observation(Observation::Reconnected { peer_id });
         }
     }
-}
-
-fn find_rings(cluster: &Cluster<'_>) -> Vec<BTreeSet<PeerId>> {
-    let peers = cluster.simulation.get_online_peers();
-    let edges = BTreeSet::from_iter(peers.iter().flat_map(|peer| {
-        (peer.peer().get_neighbors().into_iter()).map(|neighbor| (peer.index(), neighbor.peer_id()))
-    }));
-    find_components(peers, |peer, other| {
-        edges.contains(&(peer.index(), other.peer_id()))
-    })
-    .iter()
-    .map(|ring| ring.iter().map(SimulatedPeer::peer_id).collect())
-    .collect()
 }
 
 /// Reads the first third of the records that were saved under load.

@@ -73,13 +73,20 @@ fn later_copies_count_if_they_are_a_quorum_or_10_minutes_old() {
 }
 
 #[test]
-fn only_neighbors_count_for_2_minutes_after_a_group_got_a_new_ticket() {
-    let create_history = |age_seconds| {
-        add_empty_catch_up(
-            History::new().add_event(SAVE_SECONDS, Observation::GroupReconnected),
-            age_seconds,
-        )
+fn group_without_an_address_is_no_source_until_2_minutes_after_it_gets_one() {
+    let create_history = |other_group: &[u8], age_seconds| {
+        let groups = [other_group, &[8, 9]]
+            .map(|indexes| indexes.iter().copied().map(get_peer_id).collect())
+            .into();
+        let history = History::new()
+            .add_event(SAVE_SECONDS - 100, Observation::GroupsChanged { groups })
+            .add_event(
+                SAVE_SECONDS,
+                Observation::GroupsChanged { groups: Vec::new() },
+            );
+        add_empty_catch_up(history, age_seconds)
     };
-    create_history(119).assert_violations(&[]);
-    create_history(121).assert_violations(&[Property::CatchUp]);
+    create_history(&[1, 2, 3], 119).assert_violations(&[]);
+    create_history(&[1, 2, 3], 121).assert_violations(&[Property::CatchUp]);
+    create_history(&[4, 5, 6], 119).assert_violations(&[Property::CatchUp]);
 }

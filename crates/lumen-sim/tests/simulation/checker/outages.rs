@@ -158,3 +158,39 @@ fn store_that_missed_only_churn_is_no_evidence() {
     let history = (create_history().stop_peers(500, &[8])).start_peers(SAVE_SECONDS + 1500, &[8]);
     assert!(!is_miss_wrong(history));
 }
+
+#[test]
+fn partition_is_no_evidence_for_a_side_whose_peers_all_joined_after_an_outage() {
+    let (founder_id, reader_id) = (get_peer_id(0), get_peer_id(10));
+    let restoration = Observation::DiskRestored {
+        peer_id: founder_id,
+        image_time: get_time(10),
+    };
+    let read = Observation::Read {
+        peer_id: reader_id,
+        started_at: get_time(SAVE_SECONDS + 1900),
+        id: History::new().record.id(),
+        outcome: ReadOutcome::NotFound,
+    };
+    let history = History::new()
+        .add_partition(SAVE_SECONDS + 700, 5)
+        .stop_peers(SAVE_SECONDS + 800, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9])
+        .add_event(
+            SAVE_SECONDS + 801,
+            Observation::DiskLost {
+                peer_id: founder_id,
+            },
+        )
+        .add_event(SAVE_SECONDS + 801, restoration)
+        .start_peers(SAVE_SECONDS + 1800, &[0, 10])
+        .add_event(SAVE_SECONDS + 1850, Observation::Healed)
+        .add_slice(
+            SAVE_SECONDS + 1860,
+            10,
+            AddressRange::FULL,
+            ChunkState::Complete,
+        )
+        .add_event(SAVE_SECONDS + 1900, read);
+    assert!(!history.has_violation(Property::Integrity));
+    assert!((history.start_peers(SAVE_SECONDS + 1700, &[5])).has_violation(Property::Integrity));
+}
