@@ -2,7 +2,7 @@
 //! offer those records to one holder after another until enough machines confirm them.
 
 use lumen_completeness::Version;
-use lumen_core::{AddressRange, ChunkState, IdPrefix, Timestamp};
+use lumen_core::{AddressRange, ChunkState, IdPrefix};
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 
@@ -139,10 +139,7 @@ async fn list_save_entries(repair: &Repair, job: Job, max_count: usize) -> Vec<I
         lost_ids.iter().for_each(|id| saves.remove_id(id));
         return entries;
     }
-    let mut period = repair.state.lock().saves.audit_period.clone();
-    if job.task == Task::RecentAudit {
-        period = period.end..Timestamp::MAX;
-    }
+    let period = (repair.state.lock().saves).get_audit_period(job.task == Task::RecentAudit);
     let list_entries = move |store: &Store| {
         let mut cursor = (get_first_id(job.range).checked_sub(1)).map(IdPrefix::from_u128);
         let mut entries = Vec::new();
@@ -226,7 +223,7 @@ fn finish_check(repair: &Repair, confirmations: &Confirmations, lacking_count: u
     if confirmations.required_count == HANDOFF_MACHINE_COUNT {
         (confirmations.iter_confirmed()).for_each(|entry| state.saves.remove_id(&entry.id));
     }
-    // The ring may lack many more, so the whole day is audited at the faster pace.
+    // The ring may lack many more, so all audited saves are verified at the faster pace.
     if lacking_count >= HANDOFF_MACHINE_COUNT
         && state.queue.has_work(Task::FullAudit)
         && state.saves.reset_checkpoint()

@@ -5,17 +5,16 @@ use std::sync::Arc;
 
 use lumen_core::{AddressRange, Timestamp};
 use lumen_net::Task as Spawned;
-use lumen_store::StateFiles;
+use lumen_store::{StateFiles, Store, WriteState};
 use tokio::time::{Instant, sleep_until};
 
 use super::queue::{Job, MAX_INTERVAL, Task};
-use super::saves::MAX_AUDIT_AGE;
 use super::{Repair, State, delivery, gossip, merge};
 
 const CHECKPOINT_FILE: &str = "recheck";
 const CHECKPOINT_FORMAT_VERSION: u16 = 1;
-/// The samples are drawn from this many latest saves.
-const SAMPLE_CANDIDATE_COUNT: usize = 1 << 12;
+/// This many latest saves are audited at any age. The samples are drawn from them.
+const MIN_AUDITED_SAVE_COUNT: usize = 1 << 12;
 
 struct Driver {
     repair: Arc<Repair>,
@@ -74,7 +73,7 @@ impl Driver {
         let State { queue, saves, .. } = &mut *repair.state.lock();
         if has_reconnected || !queue.has_work(Task::RecentAudit) && !queue.has_work(Task::FullAudit)
         {
-            saves.update_audit_period(network_time);
+            saves.update_audit_boundary(network_time);
         }
         let has_shrunk = !slice_range.contains_range(saves.set_slice(slice_range));
         queue.handle_slice(now, slice_range);
@@ -118,12 +117,19 @@ async fn run_job(repair: Arc<Repair>, job: Job) {
 }
 
 /// Rechecks the 1st, 2nd, 4th, 8th ... latest saves ahead of the slow full audit. They hit every run
-/// of saves that is longer than all later saves together.
+/// of saves that is longer than all later saves together. Also sets the start of the audits.
 async fn recheck_samples(repair: Arc<Repair>) {
-    let since = (repair.membership.get_network_time()).saturating_sub(MAX_AUDIT_AGE);
-    let mut ids = repair
-        .run_store_job(move |store| store.list_latest_saved_writes(since, SAMPLE_CANDIDATE_COUNT))
-        .await;
+    let list_saves = |store: &Store| {
+        let ids = store.list_latest_saved_writes(Timestamp::MIN, MIN_AUDITED_SAVE_COUNT);
+        let oldest_time = match ids.first().map(|id| store.get_write_state(id)) {
+            Some(Ok(Some(WriteState::Saved { saved_at, .. }))) => saved_at,
+            _ => Timestamp::MAX,
+        };
+        (ids, oldest_time)
+    };
+    let (mut ids, oldest_time) = repair.run_store_job(list_saves).await;
+    let network_time = repair.membership.get_network_time();
+    (repair.state.lock().saves).set_audit_start(network_time, oldest_time);
     let slice_range = repair.slice.get_slice().range();
     ids.retain(|id| !slice_range.contains(id.address()));
     let ranked_ids = (1usize..).zip(ids.into_iter().rev());

@@ -38,7 +38,7 @@ pub struct RepairStatus {
     pub running_job_count: u64,
     /// The saved own records outside the slice that 4 other machines have yet to confirm.
     pub unconfirmed_write_count: u64,
-    /// Whether the peer is verifying that the network has its saves of the last day.
+    /// Whether the peer is verifying that the network has its latest saves.
     pub is_auditing: bool,
     /// Whether records outside the slice have lacked confirmations in several attempts.
     pub is_handoff_stalled: bool,

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
 
-/// Older saves are not audited.
-pub(super) const MAX_AUDIT_AGE: Duration = Duration::from_hours(24);
+/// Older saves are audited only if they are among the latest ones.
+const MAX_AUDIT_AGE: Duration = Duration::from_hours(24);
 /// Network time can move back by minutes, so the checkpoint lies this far before what it proves.
 const NETWORK_TIME_MARGIN: Duration = Duration::from_secs(600);
 /// Further unconfirmed saves are left to an audit.
@@ -22,7 +22,7 @@ pub(super) struct Saves {
     slice_range: AddressRange,
     pub checkpoint: Timestamp,
     /// The save times of `Task::FullAudit`. All later ones belong to `Task::RecentAudit`.
-    pub audit_period: Range<Timestamp>,
+    audit_period: Range<Timestamp>,
 }
 
 impl Default for Saves {
@@ -78,18 +78,30 @@ impl Saves {
         self.unconfirmed_ids.len()
     }
 
-    /// Divides the last day at the checkpoint, for the audits that start from `now` on.
-    pub fn update_audit_period(&mut self, now: Timestamp) {
-        let start = now.saturating_sub(MAX_AUDIT_AGE);
-        let max_end = now.saturating_sub(NETWORK_TIME_MARGIN);
-        self.audit_period = start..self.checkpoint.clamp(start, max_end);
+    /// The save times of `Task::RecentAudit`, or else of `Task::FullAudit`.
+    pub fn get_audit_period(&self, is_recent: bool) -> Range<Timestamp> {
+        let Range { start, end } = self.audit_period;
+        match is_recent {
+            true => start.max(end)..Timestamp::MAX,
+            false => start..end,
+        }
+    }
+
+    /// The audits cover the last day, and all saves since `oldest_time`. An age alone would exclude
+    /// every save of an author that returns after days.
+    pub fn set_audit_start(&mut self, now: Timestamp, oldest_time: Timestamp) {
+        self.audit_period.start = oldest_time.min(now.saturating_sub(MAX_AUDIT_AGE));
+    }
+
+    /// Divides the audits that start from `now` on at the checkpoint.
+    pub fn update_audit_boundary(&mut self, now: Timestamp) {
+        self.audit_period.end = (self.checkpoint).min(now.saturating_sub(NETWORK_TIME_MARGIN));
     }
 
     /// Moves the whole audit period to `Task::RecentAudit`. Returns false if it was empty.
     pub fn reset_checkpoint(&mut self) -> bool {
         self.checkpoint = Timestamp::MIN;
-        let start = self.audit_period.start;
-        !std::mem::replace(&mut self.audit_period, start..start).is_empty()
+        self.audit_period.start < std::mem::replace(&mut self.audit_period.end, Timestamp::MIN)
     }
 
     /// Call it while `Task::RecentAudit` has no work. Small advances are skipped, to spare the disk.
@@ -129,10 +141,12 @@ mod tests {
                 checkpoint: create_time(checkpoint),
                 ..Saves::default()
             };
-            saves.update_audit_period(create_time(100_000));
+            saves.update_audit_boundary(create_time(100_000));
+            saves.set_audit_start(create_time(100_000), create_time(90_000));
+            assert_eq!(saves.get_audit_period(false).start, create_time(13_600));
             assert_eq!(
-                saves.audit_period,
-                create_time(13_600)..create_time(expected_end)
+                saves.get_audit_period(true).start,
+                create_time(expected_end)
             );
         }
     }

@@ -119,6 +119,34 @@ fn restart_restores_an_old_record_that_never_reached_eight_machines() {
 }
 
 #[test]
+fn author_that_returns_after_days_restores_every_save_that_old_images_lack() {
+    run_simulation(2, async |simulation| {
+        simulation.set_replication(5);
+        let mut peers = simulation.add_peers(24).await;
+        let author = peers.pop().unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let images = Vec::from_iter(peers.iter().map(SimulatedPeer::take_image));
+        let records = create_records_outside_slice(&simulation, &author, 100);
+        author.save_records(&records).await;
+        sleep(CHECKPOINT_DELAY).await;
+
+        author.kill();
+        for (peer, image) in peers.iter().zip(images) {
+            peer.restore_image(image);
+        }
+        simulation.skip_time(Duration::from_hours(3 * 24));
+        join_all(peers.iter().chain([&author]).map(|peer| peer.start())).await;
+        let has_holder =
+            |record: &VerifiedRecord| peers.iter().any(|peer| peer.has_record(record.id()));
+        simulation
+            .wait_until("a holder has each save", Duration::from_secs(120), || {
+                records.iter().all(has_holder)
+            })
+            .await;
+    });
+}
+
+#[test]
 fn restarted_author_restores_a_record_whose_holders_are_all_lost() {
     run_simulation(10, async |simulation| {
         simulation.set_replication(5);

@@ -36,7 +36,7 @@ pub(super) enum Task {
     Recheck,
     /// Verifies the saves since the checkpoint.
     RecentAudit,
-    /// Verifies the earlier saves of the last day.
+    /// Verifies the earlier saves of the last day, or among the latest ones.
     FullAudit,
 }
 
