@@ -5,10 +5,12 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 
 use anyhow::Context;
-use lumen_core::{PeerId, Timestamp, append_to_record_stream};
+use lumen_core::{AddressRange, PeerId, Timestamp, append_to_record_stream};
+use lumen_peer::PeerStatus;
 use lumen_sim::checker::{Inventory, Observation};
 use serde::{Deserialize, Serialize};
 
+use crate::check::Partition;
 use crate::plan::Plan;
 
 /// The name includes the format version.
@@ -62,6 +64,29 @@ pub enum Entry {
     Usage(Usage),
     /// The part of the previous entry that belongs to the public peers of an emulated network.
     PublicUsage(Usage),
+    /// The counters of the peers' rounds since the previous such entry.
+    SyncUsage(SyncUsage),
+    /// The machines' own schedule has this partition. Only machine 0 records it.
+    PartitionScheduled(Partition),
+    /// The response to a read of a record of the archive.
+    ArchiveRead {
+        peer_id: PeerId,
+        record_index: u64,
+        latency_us: u32,
+        response: ReadResponse,
+    },
+    /// The parts of a running peer's slice in which its store differs from the archive.
+    ArchiveInspected {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        differing_ranges: Vec<AddressRange>,
+    },
+    /// The peer's process starts now, with a week-old disk.
+    Returning {
+        peer_id: PeerId,
+        slot_index: u16,
+        deleted_record_count: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +124,43 @@ impl Usage {
         self.bytes_sent += other.bytes_sent;
         self.anonymous_mib_seconds += other.anonymous_mib_seconds;
         self.max_anonymous_mib = self.max_anonymous_mib.max(other.max_anonymous_mib);
+    }
+}
+
+/// Sums over the running peers of a machine. Both peers of a round count its bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SyncUsage {
+    pub round_count: u64,
+    pub records_received: u64,
+    pub duplicate_records_received: u64,
+    pub discovery_bytes: u64,
+    pub transfer_bytes: u64,
+}
+
+impl SyncUsage {
+    pub fn from_status(status: &PeerStatus) -> Self {
+        let status = &status.sync;
+        Self {
+            round_count: status.round_count,
+            records_received: status.records_received,
+            duplicate_records_received: status.duplicate_records_received,
+            discovery_bytes: status.discovery_bytes,
+            transfer_bytes: status.transfer_bytes,
+        }
+    }
+
+    /// Applies `combine` to each pair of counters.
+    pub fn combine_counters(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            round_count: combine(self.round_count, other.round_count),
+            records_received: combine(self.records_received, other.records_received),
+            duplicate_records_received: combine(
+                self.duplicate_records_received,
+                other.duplicate_records_received,
+            ),
+            discovery_bytes: combine(self.discovery_bytes, other.discovery_bytes),
+            transfer_bytes: combine(self.transfer_bytes, other.transfer_bytes),
+        }
     }
 }
 

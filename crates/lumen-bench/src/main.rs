@@ -1,5 +1,6 @@
 //! Benchmarks, the load generator and the fault runner, which drive real `lumen` processes.
 
+mod archive;
 mod catch_up;
 mod check;
 mod fault_runner;
@@ -24,7 +25,9 @@ enum Command {
     /// Run peers under load and faults on this host, and check their history
     Faults(fault_runner::Arguments),
     /// Run one machine's peers, load and churn, and record their history
-    Machine(machine::Arguments),
+    Machine(Box<machine::Arguments>),
+    /// List the archive that `machine --archive-records` stores: ID, author, timestamp_us and payload
+    Archive(archive::Arguments),
     /// Write the summary of a machine that did not finish its run
     Summarize(summary::Arguments),
     /// Check the summaries of all machines against every promise, and report measurements
@@ -44,7 +47,8 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Faults(arguments) => fault_runner::run_command(arguments),
-        Command::Machine(arguments) => machine::run_command(arguments),
+        Command::Machine(arguments) => machine::run_command(*arguments),
+        Command::Archive(arguments) => archive::run_command(arguments),
         Command::Summarize(arguments) => summary::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::CatchUp(arguments) => catch_up::run_command(arguments),

@@ -59,10 +59,20 @@ impl Workload {
     /// Generates a record that reaches the network at `arrival`. Its timestamp is at most
     /// 4 minutes later.
     pub fn generate_record(&self, record_index: u64, arrival: Timestamp) -> VerifiedRecord {
+        let (key, timestamp, payload) = self.generate_content(record_index, arrival);
+        VerifiedRecord::sign(key, timestamp, payload.as_bytes())
+            .expect("an observation is far below the payload limit")
+    }
+
+    /// The author key, timestamp and payload of [`Workload::generate_record`], unsigned.
+    pub fn generate_content(
+        &self,
+        record_index: u64,
+        arrival: Timestamp,
+    ) -> (&SecretKey, Timestamp, String) {
         let (mut rng, author, timestamp) = self.draw_header(record_index, arrival);
         let payload = self.generate_observation(&mut rng, author, timestamp);
-        VerifiedRecord::sign(&author.key, timestamp, payload.as_bytes())
-            .expect("an observation is far below the payload limit")
+        (&author.key, timestamp, payload)
     }
 
     /// Generates records on all cores, with arrivals distributed uniformly over `arrivals`.

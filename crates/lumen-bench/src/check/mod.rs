@@ -1,5 +1,6 @@
 //! `lumen-bench check`: judges the summaries of all machines with the history checker.
 
+mod archive;
 mod replicas;
 mod report;
 mod requests;
@@ -18,7 +19,9 @@ use std::str::FromStr;
 use anyhow::{bail, ensure};
 use lumen_core::Timestamp;
 use lumen_sim::checker::write_history;
+use serde::{Deserialize, Serialize};
 
+use crate::history::Entry;
 use crate::plan::convert_unix_seconds;
 use crate::summary::read_summary;
 
@@ -56,7 +59,7 @@ impl ExternalFaults {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MachineSet(pub BTreeSet<u32>);
 
 impl FromStr for MachineSet {
@@ -72,7 +75,7 @@ impl FromStr for MachineSet {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Partition {
     pub interval: Range<Timestamp>,
     pub machines: MachineSet,
@@ -92,9 +95,15 @@ impl FromStr for Partition {
     }
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
     let summaries = arguments.summaries.iter().map(|path| read_summary(path));
-    let run = run::Run::merge(summaries.collect::<Result<_, _>>()?, &arguments.faults)?;
+    let summaries = summaries.collect::<Result<Vec<_>, _>>()?;
+    for (_, entry) in summaries.iter().flat_map(|summary| &summary.entries) {
+        if let Entry::PartitionScheduled(partition) = entry {
+            arguments.faults.partitions.push(partition.clone());
+        }
+    }
+    let run = run::Run::merge(summaries, &arguments.faults)?;
     let shard_reports = shards::check_shards(&run, |shard_index, events| {
         if let Some(directory) = &arguments.events_directory {
             std::fs::create_dir_all(directory)?;

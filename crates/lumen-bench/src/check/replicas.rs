@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lumen_core::{AddressRange, ChunkState, RING_LENGTH, Timestamp};
+use lumen_sim::checker::Observation;
 use serde::Serialize;
 
 use super::ExternalFaults;
@@ -115,13 +116,15 @@ pub(super) fn measure_catch_ups(run: &Run, faults: &ExternalFaults) -> CatchUps 
     catch_ups
 }
 
-/// Measures, for each peer that started before the load, the time from the start of the first peer
-/// until it was complete.
+/// Measures, for each peer that started before the load and before any peer stopped, the time from
+/// the start of the first peer until it was complete.
 pub(super) fn measure_formation(run: &Run) -> Durations {
+    let stops = (run.peers.values().flat_map(|peer| &peer.events))
+        .filter(|event| matches!(event.observation, Observation::PeerOffline { .. }));
+    let last_start =
+        (stops.map(|event| event.time)).fold(run.plan.get_load_start(), Timestamp::min);
     let intervals = run.entries.iter().filter_map(|(time, entry)| match *entry {
-        Entry::CaughtUp { started_at, .. } if started_at <= run.plan.get_load_start() => {
-            Some(started_at..*time)
-        }
+        Entry::CaughtUp { started_at, .. } if started_at <= last_start => Some(started_at..*time),
         _ => None,
     });
     let first_start = intervals

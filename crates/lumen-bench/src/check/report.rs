@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::ExternalFaults;
+use super::archive::ArchiveReport;
 use super::replicas::{self, CatchUps, Convergence, Coverage, FinalStates};
 use super::requests::{Activity, Durations, get_start_time};
 use super::run::Run;
@@ -34,6 +35,7 @@ pub(super) struct Report {
     max_agreeing_round_bytes: u64,
     formation: Durations,
     catch_ups: CatchUps,
+    archive: ArchiveReport,
     convergence: Convergence,
     outside_partitions: Activity,
     during_partitions: Activity,
@@ -101,11 +103,13 @@ impl Report {
         }
         // Every shard that has a peer reports a violation about its state.
         let mut seen_violations = BTreeSet::new();
+        let mut violations = (shard_reports.iter().flat_map(|report| &report.violations))
+            .filter(|violation| seen_violations.insert((violation.time, &violation.message)))
+            .cloned()
+            .collect();
         Self {
-            violations: (shard_reports.iter().flat_map(|report| &report.violations))
-                .filter(|violation| seen_violations.insert((violation.time, &violation.message)))
-                .cloned()
-                .collect(),
+            archive: ArchiveReport::new(run, &mut violations),
+            violations,
             peers_without_convergence_verdict: judged_peers
                 .iter_peers_without_verdict(Property::Convergence)
                 .map(|peer_id| format!("{peer_id:?}"))
@@ -135,7 +139,7 @@ impl Report {
 
     pub fn print_text(&self) {
         println!(
-            "time_s  peers  coverage   saved unsaved  p50_s  p99_s  found unavailable  p50_s  p99_s  usage per peer"
+            "time_s  peers  coverage   saved unsaved  p50_s  p99_s  found unavailable  p50_s  p99_s  fetched  usage per peer"
         );
         self.periods.iter().for_each(print_period);
         println!(
@@ -159,6 +163,7 @@ impl Report {
             self.catch_ups.verified,
             format_items(&self.catch_ups.incomplete_peers)
         );
+        self.archive.print_text();
         println!(
             "Converged peers: {}; unconverged: {}",
             self.convergence.converged,
@@ -233,7 +238,7 @@ fn print_period(
         ..
     } = activity;
     println!(
-        "{start_seconds:6} {:6} {:3} {:5.1} {:7} {:7} {:6.2} {:6.2} {:6} {:11} {:6.2} {:6.2}  {}",
+        "{start_seconds:6} {:6} {:3} {:5.1} {:7} {:7} {:6.2} {:6.2} {:6} {:11} {:6.2} {:6.2} {:8}  {}",
         coverage.online_peer_count,
         coverage.min_machine_count,
         coverage.mean_machine_count,
@@ -245,6 +250,7 @@ fn print_period(
         activity.unavailable_read_count,
         found_reads.compute_quantile(0.5),
         found_reads.compute_quantile(0.99),
+        activity.sync_usage.records_received,
         format_usage(activity.usage),
     );
 }

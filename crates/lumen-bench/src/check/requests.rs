@@ -9,13 +9,13 @@ use serde::{Serialize, Serializer};
 use serde_json::json;
 
 use super::run::Run;
-use crate::history::{Entry, ReadResponse, Usage, WriteResponse};
+use crate::history::{Entry, ReadResponse, SyncUsage, Usage, WriteResponse};
 use crate::statistics::compute_quantile;
 
 /// Durations in seconds. They serialize as quantiles and a histogram, whose keys are the buckets'
 /// upper bounds in milliseconds.
 #[derive(Default)]
-pub(super) struct Durations(Vec<f64>);
+pub(super) struct Durations(pub Vec<f64>);
 
 impl Durations {
     pub fn add_interval(&mut self, interval: Range<Timestamp>) {
@@ -83,13 +83,16 @@ pub(super) struct Activity {
     /// Reads of a record that was saved over 10 minutes before they started.
     pub old_record_read_count: usize,
     pub usage: Usage,
+    pub sync_usage: SyncUsage,
 }
 
 /// The start of the entry's request, or else the entry's time.
 pub(super) fn get_start_time(run: &Run, time: Timestamp, entry: &Entry) -> Timestamp {
     match *entry {
         Entry::Write { record_index, .. } => run.plan.get_submission_time(record_index),
-        Entry::Read { latency_us, .. } => Timestamp(time.0 - i64::from(latency_us)),
+        Entry::Read { latency_us, .. } | Entry::ArchiveRead { latency_us, .. } => {
+            Timestamp(time.0 - i64::from(latency_us))
+        }
         _ => time,
     }
 }
@@ -118,25 +121,41 @@ impl Activity {
                 response,
                 ..
             } => {
-                match response {
-                    ReadResponse::NotFound => self.not_found_reads.add_interval(start..time),
-                    ReadResponse::Unavailable => self.unavailable_read_count += 1,
-                    _ => self.found_reads.add_interval(start..time),
-                }
                 let rank = run.table.ranks.get(*record_index as usize);
                 let save_time = rank.map_or(Timestamp::MAX, |rank| run.save_times[*rank as usize]);
-                if save_time < start {
-                    self.saved_record_read_count += 1;
-                    self.saved_record_not_found_count +=
-                        usize::from(*response == ReadResponse::NotFound);
-                    self.saved_record_unavailable_count +=
-                        usize::from(*response == ReadResponse::Unavailable);
-                    self.old_record_read_count +=
-                        usize::from(save_time.saturating_add(CONVERGENCE_DEADLINE) < start);
-                }
+                self.add_read(start..time, response, save_time);
+            }
+            Entry::ArchiveRead { response, .. } => {
+                self.add_read(start..time, response, Timestamp::MIN)
+            }
+            Entry::SyncUsage(usage) => {
+                self.sync_usage = self
+                    .sync_usage
+                    .combine_counters(*usage, u64::saturating_add);
             }
             Entry::Usage(usage) => self.usage.add_usage(*usage),
             _ => {}
+        }
+    }
+
+    fn add_read(
+        &mut self,
+        interval: Range<Timestamp>,
+        response: &ReadResponse,
+        save_time: Timestamp,
+    ) {
+        if save_time < interval.start {
+            self.saved_record_read_count += 1;
+            self.saved_record_not_found_count += usize::from(*response == ReadResponse::NotFound);
+            self.saved_record_unavailable_count +=
+                usize::from(*response == ReadResponse::Unavailable);
+            self.old_record_read_count +=
+                usize::from(save_time.saturating_add(CONVERGENCE_DEADLINE) < interval.start);
+        }
+        match response {
+            ReadResponse::NotFound => self.not_found_reads.add_interval(interval),
+            ReadResponse::Unavailable => self.unavailable_read_count += 1,
+            _ => self.found_reads.add_interval(interval),
         }
     }
 

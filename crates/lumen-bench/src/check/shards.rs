@@ -21,7 +21,7 @@ use crate::plan::RecordGenerator;
 
 const PEERS_PER_SHARD: usize = 256;
 /// How much later than a slice change its sample may be on a saturated machine.
-const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(10);
+pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(10);
 /// The assumed precision to which the system clocks of two machines are synchronized.
 const MAX_SYSTEM_CLOCK_DIFFERENCE: Duration = Duration::from_millis(100);
 

@@ -28,11 +28,30 @@ impl DiskImage {
             .into_iter()
             .try_for_each(fs::remove_file)?;
         for (path, content) in &self.0 {
-            fs::write(path, content)?;
-            File::open(path)?.sync_all()?;
+            write_durably(path, content)?;
         }
         File::open(directory)?.sync_all()
     }
+}
+
+/// An earlier version of one state file.
+pub(super) struct StateFileCopy(PathBuf, Vec<u8>);
+
+impl StateFileCopy {
+    /// The peer may be running, since it replaces a state file atomically.
+    pub fn read_from(directory: &Path, name: &str) -> io::Result<Self> {
+        let path = directory.join(name);
+        fs::read(&path).map(|content| Self(path, content))
+    }
+
+    pub fn restore_file(&self) -> io::Result<()> {
+        write_durably(&self.0, &self.1)
+    }
+}
+
+fn write_durably(path: &Path, content: &[u8]) -> io::Result<()> {
+    fs::write(path, content)?;
+    File::open(path)?.sync_all()
 }
 
 /// Removes every record, but keeps the peer's keys and other state.

@@ -1,8 +1,10 @@
 //! `lumen-bench machine`: the peers, clients and churn of one machine, and their history.
 
 mod disk_faults;
+mod loading;
 mod observed_peer;
 mod reads;
+mod schedule;
 mod slot;
 mod writes;
 
@@ -14,13 +16,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use lumen::client::Client;
 use lumen_core::{PeerId, Timestamp};
 use lumen_peer::NetworkChoice;
 use lumen_sim::checker::{DiskInspector, Observation};
 
-use crate::history::{Entry, History, Usage};
+use self::loading::{ArchiveArguments, Loader};
+use self::schedule::Schedule;
+use crate::history::{Entry, History, SyncUsage, Usage};
 use crate::network::{AddressPlan, MAX_RELAY_COUNT, Network, NetworkArguments, Tunnel, namespace};
 use crate::plan::{Plan, RecordGenerator, format_machine_name, get_true_time, sleep_until};
 use crate::summary::write_summary;
@@ -53,6 +57,11 @@ pub struct Arguments {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve_address,
         required_unless_present = "listen")]
     machines: Vec<SocketAddr>,
+    /// Let packets to one machine share a datagram of up to 32 kB, at most this many from one host to
+    /// another. It saves CPU time (journal/seventh-check.md) but needs a large MTU. With 1, a lost
+    /// datagram still costs each pair of hosts at most one packet
+    #[arg(long = "bundle-packets", value_name = "COUNT", default_value_t = 0)]
+    max_flow_packet_count: usize,
     /// Emulate no network, and give the first peer this UDP address. The others use the following
     /// ports; port 0 picks free ones
     #[arg(long, value_name = "IP:PORT", conflicts_with_all = ["machines", "relay_count"])]
@@ -91,6 +100,10 @@ pub struct Arguments {
     #[command(flatten, next_help_heading = "Plan, equal on all machines")]
     plan: Plan,
     #[command(flatten)]
+    archive: ArchiveArguments,
+    #[command(flatten)]
+    schedule: Schedule,
+    #[command(flatten)]
     network: NetworkArguments,
 }
 
@@ -104,6 +117,8 @@ struct Machine {
     /// `None` with `--listen`.
     network: Option<Network>,
     generator: RecordGenerator,
+    /// `None` without an archive.
+    loader: Option<Loader>,
     history: History,
     /// The number of earlier runs of the command on this history.
     restart_count: usize,
@@ -117,6 +132,7 @@ struct Machine {
     usage: Cell<Usage>,
     /// The part of `usage` that belongs to the public peers of an emulated network.
     public_usage: Cell<Usage>,
+    sync_usage: Cell<SyncUsage>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -157,6 +173,8 @@ fn start_network(arguments: &Arguments) -> anyhow::Result<Option<Network>> {
         socket: UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port))
             .with_context(|| format!("cannot bind port {port} of --machines"))?,
         machine_addresses: arguments.machines.clone(),
+        partitions: arguments.schedule.list_partitions(&arguments.plan),
+        max_flow_packet_count: arguments.max_flow_packet_count,
     };
     let peer_count = usize::from(arguments.peer_count);
     let plan = AddressPlan::new(machine_index, machine_count, peer_count + MAX_RELAY_COUNT)?;
@@ -208,6 +226,8 @@ impl Machine {
         let planned_offset_ms = arguments.plan.draw_clock_offset_ms(arguments.machine_index);
         Ok(Self {
             generator: RecordGenerator::new(&arguments.plan),
+            loader: (arguments.archive.archive_record_count)
+                .map(|count| Loader::new(count, &arguments.plan, arguments.peer_count)),
             history,
             restart_count,
             clock_offset_ms: arguments.clock_offset_ms.unwrap_or(planned_offset_ms),
@@ -217,6 +237,7 @@ impl Machine {
             inspector: Arc::default(),
             usage: Cell::default(),
             public_usage: Cell::default(),
+            sync_usage: Cell::default(),
             network,
             arguments,
         })
@@ -237,7 +258,13 @@ impl Machine {
             machine: format_machine_name(machine_index),
             offset_us: self.clock_offset_ms * 1000,
         })?;
+        if machine_index == 0 && self.restart_count == 0 {
+            for partition in self.arguments.schedule.list_partitions(plan) {
+                self.record_entry(Entry::PartitionScheduled(partition))?;
+            }
+        }
         let slots = try_join_all((0..peer_count).map(|index| slot::run_slot(self, index)));
+        let scan = (self.loader.as_ref()).map(|loader| loader.get_expected_records(plan));
         let background_tasks = async {
             tokio::try_join!(
                 writes::send_writes(self),
@@ -245,6 +272,7 @@ impl Machine {
                 reads::send_reads(self),
                 reads::probe_rounds(self),
                 self.record_heartbeats(),
+                async { OptionFuture::from(scan).await.transpose() },
             )
         };
         let _running_slots = tokio::select! {
@@ -265,6 +293,7 @@ impl Machine {
             }
             self.record_entry(Entry::Usage(self.usage.take()))?;
             self.record_entry(Entry::PublicUsage(self.public_usage.take()))?;
+            self.record_entry(Entry::SyncUsage(self.sync_usage.take()))?;
         }
     }
 

@@ -1,18 +1,23 @@
 //! A peer process whose starts, stops, slices, disk content and resource use enter the history.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use lumen::cluster::{ClusterSpec, PeerProcess, PeerSpec};
-use lumen_core::{ChunkState, PeerId, Slice, Timestamp};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId, Slice, Timestamp};
 use lumen_peer::PeerStatus;
 use lumen_sim::checker::Observation;
 use lumen_store::OsFileSystem;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, timeout};
 
 use super::{Machine, TICKET_FILE};
-use crate::history::{Entry, Usage};
+use crate::archive::stores::{delete_random_records, inspect_store};
+use crate::history::{Entry, SyncUsage, Usage};
 use crate::network::{Host, HostKind};
 use crate::plan::{format_machine_name, get_true_time, sleep_until};
 use crate::process_usage::{read_anonymous_mib, read_cpu_seconds};
@@ -41,6 +46,8 @@ pub(super) struct ObservedPeer<'a> {
     peer_id: Option<PeerId>,
     process: Option<PeerProcess>,
     samples: Samples,
+    /// The records of the archive that the peer lacked at its latest return.
+    missed_ids: Arc<HashSet<IdPrefix>>,
 }
 
 /// The latest observations since the peer came online.
@@ -48,11 +55,14 @@ pub(super) struct ObservedPeer<'a> {
 struct Samples {
     catch_up_started_at: Option<Timestamp>,
     initial_record_count: u64,
+    /// The latest sample, and the latest one in the history.
+    slice_range: Option<AddressRange>,
     slice: Option<Slice>,
     /// The time of the inspection and the counts of stored and received records before it.
     inspection: Option<(Instant, [u64; 2])>,
     /// The time, CPU seconds and bytes sent.
     usage: Option<(Instant, f64, u64)>,
+    sync_usage: SyncUsage,
 }
 
 impl<'a> ObservedPeer<'a> {
@@ -63,7 +73,6 @@ impl<'a> ObservedPeer<'a> {
                 .listen
                 .map(|address| address.port())
                 .filter(|port| *port != 0),
-            extra_arguments: vec![format!("--clock-offset-ms={}", machine.clock_offset_ms)],
             ..ClusterSpec::new(&arguments.binary, &arguments.data_directory)
         };
         let mut spec = PeerSpec {
@@ -77,7 +86,7 @@ impl<'a> ObservedPeer<'a> {
         let host = create_host(machine, slot_index.into(), &mut spec)?;
         let stored_id = std::fs::read_to_string(get_peer_id_path(machine, slot_index));
         let peer_id = stored_id.ok().and_then(|text| text.parse().ok());
-        Ok(Self {
+        let mut peer = Self {
             host,
             machine,
             slot_index,
@@ -85,7 +94,35 @@ impl<'a> ObservedPeer<'a> {
             peer_id,
             process: None,
             samples: Samples::default(),
-        })
+            missed_ids: Arc::default(),
+        };
+        peer.set_clock_lag(Duration::ZERO);
+        Ok(peer)
+    }
+
+    /// The index of the slot among those of all machines.
+    pub fn get_network_index(&self) -> usize {
+        get_network_index(self.machine, self.slot_index.into())
+    }
+
+    /// From its next start on, the peer's clock is `lag` behind that of its machine.
+    pub fn set_clock_lag(&mut self, lag: Duration) {
+        const OPTION: &str = "--clock-offset-ms";
+        let offset_ms = self.machine.clock_offset_ms - lag.as_millis() as i64;
+        (self.spec.extra_arguments).retain(|argument| !argument.starts_with(OPTION));
+        self.spec
+            .extra_arguments
+            .push(format!("{OPTION}={offset_ms}"));
+    }
+
+    /// The slice at the latest sample.
+    pub fn get_slice_range(&self) -> AddressRange {
+        self.samples.slice_range.unwrap_or(AddressRange::EMPTY)
+    }
+
+    /// Gives the slot another address, also if it is public.
+    pub fn move_host(&self) -> anyhow::Result<()> {
+        self.host.as_ref().map_or(Ok(()), Host::change_address)
     }
 
     /// Moves a peer behind NAT to another network. A public peer keeps its address.
@@ -118,12 +155,13 @@ impl<'a> ObservedPeer<'a> {
         self.record_online(started_at).await
     }
 
-    /// The network forms from one ticket. Its contacts can be destroyed under load, so a later
-    /// peer is invited by one of its machine.
+    /// The network forms from one ticket. Its contacts can be gone later, so a peer that replaces
+    /// another or starts under load is invited by one of its machine.
     async fn choose_ticket(&self) -> Option<String> {
         let ticket = self.spec.ticket.as_ref().or(self.machine.ticket.get())?;
         if self.peer_id.is_none()
-            && get_true_time() > self.machine.arguments.plan.get_load_start()
+            && (self.samples.slice_range.is_some()
+                || get_true_time() > self.machine.arguments.plan.get_load_start())
             && let Ok(Some(invitation)) = timeout(TICKET_TIMEOUT, self.request_invitation()).await
         {
             return Some(invitation);
@@ -151,6 +189,41 @@ impl<'a> ObservedPeer<'a> {
             process.kill();
         }
         Ok(())
+    }
+
+    pub async fn terminate_process(&mut self) -> anyhow::Result<()> {
+        self.record_offline()?;
+        if let Some(mut process) = self.process.take() {
+            process.terminate().await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes `--missed-records` of the archive from the stopped peer's slice.
+    pub async fn delete_missed_records(&mut self, seed: u64) -> anyhow::Result<()> {
+        let arguments = &self.machine.arguments;
+        let loader = self
+            .machine
+            .loader
+            .as_ref()
+            .context("the run has no archive")?;
+        let expected = loader.get_expected_records(&arguments.plan).await?;
+        let (directory, range) = (self.directory().to_owned(), self.get_slice_range());
+        let record_count = arguments.archive.missed_record_count;
+        let deletion = tokio::task::spawn_blocking(move || {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            delete_random_records(&directory, &expected, range, record_count, &mut rng)
+        });
+        self.missed_ids = Arc::new(deletion.await??);
+        Ok(())
+    }
+
+    pub fn record_return(&self) -> anyhow::Result<()> {
+        self.machine.record_entry(Entry::Returning {
+            peer_id: self.peer_id.context("the peer has never started")?,
+            slot_index: self.slot_index,
+            deleted_record_count: self.missed_ids.len(),
+        })
     }
 
     pub fn suspend_process(&mut self) -> anyhow::Result<()> {
@@ -208,15 +281,38 @@ impl<'a> ObservedPeer<'a> {
         let Some(peer_id) = self.peer_id else {
             return Ok(());
         };
-        let file_system = OsFileSystem::open_without_lock(self.directory())?;
+        let expected = match &self.machine.loader {
+            Some(loader) => Some(
+                loader
+                    .get_expected_records(&self.machine.arguments.plan)
+                    .await?,
+            ),
+            None => None,
+        };
+        let (directory, range) = (self.directory().to_owned(), self.get_slice_range());
+        let missed_ids = self.missed_ids.clone();
         let mut inspector = self.machine.inspector.clone().lock_owned().await;
         let started_at = get_true_time();
+        let mut inspect = move || match &expected {
+            Some(expected) => inspect_store(&directory, expected, range, &missed_ids),
+            None => {
+                let file_system = OsFileSystem::open_without_lock(&directory)?;
+                Ok((inspector.inspect_directory(&*file_system)?, Vec::new()))
+            }
+        };
         let inspection = tokio::task::spawn_blocking(move || {
             (1..MAX_INSPECTION_ATTEMPT_COUNT)
-                .find_map(|_| inspector.inspect_directory(&*file_system).ok())
-                .map_or_else(|| inspector.inspect_directory(&*file_system), Ok)
+                .find_map(|_| inspect().ok())
+                .map_or_else(inspect, Ok)
         });
-        let inventory = inspection.await?.context("cannot inspect the disk")?;
+        let (inventory, differing_ranges) = inspection.await?.context("cannot inspect the disk")?;
+        if self.machine.loader.is_some() && self.process.is_some() {
+            self.machine.record_entry(Entry::ArchiveInspected {
+                peer_id,
+                started_at,
+                differing_ranges,
+            })?;
+        }
         self.machine.record_entry(Entry::Inspected {
             peer_id,
             started_at,
@@ -311,6 +407,7 @@ impl<'a> ObservedPeer<'a> {
 
     /// Skips the many changes while the network forms, which concern no record.
     fn record_slice(&mut self, status: &PeerStatus) -> anyhow::Result<()> {
+        self.samples.slice_range = Some(status.slice);
         let slice = Slice::from_chunks(status.chunks.clone());
         let recording_start = self
             .machine
@@ -339,6 +436,10 @@ impl<'a> ObservedPeer<'a> {
         let bytes_sent = self.host.as_ref().map_or(status.bytes_sent, |host| {
             host.with_link(|link| link.uplink.offered_bytes)
         });
+        let sync_usage = SyncUsage::from_status(status);
+        let previous_usage = std::mem::replace(&mut self.samples.sync_usage, sync_usage);
+        let increase = sync_usage.combine_counters(previous_usage, u64::saturating_sub);
+        (self.machine.sync_usage).update(|sum| sum.combine_counters(increase, u64::saturating_add));
         let sample = (Instant::now(), cpu_seconds, bytes_sent);
         if let Some((time, previous_cpu_seconds, previous_bytes_sent)) =
             self.samples.usage.replace(sample)
@@ -372,8 +473,7 @@ fn create_host(
     let (arguments, Some(network)) = (&machine.arguments, &machine.network) else {
         return Ok(None);
     };
-    let peer_index =
-        arguments.machine_index as usize * usize::from(arguments.peer_count) + slot_index;
+    let peer_index = get_network_index(machine, slot_index);
     let kind = arguments
         .network
         .resolve_kind(HostKind::from_index(peer_index));
@@ -388,6 +488,11 @@ fn create_host(
         spec.extra_arguments.extend(network.list_relay_options());
     }
     Ok(Some(host))
+}
+
+fn get_network_index(machine: &Machine, slot_index: usize) -> usize {
+    let arguments = &machine.arguments;
+    arguments.machine_index as usize * usize::from(arguments.peer_count) + slot_index
 }
 
 fn get_peer_id_path(machine: &Machine, slot_index: u16) -> PathBuf {

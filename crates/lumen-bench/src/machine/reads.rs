@@ -5,12 +5,14 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use lumen::client::Client;
 use lumen::workload::draw_zipf_index;
-use lumen_core::PeerId;
+use lumen_core::{PeerId, RecordId};
 use lumen_sim::checker::{CONVERGENCE_DEADLINE, Observation};
 use rand::{Rng, RngExt};
 use tokio::time::{Instant, timeout};
 
 use super::Machine;
+use super::loading::Loader;
+use crate::archive::Archive;
 use crate::history::{Entry, ReadResponse};
 use crate::plan::{Plan, get_true_time, sleep_until};
 
@@ -20,6 +22,12 @@ const MAX_OPEN_REQUEST_COUNT: usize = 256;
 const HOT_RECORD_COUNT: u64 = 16;
 /// A record is read only once its write has normally ended.
 const MIN_RECORD_AGE: Duration = Duration::from_secs(3);
+
+/// The index of a record to read. With an archive, half of the reads go there.
+enum Target<'a> {
+    Plan(u64),
+    Archive(&'a Archive, u64),
+}
 
 pub(super) async fn send_reads(machine: &Machine) -> anyhow::Result<()> {
     let (plan, read_rate) = (&machine.arguments.plan, machine.arguments.read_rate);
@@ -35,7 +43,13 @@ pub(super) async fn send_reads(machine: &Machine) -> anyhow::Result<()> {
         .map(Ok)
         .try_for_each_concurrent(MAX_OPEN_REQUEST_COUNT, |()| {
             let peer = machine.choose_peer(|peer_count| rng.random_range(0..peer_count));
-            read_record(machine, peer, draw_record_index(plan, &mut rng))
+            let target = match (machine.loader.as_ref()).filter(|_| rng.random()) {
+                Some(Loader { archive, .. }) => {
+                    Target::Archive(archive, rng.random_range(0..archive.record_count))
+                }
+                None => Target::Plan(draw_record_index(plan, &mut rng)),
+            };
+            read_record(machine, peer, target)
         })
         .await
 }
@@ -61,31 +75,38 @@ fn draw_record_index(plan: &Plan, rng: &mut impl Rng) -> u64 {
 async fn read_record(
     machine: &Machine,
     peer: Option<(PeerId, Client)>,
-    record_index: u64,
+    target: Target<'_>,
 ) -> anyhow::Result<()> {
     let Some((peer_id, client)) = peer else {
         return Ok(());
     };
-    let path = format!(
-        "/v1/records/{}",
-        machine.generator.generate_id(record_index)
-    );
+    let record = match target {
+        Target::Plan(record_index) => machine.generator.generate_record(record_index),
+        Target::Archive(archive, record_index) => archive.generate_record(record_index),
+    };
+    let path = format!("/v1/records/{}", RecordId::from_record_bytes(&record));
     let start = Instant::now();
     let result = timeout(RESPONSE_TIMEOUT, client.get_bytes(&path)).await;
     let latency_us = start.elapsed().as_micros() as u32;
     let response = match result {
-        Ok(Ok(bytes)) if bytes == machine.generator.generate_record(record_index) => {
-            ReadResponse::Exact
-        }
+        Ok(Ok(bytes)) if bytes == record => ReadResponse::Exact,
         Ok(Ok(bytes)) => ReadResponse::OtherBytes(bytes.into()),
         Ok(Err(error)) if error.code() == Some("not_found") => ReadResponse::NotFound,
         _ => ReadResponse::Unavailable,
     };
-    machine.record_entry(Entry::Read {
-        peer_id,
-        record_index,
-        latency_us,
-        response,
+    machine.record_entry(match target {
+        Target::Plan(record_index) => Entry::Read {
+            peer_id,
+            record_index,
+            latency_us,
+            response,
+        },
+        Target::Archive(_, record_index) => Entry::ArchiveRead {
+            peer_id,
+            record_index,
+            latency_us,
+            response,
+        },
     })
 }
 

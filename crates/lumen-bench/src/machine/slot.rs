@@ -9,8 +9,9 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::Machine;
-use super::disk_faults::{DiskImage, erase_store, flip_bytes};
+use super::disk_faults::{DiskImage, StateFileCopy, erase_store, flip_bytes};
 use super::observed_peer::ObservedPeer;
+use super::schedule::Absence;
 use crate::plan::{get_true_time, sleep_until};
 
 /// Faults end this long before the load, so that the convergence deadline applies to their peers.
@@ -36,10 +37,14 @@ pub(super) async fn run_slot(
         index: slot_index,
         peer: ObservedPeer::new(machine, slot_index)?,
         rng: machine.create_rng(&format!("slot {slot_index}")),
+        week_old_files: Vec::new(),
     };
     if let Err(error) = slot.run_peers().await {
         if machine.ticket.get().is_none() {
             return Err(error.context("cannot found the network"));
+        }
+        if machine.loader.is_some() && get_true_time() < machine.arguments.plan.get_load_start() {
+            return Err(error.context("cannot load the archive"));
         }
         let message = format!(
             "peer {slot_index} of machine {}: {error:#}",
@@ -58,6 +63,8 @@ struct Slot<'a> {
     index: u16,
     peer: ObservedPeer<'a>,
     rng: ChaCha8Rng,
+    /// Empty unless the present peer ran before the archive was loaded.
+    week_old_files: Vec<StateFileCopy>,
 }
 
 impl Slot<'_> {
@@ -73,8 +80,56 @@ impl Slot<'_> {
         }
         // After a power loss, this shows what was fsynced, before synchronization repairs the rest.
         self.peer.inspect_disk().await?;
+        if let Some(loader) = &self.machine.loader
+            && self.machine.restart_count == 0
+        {
+            self.week_old_files = loader.load_peer(self.machine, &mut self.peer).await?;
+        }
         self.peer.start_process().await?;
-        let end = arguments.plan.get_end();
+        let (plan, peer_index) = (&arguments.plan, self.peer.get_network_index());
+        let absences = (arguments.schedule).list_absences(plan, arguments.peer_count, peer_index);
+        for absence in absences
+            .iter()
+            .filter(|it| it.interval.start < plan.get_end())
+        {
+            self.run_until(absence.interval.start).await?;
+            if absence.interval.end > get_true_time() {
+                self.stop_peer(absence).await?;
+                if absence.interval.end >= plan.get_end() {
+                    sleep_until(plan.get_end()).await;
+                    return self.peer.inspect_disk().await;
+                }
+                self.restart_peer(absence).await?;
+            }
+        }
+        self.run_until(plan.get_end()).await?;
+        self.peer.inspect_disk().await
+    }
+
+    async fn stop_peer(&mut self, absence: &Absence) -> anyhow::Result<()> {
+        // After a week, the other peers would no longer take a silent departure for a partition.
+        match absence.is_week {
+            true => self.peer.terminate_process().await?,
+            false => self.peer.kill_process()?,
+        }
+        self.peer.change_address()
+    }
+
+    async fn restart_peer(&mut self, absence: &Absence) -> anyhow::Result<()> {
+        if absence.is_week {
+            (self.week_old_files.iter()).try_for_each(StateFileCopy::restore_file)?;
+            self.peer.delete_missed_records(self.rng.random()).await?;
+        }
+        sleep_until(absence.interval.end).await;
+        if absence.is_week {
+            self.peer.record_return()?;
+        }
+        self.peer.start_process().await
+    }
+
+    /// Observes the peer and injects random faults until `end`, when the slot has a running peer.
+    async fn run_until(&mut self, end: Timestamp) -> anyhow::Result<()> {
+        let arguments = &self.machine.arguments;
         while let Some((time, fault)) = self.draw_fault().filter(|(time, _)| *time < end) {
             self.peer.observe_until(time).await?;
             let deadline = match fault {
@@ -88,11 +143,10 @@ impl Slot<'_> {
             if time < deadline {
                 eprintln!("{}: peer {}: {fault:?}", time.0 / 1_000_000, self.index);
                 let fault_end = deadline.min(time.saturating_add(Duration::from_secs_f64(seconds)));
-                self.inject_fault(fault, fault_end).await?;
+                self.inject_fault(fault, fault_end.min(end)).await?;
             }
         }
-        self.peer.observe_until(end).await?;
-        self.peer.inspect_disk().await
+        self.peer.observe_until(end).await
     }
 
     /// Draws the next event of a Poisson process that starts with the load. `None` at rate 0.
@@ -140,6 +194,7 @@ impl Slot<'_> {
             Fault::Replacement => {
                 peer.kill_process()?;
                 peer.destroy_disk()?;
+                self.week_old_files.clear();
                 peer.change_address()?;
             }
             Fault::OldDisk => {

@@ -7,6 +7,7 @@ pub mod namespace;
 mod shaper;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -20,7 +21,7 @@ pub use self::addresses::AddressPlan;
 pub use self::host::Host;
 use self::namespace::Namespace;
 use self::shaper::Shaper;
-pub use self::shaper::Tunnel;
+pub use self::tunnel::Tunnel;
 
 pub const MAX_RELAY_COUNT: usize = 4;
 const RELAY_PORT: u16 = 7843;

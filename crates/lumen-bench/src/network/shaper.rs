@@ -4,7 +4,7 @@
 //! A packet for another machine's host passes through a UDP tunnel after the delay.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tun_rs::SyncDevice;
 
 use super::addresses::AddressPlan;
+use super::tunnel::{MAX_DATAGRAM_BYTES, Tunnel, append_packet, iter_packets};
 
 pub(super) const MTU: usize = 1500;
 const UDP_PROTOCOL: u8 = 17;
@@ -24,6 +25,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
 const ONE_WAY_DELAY: Duration = Duration::from_millis(40);
 /// A packet may be this early, which saves the sleep for its passage through an idle downlink.
 const TIMER_TOLERANCE: Duration = Duration::from_micros(200);
+/// Bounds the search for packets that can share a datagram of the tunnel.
+const MAX_BUNDLE_CANDIDATE_COUNT: usize = 64;
 /// The nice value of the shaper's threads, so that busy peers do not add to the delay.
 const THREAD_PRIORITY: i32 = -15;
 
@@ -116,16 +119,21 @@ impl Header {
 }
 
 enum NextHop {
-    /// The destination's downlink, or the tunnel to its machine.
+    /// The tunnel to the machine with this index.
+    Tunnel(usize),
     Downlink(Header),
     Device(Arc<SyncDevice>),
 }
 
+/// The due time and a sequence number.
+type PacketKey = (Instant, u64);
+
 struct State {
     /// By host index.
     hosts: BTreeMap<usize, (Link, Arc<SyncDevice>)>,
-    /// Keyed by due time and sequence number.
-    packets: BTreeMap<(Instant, u64), (Vec<u8>, NextHop)>,
+    packets: BTreeMap<PacketKey, (Vec<u8>, NextHop)>,
+    /// The packets that wait for the tunnel, by the index of their destination's machine.
+    tunnel_queues: BTreeMap<usize, BTreeMap<PacketKey, Header>>,
     next_sequence_number: u64,
     /// Each packet from or to one of these addresses counts once in `captured_bytes`.
     captured_addresses: Vec<Ipv4Addr>,
@@ -133,11 +141,40 @@ struct State {
     rng: ChaCha8Rng,
 }
 
-/// The UDP socket to the shapers of the other machines.
-pub struct Tunnel {
-    pub socket: UdpSocket,
-    /// The address of each machine's socket, by machine index.
-    pub machine_addresses: Vec<SocketAddr>,
+impl State {
+    /// Takes `first_packet`, which is due, and later ones from the queue of `machine_index`.
+    fn build_datagram(
+        &mut self,
+        tunnel: &Tunnel,
+        machine_index: usize,
+        first_packet: &[u8],
+    ) -> Vec<u8> {
+        let queue = self.tunnel_queues.entry(machine_index).or_default();
+        let ((first_due_at, _), first_header) = queue.pop_first().expect("the packet was queued");
+        let mut datagram = Vec::new();
+        append_packet(&mut datagram, Duration::ZERO, first_packet);
+        if tunnel.max_flow_packet_count == 0 {
+            return datagram;
+        }
+        let get_flow = |header: &Header| (header.source, header.destination);
+        let mut packet_counts = BTreeMap::from([(get_flow(&first_header), 1)]);
+        let mut appended_keys = Vec::new();
+        for (key, header) in queue.iter().take(MAX_BUNDLE_CANDIDATE_COUNT) {
+            let packet_count = packet_counts.entry(get_flow(header)).or_default();
+            *packet_count += 1;
+            if *packet_count <= tunnel.max_flow_packet_count {
+                if !append_packet(&mut datagram, key.0 - first_due_at, &self.packets[key].0) {
+                    break;
+                }
+                appended_keys.push(*key);
+            }
+        }
+        for key in appended_keys {
+            queue.remove(&key);
+            self.packets.remove(&key);
+        }
+        datagram
+    }
 }
 
 /// Runs for the rest of the process.
@@ -156,6 +193,7 @@ impl Shaper {
             state: Mutex::new(State {
                 hosts: BTreeMap::new(),
                 packets: BTreeMap::new(),
+                tunnel_queues: BTreeMap::new(),
                 next_sequence_number: 0,
                 captured_addresses: Vec::new(),
                 captured_bytes: 0,
@@ -229,30 +267,50 @@ impl Shaper {
             }
             if let Some(departure) = link.uplink.enqueue_packet(Instant::now(), length) {
                 let due_at = departure + ONE_WAY_DELAY;
-                self.schedule_packet(state, due_at, packet.to_vec(), NextHop::Downlink(header));
+                let remote_index = (self.plan.find_host(header.destination))
+                    .map(|(machine_index, _)| machine_index)
+                    .filter(|index| *index != self.plan.machine_index);
+                let hop = remote_index.map_or(NextHop::Downlink(header), NextHop::Tunnel);
+                let key = self.schedule_packet(state, due_at, packet.to_vec(), hop);
+                if let Some(index) = remote_index {
+                    state
+                        .tunnel_queues
+                        .entry(index)
+                        .or_default()
+                        .insert(key, header);
+                }
             }
         }
     }
 
     fn receive_from_tunnel(&self) {
         let Some(tunnel) = &self.tunnel else { return };
-        let mut buffer = [0; MTU];
+        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
         while let Ok(length) = tunnel.socket.recv(&mut buffer) {
-            let packet = &buffer[..length];
-            if let Some(header) = Header::parse_packet(packet) {
-                let mut state = self.state.lock();
-                self.enter_downlink(&mut state, Instant::now(), packet.to_vec(), header);
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            for (delay, packet) in iter_packets(&buffer[..length]) {
+                if let Some(header) = Header::parse_packet(packet) {
+                    let hop = NextHop::Downlink(header);
+                    self.schedule_packet(&mut state, now + delay, packet.to_vec(), hop);
+                }
             }
         }
     }
 
-    fn schedule_packet(&self, state: &mut State, due_at: Instant, packet: Vec<u8>, hop: NextHop) {
+    fn schedule_packet(
+        &self,
+        state: &mut State,
+        due_at: Instant,
+        packet: Vec<u8>,
+        hop: NextHop,
+    ) -> PacketKey {
         let key = (due_at, state.next_sequence_number);
         state.next_sequence_number += 1;
         state.packets.insert(key, (packet, hop));
         if state.packets.keys().next() == Some(&key) {
             self.packet_added.notify_one();
         }
+        key
     }
 
     fn deliver_packets(&self) {
@@ -268,8 +326,15 @@ impl Shaper {
                 continue;
             }
             match entry.remove() {
+                (packet, NextHop::Tunnel(machine_index)) => {
+                    let tunnel = self.tunnel.as_ref().expect("another machine has a tunnel");
+                    let datagram = state.build_datagram(tunnel, machine_index, &packet);
+                    MutexGuard::unlocked(&mut state, || {
+                        tunnel.send_datagram(self.plan.machine_index, machine_index, &datagram);
+                    });
+                }
                 (packet, NextHop::Downlink(header)) => {
-                    self.route_packet(&mut state, due_at, packet, header);
+                    self.enter_downlink(&mut state, due_at, packet, header);
                 }
                 (packet, NextHop::Device(device)) => {
                     // The kernel processes the packet within the write.
@@ -277,25 +342,6 @@ impl Shaper {
                         .expect("the TUN device stays writable");
                 }
             }
-        }
-    }
-
-    fn route_packet(
-        &self,
-        state: &mut MutexGuard<State>,
-        arrival: Instant,
-        packet: Vec<u8>,
-        header: Header,
-    ) {
-        match (self.plan.find_host(header.destination), &self.tunnel) {
-            (Some((machine_index, _)), Some(tunnel))
-                if machine_index != self.plan.machine_index =>
-            {
-                let address = tunnel.machine_addresses[machine_index];
-                // A failure, as in a partition, is a lost packet.
-                let _ = MutexGuard::unlocked(state, || tunnel.socket.send_to(&packet, address));
-            }
-            _ => self.enter_downlink(state, arrival, packet, header),
         }
     }
 
