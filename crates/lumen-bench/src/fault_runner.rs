@@ -288,6 +288,7 @@ impl Runner<'_> {
                     "--read-rate={}",
                     arguments.write_rate.div_ceil(arguments.machine_count)
                 ),
+                "--listing-interval-seconds=5".into(),
                 format!("--fault-percent={fault_percent}"),
                 format!("--churn-percent={churn_percent}"),
                 format!("--max-downtime-seconds={}", arguments.load_seconds / 5),

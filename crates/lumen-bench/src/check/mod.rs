@@ -49,6 +49,10 @@ pub struct ExternalFaults {
     /// The machines whose disks were destroyed at the end of their histories
     #[arg(long = "destroyed", value_name = "MACHINES", default_value = "")]
     pub destroyed_machines: MachineSet,
+    /// The Unix time from which the only fault was churn of at most 20% per hour, with every machine
+    /// back. It adds the bounds on `unavailable`
+    #[arg(long = "faults-ended", value_name = "TIME")]
+    pub faults_end_time: Option<f64>,
 }
 
 impl ExternalFaults {

@@ -1,9 +1,10 @@
 //! Catch-up times, convergence times and coverage, from slices and disk inspections.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use lumen_core::{AddressRange, ChunkState, RING_LENGTH, Timestamp};
-use lumen_sim::checker::Observation;
+use lumen_core::{AddressRange, ChunkState, RING_LENGTH, Slice, Timestamp};
+use lumen_sim::checker::{Observation, Property, Violation};
 use serde::Serialize;
 
 use super::ExternalFaults;
@@ -11,6 +12,9 @@ use super::requests::Durations;
 use super::run::{PeerHistory, Run};
 use crate::history::{Entry, truncate_peer_id};
 use crate::summary::Inspection;
+
+/// P3 lets `unavailable`, which an incomplete range causes, last this long after the faults.
+const RECOVERY_DEADLINE: Duration = Duration::from_secs(180);
 
 /// The starts of peers after the start of the load and outside partitions.
 #[derive(Default, Serialize)]
@@ -63,6 +67,28 @@ pub(super) fn count_final_states(run: &Run) -> FinalStates {
         }
     }
     states
+}
+
+/// Finds the peers that were online and never `complete` in the last `RECOVERY_DEADLINE` of a run
+/// whose convergence phase is at least that long.
+pub(super) fn find_incomplete_peers(run: &Run) -> impl Iterator<Item = Violation> {
+    let end = run.plan.get_end();
+    let start = end.saturating_sub(RECOVERY_DEADLINE);
+    let is_complete =
+        |slice: &Slice| slice.get_lowest_state(slice.range()) == Some(ChunkState::Complete);
+    let peers = run.peers.values().filter(move |peer| {
+        start >= run.convergence_start
+            && peer.is_online_throughout(start..end)
+            && !peer.iter_slices(start..Timestamp::MAX).any(is_complete)
+    });
+    peers.map(move |peer| Violation {
+        property: Property::Availability,
+        time: end,
+        message: format!(
+            "peer {:?} of machine {} was never complete in the last {RECOVERY_DEADLINE:?}",
+            peer.peer_id, peer.machine_index
+        ),
+    })
 }
 
 fn get_slice_range(peer: &PeerHistory, time: Timestamp) -> AddressRange {

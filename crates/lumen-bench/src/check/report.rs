@@ -106,6 +106,7 @@ impl Report {
         let mut violations = (shard_reports.iter().flat_map(|report| &report.violations))
             .filter(|violation| seen_violations.insert((violation.time, &violation.message)))
             .cloned()
+            .chain(replicas::find_incomplete_peers(run))
             .collect();
         Self {
             archive: ArchiveReport::new(run, &mut violations),

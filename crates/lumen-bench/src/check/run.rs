@@ -9,7 +9,7 @@ use lumen_sim::checker::{Event, Observation};
 
 use super::ExternalFaults;
 use crate::history::{Entry, PeerIdPrefix, WriteResponse, truncate_peer_id};
-use crate::plan::{Plan, format_machine_name};
+use crate::plan::{Plan, convert_unix_seconds, format_machine_name};
 use crate::summary::{Inspection, RecordTable, Summary};
 
 pub(super) struct Run {
@@ -22,6 +22,8 @@ pub(super) struct Run {
     pub entries: Vec<(Timestamp, Entry)>,
     /// When each record was first reported as saved, by rank; `Timestamp::MAX` if never.
     pub save_times: Vec<Timestamp>,
+    /// Whether a write of each record is in the history, by rank.
+    pub written_flags: Vec<bool>,
     /// The end of the load or the last heal, whichever is later.
     pub convergence_start: Timestamp,
 }
@@ -124,6 +126,7 @@ impl Run {
         let mut run = Self {
             convergence_start: heal_times.fold(plan.get_load_end(), Timestamp::max),
             save_times: vec![Timestamp::MAX; table.ranks.len()],
+            written_flags: vec![false; table.ranks.len()],
             peers: BTreeMap::new(),
             global_events: Vec::new(),
             entries: Vec::new(),
@@ -146,6 +149,9 @@ impl Run {
         }
         run.add_global_event(run.convergence_start, Observation::LoadEnded);
         run.add_global_event(run.plan.get_end(), Observation::RunTruncated);
+        if let Some(seconds) = faults.faults_end_time {
+            run.add_global_event(convert_unix_seconds(seconds), Observation::FaultsEnded);
+        }
         for summary in summaries {
             let is_destroyed = faults.destroyed_machines.0.contains(&summary.machine_index);
             run.add_summary(summary, is_destroyed)?;
@@ -204,12 +210,14 @@ impl Run {
                 }
                 Entry::Write {
                     record_index,
-                    response: WriteResponse::Saved(_),
+                    ref response,
                     ..
                 } => {
-                    let save_time =
-                        &mut self.save_times[self.table.ranks[record_index as usize] as usize];
-                    *save_time = time.min(*save_time);
+                    let rank = self.table.ranks[record_index as usize] as usize;
+                    self.written_flags[rank] = true;
+                    if matches!(response, WriteResponse::Saved(_)) {
+                        self.save_times[rank] = time.min(self.save_times[rank]);
+                    }
                     self.entries.push((time, entry));
                 }
                 entry => self.entries.push((time, entry)),

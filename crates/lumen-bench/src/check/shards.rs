@@ -44,6 +44,7 @@ pub(super) fn check_shards(
             Entry::Write { record_index, .. } | Entry::Read { record_index, .. } => {
                 get_record_id(run, &generator, record_index).address()
             }
+            Entry::Observed(Observation::Listing { ref scope, .. }) => scope.first_id.address(),
             Entry::CaughtUp {
                 peer_id,
                 started_at,
@@ -125,7 +126,7 @@ impl Shard<'_> {
 
     fn add_entry(&mut self, time: Timestamp, entry: &Entry) {
         let observation = match *entry {
-            Entry::Observed(ref observation) => observation.clone(),
+            Entry::Observed(ref observation) => self.restrict_listing(observation.clone()),
             Entry::Write {
                 peer_id,
                 record_index,
@@ -187,6 +188,28 @@ impl Shard<'_> {
             _ => return,
         };
         self.add_event(time, observation);
+    }
+
+    /// Removes from a listing the records beyond the shard, and the planned ones whose write a power
+    /// loss kept out of the history. The checker would take both for forged.
+    fn restrict_listing(&mut self, mut observation: Observation) -> Observation {
+        if let Observation::Listing {
+            peer_id,
+            scope,
+            ids,
+            ..
+        } = &mut observation
+        {
+            self.named_peers.insert(*peer_id);
+            ids.retain(|id| {
+                let rank = self.run.table.sorted_ids.binary_search(id);
+                scope.first_id > id.prefix()
+                    || rank.map_or(true, |rank| {
+                        self.range.contains(id.address()) && self.run.written_flags[rank]
+                    })
+            });
+        }
+        observation
     }
 
     /// A prefix that no history has becomes an unknown peer, which counts as no machine.

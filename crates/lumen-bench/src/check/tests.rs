@@ -1,9 +1,12 @@
 //! Violations in the summaries of an ideal network survive compression and sharding.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, Slice, Timestamp, VerifiedRecord};
-use lumen_sim::checker::{Inventory, Observation, PeerCounts, Property};
+use lumen_core::{
+    AddressRange, ChunkState, IdPrefix, PeerId, RING_LENGTH, Slice, Timestamp, VerifiedRecord,
+};
+use lumen_sim::checker::{Inventory, ListingScope, Observation, PeerCounts, Property};
 
 use super::report::Report;
 use super::run::Run;
@@ -349,6 +352,74 @@ fn wrong_bytes_and_denial_of_an_old_record_violate_integrity() {
 }
 
 #[test]
+fn peer_that_stays_partial_for_the_last_three_minutes_violates_availability() {
+    for (seconds, expected) in [(179, vec![]), (181, vec![Property::Availability])] {
+        let mut network = IdealNetwork::new();
+        network.restart_peer(7, seconds, create_slice(7, ChunkState::Partial));
+        assert_eq!(network.find_violated_properties(), expected);
+    }
+}
+
+#[test]
+fn wrong_answers_about_the_archive_are_violations() {
+    let mut network = IdealNetwork::new();
+    let (peer_id, time) = (get_peer_id(7), network.plan.get_load_end());
+    let read = |response| Entry::ArchiveRead {
+        peer_id,
+        record_index: 0,
+        latency_us: 1,
+        response,
+    };
+    let inspect = |peer_index| Entry::ArchiveInspected {
+        peer_id,
+        started_at: time,
+        differing_ranges: vec![AddressRange::new(peer_index * PEER_DISTANCE, 1)],
+    };
+    // The last inspection differs only outside the slice.
+    for entry in [
+        read(ReadResponse::Exact),
+        read(ReadResponse::NotFound),
+        inspect(7),
+        inspect(6),
+    ] {
+        network.add_entry(7, time, entry);
+    }
+    assert_eq!(
+        network.find_violated_properties(),
+        [Property::Integrity, Property::CatchUp]
+    );
+}
+
+#[test]
+fn listing_is_judged_in_the_shard_of_its_cursor() {
+    for (skipped_count, expected) in [(0, vec![]), (1, vec![Property::Listing])] {
+        let mut network = IdealNetwork::new();
+        let stored_ids = network
+            .inventories
+            .iter()
+            .flat_map(|it| it.valid_ids.clone());
+        let first_id = IdPrefix::from_u128(1 << 127);
+        let ids = BTreeSet::from_iter(stored_ids.filter(|id| id.prefix() >= first_id));
+        let time = network.plan.get_end();
+        let listing = Observation::Listing {
+            peer_id: get_peer_id(7),
+            started_at: time,
+            scope: ListingScope {
+                first_id,
+                end_id: None,
+                since: None,
+                until: None,
+                author: None,
+            },
+            ids: ids.into_iter().skip(skipped_count).collect(),
+            uncovered_ranges: Vec::new(),
+        };
+        network.add_entry(7, time, Entry::Observed(listing));
+        assert_eq!(network.find_violated_properties(), expected);
+    }
+}
+
+#[test]
 fn missing_and_unfinished_machines_are_errors() {
     let mut summaries = IdealNetwork::new().build_summaries();
     summaries.pop();
@@ -359,7 +430,7 @@ fn missing_and_unfinished_machines_are_errors() {
         let destroyed_machines: MachineSet = destroyed_machines.parse().unwrap();
         let faults = ExternalFaults {
             destroyed_machines,
-            partitions: Vec::new(),
+            ..ExternalFaults::default()
         };
         assert_eq!(
             Run::merge(network.build_summaries(), &faults).is_ok(),

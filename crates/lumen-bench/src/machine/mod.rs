@@ -1,6 +1,7 @@
 //! `lumen-bench machine`: the peers, clients and churn of one machine, and their history.
 
 mod disk_faults;
+mod listings;
 mod loading;
 mod observed_peer;
 mod reads;
@@ -82,6 +83,9 @@ pub struct Arguments {
     /// The reads per second on this machine
     #[arg(long, default_value_t = 1.0)]
     read_rate: f64,
+    /// Also request a page of the listing, with this pause between two pages
+    #[arg(long, conflicts_with = "archive_record_count")]
+    listing_interval_seconds: Option<u64>,
     /// Departures per 100 peers and hour. Three in four return, and a new peer replaces the others
     #[arg(long, default_value_t = 20.0)]
     churn_percent: f64,
@@ -271,6 +275,7 @@ impl Machine {
                 writes::query_unresolved_writes(self),
                 reads::send_reads(self),
                 reads::probe_rounds(self),
+                listings::request_listings(self),
                 self.record_heartbeats(),
                 async { OptionFuture::from(scan).await.transpose() },
             )
