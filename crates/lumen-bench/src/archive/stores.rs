@@ -140,9 +140,13 @@ fn inspection_finds_exactly_the_segments_of_deleted_records() -> anyhow::Result<
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let deleted_ids = delete_random_records(path, &expected, range, 10, &mut rng)?;
     let get_id_segment = |id: &IdPrefix| get_segment(super::get_segment_index(id.address()).into());
-    let expected_segments = merge_ranges(deleted_ids.iter().map(get_id_segment));
+    let mut expected_segments = Vec::from_iter(deleted_ids.iter().map(get_id_segment));
+    let (_, mut segments) = inspect(&deleted_ids)?;
+    for list in [&mut expected_segments, &mut segments] {
+        list.sort_by_key(|segment| segment.start());
+    }
     assert_eq!(expected_segments.len(), 10);
-    assert_eq!(inspect(&deleted_ids)?.1, expected_segments);
+    assert_eq!(segments, expected_segments);
 
     fill_stores(&archive, &expected.catalog, &[(path.into(), range)])?;
     assert_eq!(inspect(&deleted_ids)?, Default::default());

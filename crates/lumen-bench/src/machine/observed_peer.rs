@@ -54,7 +54,6 @@ pub(super) struct ObservedPeer<'a> {
 #[derive(Default)]
 struct Samples {
     catch_up_started_at: Option<Timestamp>,
-    initial_record_count: u64,
     /// The latest sample, and the latest one in the history.
     slice_range: Option<AddressRange>,
     slice: Option<Slice>,
@@ -345,7 +344,6 @@ impl<'a> ObservedPeer<'a> {
         }
         self.samples = Samples {
             catch_up_started_at: Some(started_at),
-            initial_record_count: status.record_count,
             ..Samples::default()
         };
         self.record_slice(&status)?;
@@ -388,9 +386,7 @@ impl<'a> ObservedPeer<'a> {
             self.machine.record_entry(Entry::CaughtUp {
                 peer_id: status.peer_id,
                 started_at,
-                fetched_record_count: status
-                    .record_count
-                    .saturating_sub(self.samples.initial_record_count),
+                fetched_record_count: status.sync.records_received,
             })?;
             is_inspection_due |= started_at > plan.get_load_start();
         }
