@@ -131,7 +131,7 @@ impl<'a> RowCollector<'a> {
         line_number: u64,
         mut cells: Vec<(&str, &str)>,
     ) -> anyhow::Result<()> {
-        let mut findings = RowFindings::default();
+        let mut findings = RowFindings::from_texts(cells.iter().map(|(_, text)| *text));
         cells.retain(|(name, text)| {
             self.privacy
                 .filter_cell(&mut findings, name, Value::Text(text))
@@ -154,7 +154,7 @@ impl<'a> RowCollector<'a> {
         check_column_names(&Vec::from_iter(
             members.0.iter().map(|(name, _)| name.as_ref()),
         ))?;
-        let mut findings = RowFindings::default();
+        let mut findings = RowFindings::from_texts([json.trim_start()]);
         let mut filter = JsonFilter {
             keep_member: |name: &str, value: Value| {
                 self.privacy.filter_cell(&mut findings, name, value)

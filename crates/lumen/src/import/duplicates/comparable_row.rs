@@ -6,7 +6,7 @@ use lumen_query::Members;
 
 use super::spelling::{Notation, Spelling, hash_value};
 use crate::import::columns::Column;
-use crate::import::privacy::remove_private_values;
+use crate::import::privacy::{has_telephone_label, remove_private_values};
 
 /// Values of [`Column::key`].
 pub type ColumnSet = foldhash::HashSet<u64>;
@@ -49,6 +49,7 @@ impl<'a> ComparableRow<'a> {
                 .map(|(name, text)| (Column::from_name(name), name, text)),
         );
         cells.sort_unstable_by_key(|(column, name, _)| (column.key, *name));
+        let has_label = cells.iter().any(|(.., text)| has_telephone_label(text));
         let mut row = Self::default();
         row.cells.reserve(cells.len());
         for group in cells.chunk_by_mut(|left, right| left.0.key == right.0.key) {
@@ -69,7 +70,9 @@ impl<'a> ComparableRow<'a> {
                     false => hash_value((column.history_key, text.trim())),
                 };
                 row.history_key = row.history_key.wrapping_add(history_hash);
-                if let Some(text) = remove_private_values(name, column.role, std::mem::take(text)) {
+                if let Some(text) =
+                    remove_private_values(name, column.role, std::mem::take(text), has_label)
+                {
                     row.cells.push(Cell {
                         column: column.key,
                         name_key,

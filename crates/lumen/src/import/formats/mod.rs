@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod comments;
 mod delimited;
 mod descriptor;
 mod dialect;

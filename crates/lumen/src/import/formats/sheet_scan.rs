@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
+use super::comments::MarkedComments;
 use super::lines::MAX_ROW_BYTES;
 use super::workbook::WORKBOOK_PATH;
 
@@ -27,6 +28,9 @@ pub struct SheetScan {
     pub hidden_rows: BTreeSet<u32>,
     /// The last row of each cell that is merged with cells below it, by its row and column.
     pub vertical_merges: HashMap<(u32, u32), u32>,
+    pub marked_comments: MarkedComments,
+    /// The rows that have a marked comment, but no value.
+    pub blank_marked_rows: BTreeSet<u32>,
 }
 
 /// Maps the name of each sheet to its entry in `archive`.
@@ -61,10 +65,18 @@ pub fn find_sheet_paths(
 }
 
 /// Also refuses an oversized XML token, which the cell reader would hold in memory.
-pub fn scan_sheet(source: impl Read) -> anyhow::Result<SheetScan> {
+pub fn scan_sheet(source: impl Read, marked_comments: MarkedComments) -> anyhow::Result<SheetScan> {
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
-    let (mut scan, mut buffer) = (SheetScan::default(), Vec::new());
+    let mut scan = SheetScan {
+        blank_marked_rows: marked_comments
+            .keys()
+            .map(|(row_index, _)| *row_index)
+            .collect(),
+        marked_comments,
+        ..SheetScan::default()
+    };
+    let mut buffer = Vec::new();
     let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
     loop {
@@ -125,6 +137,7 @@ pub fn scan_sheet(source: impl Read) -> anyhow::Result<SheetScan> {
                 "c" if std::mem::take(&mut has_value) => {
                     value_count += 1;
                     scan.has_values = true;
+                    scan.blank_marked_rows.remove(&row_number.saturating_sub(1));
                     scan.table_row_count += usize::from(value_count == 2);
                 }
                 _ => {}
@@ -160,7 +173,7 @@ fn parse_attribute<T: std::str::FromStr>(
 }
 
 /// Converts `B3` to the row 2 and the column 1.
-fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
+pub fn parse_reference(reference: &str) -> anyhow::Result<(u32, u32)> {
     let (letters, digits) = reference.split_at(
         reference
             .bytes()

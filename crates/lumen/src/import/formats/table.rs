@@ -27,7 +27,7 @@ pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> 
     }
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
-    read_table(&layout, Some(dialect), rows, |_| false, collector)
+    read_table(&layout, Some(dialect), rows, |_| None, collector)
 }
 
 /// `rows` are all rows below the header. `dialect` is `None` for a sheet.
@@ -35,7 +35,7 @@ pub fn read_table(
     layout: &Layout,
     dialect: Option<Dialect>,
     rows: impl Iterator<Item = anyhow::Result<Row>>,
-    is_hidden: impl Fn(u64) -> bool,
+    get_row_mark: impl Fn(u64) -> Option<String>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
     let header = &layout.header;
@@ -81,7 +81,7 @@ pub fn read_table(
             if let Some(description) = suspicion {
                 bail!(SuspiciousRow(description));
             }
-            collector.row_mark = is_hidden(line_number).then(|| "it is hidden".into());
+            collector.row_mark = get_row_mark(line_number);
             collector.add_table_row(line_number, name_cells(&names, &row)?)
         })?;
         // What follows the last line need not be valid.

@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Xlsx, XlsxCellReader};
 use zip::ZipArchive;
 
+use super::comments::find_marked_comments;
 use super::layout::{Layout, SAMPLE_ROW_COUNT};
 use super::lines::MAX_ROW_BYTES;
 use super::row::Row;
@@ -34,10 +35,16 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
     // Both readers share the file's offset, so all scans precede the cell reader.
     let mut scans = HashMap::new();
     for (name, path) in paths {
+        let comments = find_marked_comments(&mut archive, &path);
         let entry = archive.by_name(&path).context("the workbook is damaged")?;
         input.progress.set_length(entry.size());
         input.progress.set_position(0);
-        scans.insert(name, scan_sheet(input.progress.wrap_read(entry)));
+        let comments = comments.context("cannot read its comments");
+        let source = input.progress.wrap_read(entry);
+        scans.insert(
+            name,
+            comments.and_then(|comments| scan_sheet(source, comments)),
+        );
     }
     let mut workbook = Xlsx::new(BufReader::new(&input.file)).context("the workbook is damaged")?;
     let sheets = workbook.sheets_metadata().to_vec();
@@ -175,10 +182,27 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         .iter()
         .flat_map(Row::iter_values)
         .for_each(|title| collector.check_title(title));
-    let is_hidden = |index: &usize| {
+    let header_index = layout.header.line_number as u32 - 1;
+    // A comment that is on no row of data and on no name of a column is about the whole table.
+    for (&(row_index, column_index), mark) in &scan.marked_comments {
+        let has_no_name = layout
+            .header
+            .get_text(column_index as usize)
+            .trim()
+            .is_empty();
+        if row_index < header_index
+            || row_index == header_index && has_no_name
+            || scan.blank_marked_rows.contains(&row_index)
+        {
+            collector.table_mark = Some(mark.clone());
+        }
+    }
+    let is_hidden = |&index: &usize| {
+        let index = index as u32;
         scan.hidden_columns
             .iter()
-            .any(|range| range.contains(&(*index as u32)))
+            .any(|range| range.contains(&index))
+            || scan.marked_comments.contains_key(&(header_index, index))
     };
     let get_name = |index| match layout.header.get_text(index).trim() {
         "" if index == 0 => ROW_LABEL_COLUMN.into(),
@@ -189,13 +213,14 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         .map(get_name)
         .collect();
     let rows = layout.sample.iter().cloned().map(Ok).chain(rows);
-    read_table(
-        &layout,
-        None,
-        rows,
-        |row_number| scan.hidden_rows.contains(&(row_number as u32 - 1)),
-        collector,
-    )
+    let get_row_mark = |row_number: u64| {
+        let index = row_number as u32 - 1;
+        let mut comments = scan.marked_comments.range((index, 0)..=(index, u32::MAX));
+        (scan.hidden_rows.contains(&index))
+            .then(|| "it is hidden".into())
+            .or_else(|| comments.next().map(|(_, mark)| mark.clone()))
+    };
+    read_table(&layout, None, rows, get_row_mark, collector)
 }
 
 struct SheetReader<'a, 'file> {

@@ -1,9 +1,12 @@
 //! Recognizes email addresses and telephone numbers in free text.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
+use aho_corasick::AhoCorasick;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::import::json_filter::{JsonFilter, Value, is_nested};
 use crate::import::vocabulary::{is_listed, split_words};
 
 const DISGUISES: [(&str, &str); 7] = [
@@ -20,6 +23,69 @@ const FILE_EXTENSIONS: &str = "png jpg jpeg gif webp svg tif tiff wav";
 /// After one of these, any long number is a telephone number.
 const LABEL_WORDS: &str = "tel* phone ph mobile cell gsm whatsapp sms";
 const DIGIT_COUNTS: std::ops::RangeInclusive<usize> = 9..=15;
+/// After a label, shorter numbers count too, such as those without an area code.
+const MIN_LABELED_DIGIT_COUNT: usize = 8;
+/// A cell with only these words, one of which has a stem of [`TELEPHONE_STEMS`], is a label.
+const TELEPHONE_LABEL_WORDS: &str = "tel telnr telephon* telefo* phone cellphone phonenumber mobile mobiel \
+    mobil mobilnummer cell cellular celular gsm whatsapp handy* number no nr home work contact observer";
+const MAX_LABEL_BYTES: usize = 32;
+/// A long number in a column with such a word is no telephone number, whatever its row says.
+const IDENTIFIER_WORDS: &str = "id key code catalog* date time timestamp";
+
+/// Excludes most cells faster than splitting them into words.
+static TELEPHONE_STEMS: LazyLock<AhoCorasick> = LazyLock::new(|| {
+    let stems = ["tel", "phone", "mobi", "cel", "gsm", "whatsapp", "handy"];
+    let builder = AhoCorasick::builder()
+        .ascii_case_insensitive(true)
+        .build(stems);
+    builder.expect("the list is small")
+});
+
+/// Whether `text`, or a value at any depth of the JSON `text`, is a label such as `phone`, as in a
+/// table of types and values.
+pub fn has_telephone_label(text: &str) -> bool {
+    let is_label = |text: &str| {
+        let is_label_word = |word: &String| is_listed(TELEPHONE_LABEL_WORDS, word);
+        text.len() <= MAX_LABEL_BYTES
+            && TELEPHONE_STEMS.is_match(text)
+            && split_words(text).iter().all(is_label_word)
+    };
+    if !is_nested(text) || !TELEPHONE_STEMS.is_match(text) {
+        return is_label(text);
+    }
+    let mut has_label = false;
+    let mut filter = JsonFilter {
+        keep_member: |_: &str, value: Value| {
+            has_label |= matches!(value, Value::Text(text) if is_label(text));
+            true
+        },
+        is_compacting: false,
+    };
+    filter.filter_value("", text, 0).ok();
+    has_label
+}
+
+/// Whether the cell `text` of the column `name` is the number to which a label in its row refers.
+pub fn is_labeled_number(name: &str, text: &str) -> bool {
+    let is_identifier_word = |word: &String| is_listed(IDENTIFIER_WORDS, word);
+    is_dialable_number(text) && !split_words(name).iter().any(is_identifier_word)
+}
+
+/// Whether all of `text` can be a telephone number, which takes a label to tell from an identifier.
+pub fn is_dialable_number(text: &str) -> bool {
+    // A spreadsheet or pandas stores a number without separators as a decimal.
+    let text = text.trim().trim_end_matches(".0");
+    let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
+    let is_part = |character: char| {
+        character.is_ascii_digit() || character.is_whitespace() || "+()/-.".contains(character)
+    };
+    let groups = text.split(['-', '/', '.']).map(str::len);
+    let is_date = matches!(Vec::from_iter(groups)[..], [4, 2, 2] | [2, 2, 4]);
+    (MIN_LABELED_DIGIT_COUNT..=*DIGIT_COUNTS.end()).contains(&digit_count)
+        && text.chars().all(is_part)
+        && text.matches('.').count() != 1
+        && !is_date
+}
 
 pub fn has_contact_details(text: &str) -> bool {
     let (mut digit_count, mut space_count, mut has_symbol) = (0, 0, false);
@@ -121,6 +187,9 @@ fn has_telephone_shape(number: &str) -> bool {
     let digit_count: usize = lengths.iter().sum();
     match (number.as_bytes(), &lengths[..]) {
         ([b'+', ..], _) => digit_count >= 10,
+        // Round numbers, the first of which is no geographic area code.
+        ([b'1', _, b'0', b' ', _, _, b'0', b' ', .., b'0'], [3, 3, 4])
+        | ([_, b'0', b'0', b' ', _, _, b'0', b' ', .., b'0'], [3, 3, 4]) => false,
         (_, [3, 3, 4] | [1, 3, 3, 4]) => true,
         (_, [2, 2, 4, ..]) => false,
         ([b'0', b'0', ..], [2 | 4, _, _, ..]) => digit_count >= 11,

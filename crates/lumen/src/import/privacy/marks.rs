@@ -2,7 +2,7 @@
 //!
 //! The import cache omits private cells, so a change in this directory needs a new `HASH_CONTEXT` there.
 
-use super::contacts::has_contact_details;
+use super::contacts::{has_contact_details, is_dialable_number};
 use super::phrases::{has_private_mark, has_private_word};
 use crate::import::columns::Column;
 use crate::import::vocabulary::{is_listed, is_missing_value, is_numeric, separate_words};
@@ -41,6 +41,8 @@ const CONTACT_WORDS: &str = "*email email* *emailaddress mail mailadres* courrie
 /// These name contact details only beside [`PERSON_WORDS`], unlike in `contact call`.
 const AMBIGUOUS_CONTACT_WORDS: &str = "contact contacts kontakt contacto tel mobile mobiel mobil \
     movil portable gsm handy address adres adresse anschrift direccion";
+/// These name a telephone as often as a cell of a grid.
+const CELL_WORDS: &str = "cell cel";
 const PERSON_WORDS: &str = "observer recorder collector volunteer user owner landowner person name \
     home postal street work number no nr details info information ip of mailing billing \
     emergency des de du beobachter* observateur waarnemer";
@@ -67,6 +69,8 @@ pub enum ColumnRole {
     PrivateValueOrFlag,
     /// Its values are contact details.
     Contact,
+    /// Its long numbers are telephone numbers, as in `cell`.
+    TelephoneOrGrid,
     /// Any value but a negation makes the row private, as in `is_private` or `embargo`.
     PrivateFlag,
     /// The same, but the column itself is public, as in `geoprivacy`.
@@ -136,6 +140,10 @@ impl ColumnRole {
                 && has_only(&[AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
         {
             Self::Contact
+        } else if has_word(CELL_WORDS)
+            && has_only(&[CELL_WORDS, AMBIGUOUS_CONTACT_WORDS, PERSON_WORDS])
+        {
+            Self::TelephoneOrGrid
         } else if has_word(CONSENT_WORDS) && has_only(&[CONSENT_WORDS, ROW_WORDS, LOCATION_WORDS]) {
             Self::Consent
         } else if has_word(AMBIGUOUS_FLAG_WORDS)
@@ -192,6 +200,7 @@ impl ColumnRole {
         let text = text.trim();
         match self {
             Self::Contact if is_numeric(text) => true,
+            Self::TelephoneOrGrid if is_dialable_number(text) => true,
             Self::PrivateValueOrFlag | Self::PrivateFlag | Self::Contact => {
                 !is_negation(text) && !is_value_listed(TRUE_VALUES, text)
             }

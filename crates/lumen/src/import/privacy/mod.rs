@@ -14,6 +14,8 @@ use super::json_filter::{JsonFilter, Value, is_nested};
 use super::{
     ImportOptions, PrivateColumns, PrivateRows, Question, QuestionKind, format_count, format_names,
 };
+pub use contacts::has_telephone_label;
+use contacts::is_labeled_number;
 pub use marks::ColumnRole;
 pub use phrases::has_private_mark;
 
@@ -22,24 +24,32 @@ const MAX_NAMED_ROW_COUNT: usize = 5;
 const PUBLIC_CELL_CACHE_LENGTH: usize = 4096;
 
 /// Returns what `--private-columns drop` would leave of a published cell, so that a row with and
-/// without its private values can be recognized.
+/// without its private values can be recognized. `has_label` is [`has_telephone_label`] for its row.
 pub fn remove_private_values<'a>(
     name: &str,
     role: ColumnRole,
     text: Cow<'a, str>,
+    has_label: bool,
 ) -> Option<Cow<'a, str>> {
-    let is_public = |role: ColumnRole, value: Value| {
-        !role.is_private() && !matches!(value, Value::Text(text) if role.has_private_value(text))
+    let is_public = |name: &str, role: ColumnRole, value: Value| {
+        !role.is_private()
+            && !matches!(value, Value::Text(text) if is_private_cell(name, role, text, has_label))
     };
     let mut filter = JsonFilter {
-        keep_member: |name: &str, value: Value| is_public(Column::from_name(name).role, value),
+        keep_member: |name: &str, value: Value| {
+            is_public(name, Column::from_name(name).role, value)
+        },
         is_compacting: false,
     };
     match is_nested(&text).then(|| filter.filter_value(name, &text, 0)) {
-        Some(Ok(replacement)) => is_public(role, Value::Nested)
+        Some(Ok(replacement)) => is_public(name, role, Value::Nested)
             .then(|| replacement.map_or(text, |json| json.get().to_owned().into())),
-        _ => is_public(role, Value::Text(&text)).then_some(text),
+        _ => is_public(name, role, Value::Text(&text)).then_some(text),
     }
+}
+
+fn is_private_cell(name: &str, role: ColumnRole, text: &str, has_label: bool) -> bool {
+    role.has_private_value(text) || has_label && is_labeled_number(name, text)
 }
 
 /// Whether one of `cells` makes their row private.
@@ -56,6 +66,17 @@ pub struct RowFindings {
     pub mark: Option<String>,
     /// The columns with a private value, and whether each is private as a whole.
     private_cells: Vec<(String, bool)>,
+    has_telephone_label: bool,
+}
+
+impl RowFindings {
+    /// Starts with what the `texts` of a row mean for its other cells.
+    pub fn from_texts<'a>(texts: impl IntoIterator<Item = &'a str>) -> Self {
+        Self {
+            has_telephone_label: texts.into_iter().any(has_telephone_label),
+            ..Self::default()
+        }
+    }
 }
 
 /// Applies `--private-columns`, `--private-rows` and `--drop-columns`.
@@ -98,7 +119,7 @@ impl<'a> PrivacyFilter<'a> {
             .hidden_columns
             .iter()
             .any(|hidden_name| hidden_name == name);
-        let (Value::Text(text), false) = (value, is_hidden) else {
+        let (Value::Text(text), false) = (value, is_hidden || findings.has_telephone_label) else {
             return self.inspect_cell(findings, name, value, is_hidden);
         };
         let hash = self.hasher.hash_one((name, text));
@@ -142,7 +163,9 @@ impl<'a> PrivacyFilter<'a> {
         let is_private = !is_dropped
             && match value {
                 Value::Text(text) if is_hidden => !text.trim().is_empty(),
-                Value::Text(text) => role.has_private_value(text),
+                Value::Text(text) => {
+                    is_private_cell(name, role, text, findings.has_telephone_label)
+                }
                 Value::Nested => is_private_column,
             };
         if is_private {

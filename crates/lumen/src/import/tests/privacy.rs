@@ -103,6 +103,7 @@ fn private_columns_and_contact_details_are_found_in_any_spelling() {
         "Ann 06-12345678",
         "Ann 06.12.34.56.78",
         "Ann 555.123.4567",
+        "Ann 310 250 4000",
         "Ann 0032 470 12 34 56",
         "Ann +32\u{a0}470\u{a0}12\u{a0}34\u{a0}56",
         "call 0470123456",
@@ -279,6 +280,10 @@ fn ordinary_values_are_not_private() {
         ("remarks", "contact: calling male"),
         ("remarks", "2 @ 10.30"),
         ("locality", "Cache (Utah)"),
+        ("distances", "100 200 3000"),
+        ("cell", "1234567"),
+        ("cell", "10kmE392N310"),
+        ("grid cell", "512345612"),
     ] {
         assert_eq!(
             get_preview(format!("n,{name}\n1,{text}\n"), "").row_count,
@@ -307,4 +312,28 @@ fn mark_in_an_extension_makes_its_core_row_private() {
             );
         }
     }
+}
+
+#[test]
+fn bare_number_is_private_under_or_beside_a_telephone_label() {
+    for (content, expected) in [
+        ("n,cell\n1,0470123456\n", r#"{"n":"1"}"#),
+        ("n,Observer cell #\n1,5551234567.0\n", r#"{"n":"1"}"#),
+        ("type,value\nphone,5551234567\n", r#"{"type":"phone"}"#),
+        (
+            "value,n,type\n20123456,1,Tel.\n",
+            r#"{"n":"1","type":"Tel."}"#,
+        ),
+        (
+            r#"{"n":1,"species":"Pica","a":{"kind":"Mobile phone","v":5551234567}}"#,
+            r#"{"n":1,"species":"Pica","a":{"kind":"Mobile phone"}}"#,
+        ),
+    ] {
+        assert_error(content, "", "has contact details");
+        assert_payloads(content, "--private-columns drop", &[expected]);
+    }
+    let repeated_number = "type,value\nring,5551234567\nphone,5551234567\n";
+    assert_error(repeated_number, "", "line 3: column \"value\"");
+    let ordinary = "gbifID,device,seen,latitude\n1058581247,phone,2024-01-31,51.12345678\n";
+    assert_eq!(get_preview(ordinary, "").row_count, 1);
 }

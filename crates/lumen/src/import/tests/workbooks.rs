@@ -7,6 +7,13 @@ const NUMBER_FORMAT_IDS: [u32; 6] = [0, 14, 22, 20, 9, 164];
 
 /// A sheet has the attributes of its entry in the workbook, and its XML.
 pub fn create_workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
+    create_workbook_with_files(sheets, Vec::new())
+}
+
+fn create_workbook_with_files(
+    sheets: &[(&str, &str)],
+    mut files: Vec<(String, String)>,
+) -> Vec<u8> {
     const TYPES: &str = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     let format_all =
         |format: &dyn Fn(usize) -> String| String::from_iter((0..sheets.len()).map(format));
@@ -24,7 +31,7 @@ pub fn create_workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
     let styles = NUMBER_FORMAT_IDS
         .map(|id| format!(r#"<xf numFmtId="{id}"/>"#))
         .concat();
-    let mut files = vec![
+    files.extend([
         (
             "_rels/.rels".into(),
             format!(
@@ -45,7 +52,7 @@ pub fn create_workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
                 r#"<styleSheet><numFmts><numFmt numFmtId="164" formatCode="000"/></numFmts><cellXfs>{styles}</cellXfs></styleSheet>"#
             ),
         ),
-    ];
+    ]);
     for (index, (_, xml)) in sheets.iter().enumerate() {
         files.push((
             format!("xl/worksheets/s{index}.xml"),
@@ -170,6 +177,50 @@ fn one_of_several_visible_sheets_must_be_selected() {
     assert_error(&workbook, "--table Private", "is marked private");
     assert_eq!(
         get_preview(&workbook, "--table Birds --table Sites").row_count,
+        2
+    );
+}
+
+#[test]
+fn mark_in_a_comment_applies_to_its_row_column_or_table() {
+    let sheet = create_sheet("Survey\nspecies,latitude\nHeron,10.1\nEagle,10.2");
+    let create_commented_sheet = |kind: &str, comment: String| {
+        let relationships = format!(
+            r#"<Relationships><Relationship Id="c" Type="x/{kind}" Target="../c1.xml"/></Relationships>"#
+        );
+        let files = vec![
+            ("xl/worksheets/_rels/s0.xml.rels".into(), relationships),
+            ("xl/c1.xml".into(), format!("<list>{comment}</list>")),
+        ];
+        create_workbook_with_files(&[(r#"name="Birds""#, &sheet)], files)
+    };
+    let create_note = |reference: &str, text: &str| {
+        let runs = format!("<r><t>Ann:</t></r><r><t>&#10;{text}</t></r>");
+        let comment = format!(r#"<comment ref="{reference}"><text>{runs}</text></comment>"#);
+        create_commented_sheet("comments", comment)
+    };
+    let thread = r#"<threadedComment ref="C4"><text>sensitive</text></threadedComment>"#;
+    for workbook in [
+        create_note("B4", "nest, do not publish"),
+        create_commented_sheet("threadedComment", thread.into()),
+    ] {
+        assert_error(&workbook, "", "row 4 is marked private: the comment on");
+        assert_eq!(
+            get_preview(&workbook, "--private-rows drop").first_rows,
+            [["Heron", "10.1"]]
+        );
+    }
+    let workbook = create_note("B2", "private");
+    assert_error(&workbook, "", "column \"latitude\" has a value");
+    assert_eq!(
+        get_preview(&workbook, "--private-columns drop").columns,
+        ["species"]
+    );
+    for reference in ["A1", "D2", "A9"] {
+        assert_error(create_note(reference, "confidential"), "", "2 private rows");
+    }
+    assert_eq!(
+        get_preview(create_note("B4", "in a private garden"), "").row_count,
         2
     );
 }
