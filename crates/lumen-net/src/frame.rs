@@ -31,12 +31,12 @@ const INITIAL_BUFFER_BYTES: usize = 16 << 10;
 /// The most consecutive messages of unknown kinds that a receiver skips.
 const MAX_SKIPPED_MESSAGES: usize = 16;
 
-fn get_activity(lease: &Option<Arc<StreamLease>>) -> Option<&Arc<StreamActivity>> {
-    lease.as_ref()?.activity.as_ref()
+fn get_activity(lease: &Option<Arc<StreamLease>>) -> Option<Arc<StreamActivity>> {
+    lease.as_ref()?.activity.clone()
 }
 
 async fn await_progress(
-    lease: &Option<Arc<StreamLease>>,
+    activity: &Option<Arc<StreamActivity>>,
     operation: impl Future<Output = io::Result<usize>>,
 ) -> Result<usize, NetError> {
     let transfer = pin!(async {
@@ -46,7 +46,7 @@ async fn await_progress(
             Err(_) => Err(NetError::Timeout),
         }
     });
-    match get_activity(lease) {
+    match activity {
         Some(activity) => activity.run_transfer(transfer).await,
         None => transfer.await,
     }
@@ -69,8 +69,10 @@ pub struct FrameSender {
     preamble: Vec<u8>,
     /// Set during a write, so it stays set if the write is canceled or fails.
     has_partial_write: bool,
-    /// `None` in an exchange, which has no connection.
+    /// `None` without a connection.
     lease: Option<Arc<StreamLease>>,
+    /// `None` if the stream cannot be preempted.
+    pub(crate) activity: Option<Arc<StreamActivity>>,
 }
 
 impl FrameSender {
@@ -79,12 +81,14 @@ impl FrameSender {
         preamble: Vec<u8>,
         lease: impl Into<Option<Arc<StreamLease>>>,
     ) -> Self {
+        let lease = lease.into();
         Self {
             writer,
             throttle: Throttle::default(),
             preamble,
             has_partial_write: false,
-            lease: lease.into(),
+            activity: get_activity(&lease),
+            lease,
         }
     }
 
@@ -106,7 +110,7 @@ impl FrameSender {
         {
             self.throttle.charge_bytes(chunk.len()).await;
             while !chunk.is_empty() {
-                let byte_count = await_progress(&self.lease, self.writer.write(chunk)).await?;
+                let byte_count = await_progress(&self.activity, self.writer.write(chunk)).await?;
                 chunk = &chunk[byte_count..];
                 if let Some(lease) = &self.lease {
                     lease.record_write(byte_count);
@@ -140,8 +144,10 @@ pub struct FrameReceiver {
     buffer: Vec<u8>,
     /// Bytes that were read but not yet charged to `throttle`.
     uncharged_bytes: usize,
-    /// `None` in an exchange, which has no connection.
+    /// `None` without a connection.
     lease: Option<Arc<StreamLease>>,
+    /// `None` if the stream cannot be preempted.
+    pub(crate) activity: Option<Arc<StreamActivity>>,
 }
 
 impl FrameReceiver {
@@ -150,6 +156,7 @@ impl FrameReceiver {
         expects_proof: bool,
         lease: impl Into<Option<Arc<StreamLease>>>,
     ) -> Self {
+        let lease = lease.into();
         Self {
             reader,
             throttle: Throttle::default(),
@@ -160,7 +167,8 @@ impl FrameReceiver {
             },
             buffer: Vec::new(),
             uncharged_bytes: 0,
-            lease: lease.into(),
+            activity: get_activity(&lease),
+            lease,
         }
     }
 
@@ -229,7 +237,7 @@ impl FrameReceiver {
     }
 
     pub(crate) fn get_activity(&self) -> Option<&Arc<StreamActivity>> {
-        get_activity(&self.lease)
+        self.activity.as_ref()
     }
 
     /// Returns the bytes of the completed element.
@@ -252,7 +260,7 @@ impl FrameReceiver {
         let mut destination =
             (&mut self.buffer).limit(max_bytes.min(self.throttle.get_grant_bytes()));
         let byte_count =
-            await_progress(&self.lease, self.reader.read_buf(&mut destination)).await?;
+            await_progress(&self.activity, self.reader.read_buf(&mut destination)).await?;
         self.uncharged_bytes += byte_count;
         if let Some(lease) = &self.lease {
             lease.record_read(byte_count);

@@ -14,7 +14,7 @@ use crate::exchange::{Delivery, Exchanges};
 use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
-    Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream, Traffic,
+    Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream, TrafficMeter,
     Transport, decode_message, encode_message,
 };
 
@@ -80,6 +80,20 @@ impl Network {
         self.state.open_stream(address, service).await
     }
 
+    /// Opens a stream in datagrams, without a handshake, and adds its traffic to `meter`. Its
+    /// handler may run more than once, but the frames that arrive are those of one execution.
+    ///
+    /// It closes if a side writes over 31 packets, after which [`TrafficMeter::needs_connection`]
+    /// holds, and if retransmissions take `meter` beyond both 15 kB and 6 times the frames' size.
+    pub fn open_short_stream(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        meter: &TrafficMeter,
+    ) -> Result<Stream, NetError> {
+        (self.state).open_short_stream(address, service, meter.clone())
+    }
+
     /// One message and its response on a new stream, all within `timeout`.
     pub async fn send_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
@@ -122,7 +136,7 @@ impl Network {
         .await
     }
 
-    /// Like [`Self::send_short_request`], but it never uses a stream, and also returns its traffic.
+    /// Like [`Self::send_short_request`], but it never uses a stream, and adds its traffic to `meter`.
     pub async fn send_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
         &self,
         address: &PeerAddress,
@@ -130,18 +144,18 @@ impl Network {
         request: &Request,
         expected_response_bytes: usize,
         timeout: Duration,
-    ) -> (Result<Response, NetError>, Traffic) {
-        let traffic = Mutex::default();
-        let delivery = Delivery::DatagramsOnly { traffic: &traffic };
-        let exchange = self.exchange_messages(
+        meter: &TrafficMeter,
+    ) -> Result<Response, NetError> {
+        let delivery = Delivery::DatagramsOnly { meter };
+        self.exchange_messages(
             address,
             service,
             request,
             expected_response_bytes,
             timeout,
             delivery,
-        );
-        (exchange.await, traffic.into_inner())
+        )
+        .await
     }
 
     async fn exchange_messages<Request: Serialize + Sync, Response: DeserializeOwned>(

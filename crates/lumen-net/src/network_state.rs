@@ -53,6 +53,14 @@ impl NetworkState {
         Some(connection.transport.get_round_trip_time())
     }
 
+    /// A full queue drops `stream`, which closes it.
+    pub fn queue_incoming_stream(&self, stream: Stream) {
+        let queue = self.incoming_sender.lock().clone();
+        if let Some(queue) = queue {
+            queue.try_send(Box::new(stream)).ok();
+        }
+    }
+
     pub async fn open_stream(
         self: &Arc<Self>,
         address: &PeerAddress,

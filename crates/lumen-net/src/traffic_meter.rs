@@ -1,4 +1,4 @@
-//! Attributes the transport bytes of a connection to its streams.
+//! Attributes transport bytes to streams and requests.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +11,26 @@ use crate::pooled_connection::{PooledConnection, StreamLease};
 /// After this long, a connection has normally transmitted what its dropped streams had written.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
-/// Measures the transport bytes of one stream. An exchange has no connection and counts 0.
+/// Measures the transport bytes of one stream of a connection, or of some requests and short
+/// streams in datagrams. The default counts 0.
 #[derive(Clone, Default)]
-pub struct TrafficMeter(Option<Arc<Baseline>>);
+pub struct TrafficMeter(Subject);
+
+#[derive(Clone, Default)]
+enum Subject {
+    #[default]
+    Nothing,
+    Connection(Arc<Baseline>),
+    Datagrams(Arc<Mutex<DatagramUsage>>),
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct DatagramUsage {
+    pub traffic: Traffic,
+    /// The bytes of the short streams' frames, each counted once.
+    pub payload_bytes: u64,
+    pub needs_connection: bool,
+}
 
 struct Baseline {
     connection: Arc<PooledConnection>,
@@ -31,7 +48,7 @@ impl TrafficMeter {
     pub(crate) fn new(lease: &StreamLease, includes_handshake: bool) -> Self {
         let (connection, usage) = (lease.connection.clone(), lease.connection.get_usage());
         let payload = *connection.payload.lock();
-        Self(Some(Arc::new(Baseline {
+        Self(Subject::Connection(Arc::new(Baseline {
             stream_payload: lease.payload.clone(),
             traffic: connection.transport.get_traffic(),
             payload,
@@ -42,19 +59,45 @@ impl TrafficMeter {
         })))
     }
 
-    /// The traffic of all streams of the connection since this one started.
+    /// A meter to pass to datagram requests and short streams.
+    pub fn for_datagrams() -> Self {
+        Self(Subject::Datagrams(Arc::default()))
+    }
+
+    /// Whether a short stream of this meter has failed because its frames did not fit.
+    pub fn needs_connection(&self) -> bool {
+        self.get_datagram_usage().needs_connection
+    }
+
+    pub(crate) fn get_datagram_usage(&self) -> DatagramUsage {
+        match &self.0 {
+            Subject::Datagrams(usage) => *usage.lock(),
+            _ => DatagramUsage::default(),
+        }
+    }
+
+    pub(crate) fn update_datagram_usage(&self, update: impl FnOnce(&mut DatagramUsage)) {
+        if let Subject::Datagrams(usage) = &self.0 {
+            update(&mut usage.lock());
+        }
+    }
+
+    /// The traffic of all streams of the connection since this one started; without one, its own.
     pub fn get_connection_traffic(&self) -> Traffic {
-        (self.0.as_ref()).map_or(Traffic::default(), |baseline| {
-            baseline.connection.transport.get_traffic() - baseline.traffic
-        })
+        match &self.0 {
+            Subject::Connection(baseline) => {
+                baseline.connection.transport.get_traffic() - baseline.traffic
+            }
+            _ => self.get_datagram_usage().traffic,
+        }
     }
 
     /// The traffic that this stream has caused, with the handshake that it waited for. That is exact
     /// while it has the connection to itself. Packets that several streams share cannot be told
     /// apart, so then its payload is scaled by the connection's transport bytes per payload byte.
     pub fn get_traffic(&self) -> Traffic {
-        let Some(baseline) = &self.0 else {
-            return Traffic::default();
+        let Subject::Connection(baseline) = &self.0 else {
+            return self.get_datagram_usage().traffic;
         };
         let connection = &baseline.connection;
         let (traffic, payload) = (

@@ -79,6 +79,7 @@ pub struct Round {
     discovery: Discovery,
     message_count: usize,
     remote_record_count: usize,
+    count_difference: usize,
     is_probe: bool,
     /// Records of the snapshot that the root digest leaves out.
     omitted_ids: Vec<IdPrefix>,
@@ -193,6 +194,11 @@ impl Round {
         self.remote_record_count
     }
 
+    /// By how many records the two snapshots' sizes differ, known to the initiator after a probe.
+    pub fn count_difference(&self) -> usize {
+        self.count_difference
+    }
+
     /// The salted root digest of the snapshot plus the received records.
     pub fn compute_final_digest(&self) -> [u8; 16] {
         self.hash.compute_digest(self.snapshot.salt)
@@ -206,6 +212,7 @@ impl Round {
             discovery: Discovery::default(),
             message_count: 0,
             remote_record_count: 0,
+            count_difference: 0,
             is_probe: false,
             omitted_ids: Vec::new(),
             hash: Box::new(LtHash::EMPTY),
@@ -315,6 +322,8 @@ impl Round {
             return Err(RoundError::Malformed);
         }
         if self.is_probe {
+            self.count_difference =
+                (response.count).abs_diff(self.snapshot.create_root_region().count());
             return Ok(if is_agreed {
                 Phase::Agreed
             } else {

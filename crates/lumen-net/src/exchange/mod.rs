@@ -6,7 +6,9 @@
 mod packet;
 mod requester;
 mod responder;
+mod segments;
 mod senders;
+mod short_stream;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +19,9 @@ use lumen_core::PeerId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use self::packet::{Body, Packet, Reply, RequesterClock, Token};
+use self::packet::{
+    Body, MAX_RESPONSE_FRAGMENTS, Packet, Reply, RequesterClock, StreamPacket, Token,
+};
 pub(crate) use self::requester::Delivery;
 use self::responder::{IncomingExchanges, Origin};
 use self::senders::RecentSenders;
@@ -27,8 +31,36 @@ use crate::{Datagram, DatagramSocket, NetworkSecret, PeerAddress};
 /// A longer round trip means that one side was suspended.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_secs(20);
 
-/// A reply with its UDP payload bytes.
-type ReceivedReply = (Reply, u64);
+/// A packet for a running request or short stream.
+enum Arrival {
+    Reply(Reply),
+    Stream(StreamPacket),
+}
+
+/// Receives the packets of one request or short stream, each with its UDP payload bytes, until it is dropped.
+struct Registration {
+    exchanges: Arc<Exchanges>,
+    key: ExchangeKey,
+    arrivals: mpsc::Receiver<(Arrival, u64)>,
+}
+
+impl Registration {
+    fn new(exchanges: &Arc<Exchanges>, key: ExchangeKey) -> Self {
+        let (sender, arrivals) = mpsc::channel(MAX_RESPONSE_FRAGMENTS);
+        exchanges.registrations.lock().insert(key, sender);
+        Self {
+            exchanges: exchanges.clone(),
+            key,
+            arrivals,
+        }
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.exchanges.registrations.lock().remove(&self.key);
+    }
+}
 
 /// The exchanges of one network, in both roles.
 pub(crate) struct Exchanges {
@@ -38,7 +70,7 @@ pub(crate) struct Exchanges {
     token_key: [u8; 32],
     token_count: AtomicU64,
     senders: Mutex<RecentSenders>,
-    outgoing: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<ReceivedReply>>>,
+    registrations: Mutex<BTreeMap<ExchangeKey, mpsc::Sender<(Arrival, u64)>>>,
     incoming: Mutex<IncomingExchanges>,
 }
 
@@ -61,7 +93,7 @@ impl Exchanges {
             clock: RequesterClock::from_reading(origin_ms),
             token_count: AtomicU64::new(0),
             senders: Mutex::default(),
-            outgoing: Mutex::default(),
+            registrations: Mutex::default(),
             incoming: Mutex::default(),
         }
     }
@@ -85,13 +117,13 @@ impl Exchanges {
         self.incoming.lock().evict_exchanges();
     }
 
-    /// Fails every running request.
+    /// Fails every running request and short stream.
     pub fn cancel_requests(&self) {
-        self.outgoing.lock().clear();
+        self.registrations.lock().clear();
     }
 
     /// Handles incoming datagrams until the transport closes.
-    pub async fn receive_packets(self: &Arc<Self>, network: &NetworkState) {
+    pub async fn receive_packets(self: &Arc<Self>, network: &Arc<NetworkState>) {
         while let Some(datagram) = self.socket.receive_datagram().await {
             if network.pool.lock().check_running().is_ok() {
                 self.handle_datagram(network, datagram);
@@ -99,7 +131,7 @@ impl Exchanges {
         }
     }
 
-    fn handle_datagram(self: &Arc<Self>, network: &NetworkState, datagram: Datagram) {
+    fn handle_datagram(self: &Arc<Self>, network: &Arc<NetworkState>, datagram: Datagram) {
         let remote_id = datagram.remote_id;
         let Ok(packet) = postcard::from_bytes::<Packet>(&datagram.payload) else {
             return;
@@ -122,10 +154,17 @@ impl Exchanges {
             Body::Resume { token, missing } => self.resume_response(key, origin, token, missing),
             Body::Reply(reply) => {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
-                if let Some(sender) = self.outgoing.lock().get(&key) {
-                    sender.try_send((reply, datagram.wire_bytes)).ok();
-                }
+                self.deliver_arrival(key, Arrival::Reply(reply), datagram.wire_bytes);
             }
+            Body::Stream(packet) => {
+                self.handle_stream_packet(network, (key, origin), packet, datagram.wire_bytes);
+            }
+        }
+    }
+
+    fn deliver_arrival(&self, key: ExchangeKey, arrival: Arrival, wire_bytes: u64) {
+        if let Some(sender) = self.registrations.lock().get(&key) {
+            sender.try_send((arrival, wire_bytes)).ok();
         }
     }
 

@@ -9,6 +9,8 @@ use crate::{MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Service};
 
 /// Leaves room for the fields of a [`Packet`], and for a few more.
 pub(super) const FRAGMENT_BYTES: usize = MAX_DATAGRAM_BYTES - 29;
+/// The same for a [`StreamPacket`].
+pub(super) const SEGMENT_BYTES: usize = MAX_DATAGRAM_BYTES - 40;
 /// What encryption and [`Packet`] add to a fragment: at most in a response, at least in a request.
 const MAX_OVERHEAD_BYTES: usize = 100;
 const MIN_OVERHEAD_BYTES: usize = 92;
@@ -47,6 +49,33 @@ pub(super) enum Body {
         missing: FragmentSet,
     },
     Reply(Reply),
+    Stream(StreamPacket),
+}
+
+/// A packet of a short stream, in either direction.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct StreamPacket {
+    /// Opens the stream. The opener sets it until it has received a packet.
+    pub service: Option<Service>,
+    /// Tells repeated executions of the sender's side apart.
+    pub token: Token,
+    /// The segments that the sender has received.
+    pub received: FragmentSet,
+    pub segment: Option<Segment>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Segment {
+    pub index: u8,
+    pub content: Content,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Content {
+    Data(Bytes),
+    End,
+    /// The sender's next bytes did not fit.
+    Overflow,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,7 +84,7 @@ pub(super) enum Reply {
     Response { token: Token, fragment: Fragment },
     /// Answers a retransmitted request whose handler is still running.
     Pending,
-    /// The handler ended without a frame, or the responder has no capacity.
+    /// The handler ended without a frame, the responder has no capacity, or the short stream is unknown.
     Closed,
     /// The response is too large or no longer stored, so the request needs a stream.
     StreamRequired,

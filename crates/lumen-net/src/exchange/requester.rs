@@ -5,20 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use lumen_core::PeerId;
 use tokio::time::{Instant, sleep};
 
 use super::packet::{
     Body, FRAGMENT_BYTES, MAX_REQUEST_FRAGMENTS, MAX_RESPONSE_FRAGMENTS, Reassembly, Reply,
     compute_padded_length, split_message,
 };
-use super::{ExchangeKey, Exchanges, ReceivedReply, encode_packet};
+use super::{Arrival, ExchangeKey, Registration, encode_packet};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
-use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic};
+use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic, TrafficMeter};
 
-const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
+pub(super) const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// A write waits for an fsync, and normally needs only some of its responses.
 const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
 const MAX_BACKOFF_FACTOR: u32 = 8;
@@ -30,8 +29,8 @@ const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;
 pub(crate) enum Delivery<'a> {
     /// In datagrams if the path and the sizes allow it, and otherwise on a stream.
     DatagramsOrStream,
-    /// Never on a stream. The datagrams are added to `traffic`.
-    DatagramsOnly { traffic: &'a Mutex<Traffic> },
+    /// Never on a stream. The datagrams are added to `meter`.
+    DatagramsOnly { meter: &'a TrafficMeter },
 }
 
 impl Delivery<'_> {
@@ -40,34 +39,9 @@ impl Delivery<'_> {
     }
 
     fn update_traffic(self, update: impl FnOnce(&mut Traffic)) {
-        if let Self::DatagramsOnly { traffic } = self {
-            update(&mut traffic.lock());
+        if let Self::DatagramsOnly { meter } = self {
+            meter.update_datagram_usage(|usage| update(&mut usage.traffic));
         }
-    }
-}
-
-/// Receives the replies of one exchange until it is dropped.
-struct Registration<'a> {
-    exchanges: &'a Exchanges,
-    key: ExchangeKey,
-    replies: mpsc::Receiver<ReceivedReply>,
-}
-
-impl<'a> Registration<'a> {
-    fn new(exchanges: &'a Exchanges, key: ExchangeKey) -> Self {
-        let (sender, replies) = mpsc::channel(MAX_RESPONSE_FRAGMENTS);
-        exchanges.outgoing.lock().insert(key, sender);
-        Self {
-            exchanges,
-            key,
-            replies,
-        }
-    }
-}
-
-impl Drop for Registration<'_> {
-    fn drop(&mut self) {
-        self.exchanges.outgoing.lock().remove(&self.key);
     }
 }
 
@@ -151,17 +125,15 @@ impl<'a> Request<'a> {
 
     /// Returns the response frame, or `None` if it needs a stream.
     async fn fetch_response(&self) -> Result<Option<Bytes>, NetError> {
-        let (exchanges, peer_id) = (&*self.network.exchanges, self.key.remote_id);
+        let (exchanges, peer_id) = (&self.network.exchanges, self.key.remote_id);
         let mut registration = Registration::new(exchanges, self.key);
         self.send_under_limit().await?;
         let min_delay = match self.service {
             Service::Write => MIN_WRITE_RETRANSMISSION_DELAY,
             _ => MIN_RETRANSMISSION_DELAY,
         };
-        let compute_delay = |retransmission_count: u32| {
-            let round_trip_time = exchanges.senders.lock().get_round_trip_time(&peer_id);
-            let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
-            backoff.max(2 * round_trip_time) + 2 * self.network.get_queuing_delay()
+        let compute_delay = |retransmission_count| {
+            (self.network).compute_retransmission_delay(&peer_id, min_delay, retransmission_count)
         };
         let mut timer = pin!(sleep(compute_delay(0)));
         let mut retransmission_count = 0;
@@ -169,8 +141,9 @@ impl<'a> Request<'a> {
         loop {
             let (reply, byte_count) = tokio::select! {
                 biased;
-                reply = registration.replies.recv() => match reply {
-                    Some(reply) => reply,
+                arrival = registration.arrivals.recv() => match arrival {
+                    Some((Arrival::Reply(reply), byte_count)) => (reply, byte_count),
+                    Some((Arrival::Stream(_), _)) => continue,
                     None => return self.network.pool.lock().check_running().and(Err(NetError::Paused)),
                 },
                 () = &mut timer => {
@@ -209,6 +182,18 @@ impl<'a> Request<'a> {
 }
 
 impl NetworkState {
+    /// The wait for an answer of `peer_id` after `retransmission_count` retransmissions.
+    pub(super) fn compute_retransmission_delay(
+        &self,
+        peer_id: &PeerId,
+        min_delay: Duration,
+        retransmission_count: u32,
+    ) -> Duration {
+        let round_trip_time = self.exchanges.senders.lock().get_round_trip_time(peer_id);
+        let backoff = min_delay * retransmission_count.clamp(1, MAX_BACKOFF_FACTOR);
+        backoff.max(2 * round_trip_time) + 2 * self.get_queuing_delay()
+    }
+
     /// Sends `frame` and returns the response frame. The caller applies the timeout.
     pub async fn exchange_frames(
         self: &Arc<Self>,

@@ -134,13 +134,13 @@ impl IncomingExchanges {
 }
 
 /// Counts a handler until it has dropped both halves of its stream.
-struct HandlerPermit {
+pub(super) struct HandlerPermit {
     exchanges: Arc<Exchanges>,
     key: ExchangeKey,
 }
 
 impl HandlerPermit {
-    fn acquire(exchanges: &Arc<Exchanges>, key: ExchangeKey) -> Option<Arc<Self>> {
+    pub fn acquire(exchanges: &Arc<Exchanges>, key: ExchangeKey) -> Option<Arc<Self>> {
         let incoming = &mut *exchanges.incoming.lock();
         let own_count = (incoming.handler_counts.get(&key.remote_id)).map_or(0, |count| *count);
         if incoming.handler_count + own_count * HANDLER_SHARE_DIVISOR >= MAX_HANDLERS {
@@ -287,11 +287,7 @@ impl Exchanges {
         );
         let meter = TrafficMeter::default();
         let stream = Stream::new(key.remote_id, service, halves, meter, &network.rate_limits);
-        let queue = network.incoming_sender.lock().clone();
-        if let Some(queue) = queue {
-            // A full queue drops the stream, which closes the exchange.
-            queue.try_send(Box::new(stream)).ok();
-        }
+        network.queue_incoming_stream(stream);
     }
 
     /// Sends the `missing` fragments to a requester that has received the response's token.
@@ -319,7 +315,7 @@ impl Exchanges {
         self.send_replies(key, origin, replies);
     }
 
-    fn send_replies(&self, key: ExchangeKey, origin: Origin, replies: Vec<Reply>) {
+    pub(super) fn send_replies(&self, key: ExchangeKey, origin: Origin, replies: Vec<Reply>) {
         for reply in replies {
             let payload = encode_packet(key, origin.clock, Body::Reply(reply));
             (self.socket).send_reply(key.remote_id, origin.route, &payload);

@@ -23,7 +23,9 @@ pub fn serve_bytes(network: Arc<Network>, delay: Duration) -> (PeerAddress, Arc<
             counter.fetch_add(1, Ordering::Relaxed);
             tokio::spawn(async move {
                 let request = stream.receiver.receive_message(MAX_FRAME_BYTES).await;
-                let (length, _): (usize, Vec<u8>) = request.unwrap();
+                let Ok::<(usize, Vec<u8>), _>((length, _)) = request else {
+                    return;
+                };
                 sleep(delay).await;
                 stream.sender.send_message(&create_bytes(length)).await.ok();
             });
@@ -288,8 +290,15 @@ async fn datagram_request_fails_instead_of_dialing() {
         let (address, _) = serve_bytes(switch.start_peer(1), Duration::ZERO);
         let (client, start) = (switch.start_peer(2), Instant::now());
         let request = (response_bytes, create_bytes(10));
-        let (response, _): (Result<Vec<u8>, _>, _) = client
-            .send_datagram_request(&address, Service::Read, &request, 0, TIMEOUT)
+        let response: Result<Vec<u8>, _> = client
+            .send_datagram_request(
+                &address,
+                Service::Read,
+                &request,
+                0,
+                TIMEOUT,
+                &Default::default(),
+            )
             .await;
         assert!(response.is_err());
         assert_eq!(start.elapsed(), expected_duration);

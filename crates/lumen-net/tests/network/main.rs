@@ -15,6 +15,7 @@ mod pool;
 #[cfg(feature = "sockets")]
 mod proxy;
 mod rate_limits;
+mod short_streams;
 #[cfg(feature = "sockets")]
 mod socket_transport;
 #[cfg(feature = "sockets")]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_net::{
     ForwardingLimits, Introducer, Link, Network, NetworkSecret, PeerAddress, Reachability,
-    RelayUrl, Route, Service, ShortId, Traffic, Transmit, WIRE_VERSION,
+    RelayUrl, Route, Service, ShortId, Traffic, TrafficMeter, Transmit, WIRE_VERSION,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -60,17 +60,19 @@ impl Peer {
     /// Returns the traffic that the requester reports.
     async fn run_round(&self, other: &Self) -> Traffic {
         let (address, expected_bytes) = (other.get_address(), EXPECTED_ROUND_RESPONSE_BYTES);
-        let (response, traffic): (Result<Vec<u8>, _>, _) = (self.network)
+        let meter = TrafficMeter::for_datagrams();
+        let response: Result<Vec<u8>, _> = (self.network)
             .send_datagram_request(
                 &address,
                 Service::Sync,
                 &ROUND_REQUEST,
                 expected_bytes,
                 TIMEOUT,
+                &meter,
             )
             .await;
         response.unwrap();
-        traffic
+        meter.get_traffic()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_net::{Network, PeerAddress, Service};
+use lumen_net::{Network, PeerAddress, Service, TrafficMeter};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
@@ -54,16 +54,18 @@ fn list_stalls(seconds: u64) -> impl Iterator<Item = Stall> {
 /// Returns whether the request succeeded.
 async fn request_in_datagrams(client: &Network, address: &PeerAddress) -> bool {
     let initial = client.transport().get_traffic();
-    let (response, traffic): (Result<Vec<u8>, _>, _) = client
+    let meter = TrafficMeter::for_datagrams();
+    let response: Result<Vec<u8>, _> = client
         .send_datagram_request(
             address,
             Service::Sync,
             &REQUEST,
             EXPECTED_RESPONSE_BYTES,
             TIMEOUT,
+            &meter,
         )
         .await;
-    let total = client.transport().get_traffic();
+    let (traffic, total) = (meter.get_traffic(), client.transport().get_traffic());
     assert_eq!(traffic.bytes_sent, total.bytes_sent - initial.bytes_sent);
     // Duplicate responses can follow the first.
     assert!(

@@ -17,14 +17,13 @@ use super::frame::{Acceptance, Frame, Purpose, Request, Response, Selection};
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
 use super::{RoundOutcome, SyncError, SyncReport};
-use crate::ingest::MAX_ARRIVAL_AGE;
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
 use lumen_core::ranges::{MAX_CHUNK_COUNT, clip_chunks, merge_ranges};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A user waits for this probe, and no other holder can replace its peer.
-const REQUESTED_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// This many records of the usual size fit a short stream, and one sketch finds them.
+const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 /// The offer of this many records fits in a request.
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
@@ -36,6 +35,12 @@ type RemoteState = (
     Timestamp,
     Vec<IdPrefix>,
 );
+
+/// What a probe has shown.
+enum Comparison {
+    Equal(RoundOutcome),
+    Different { count_difference: usize },
+}
 
 /// The parameters of a round that this peer starts.
 pub(super) struct Initiator<'a> {
@@ -52,12 +57,36 @@ impl Initiator<'_> {
         &self,
         handoff_snapshot: Option<&RegionIndex>,
     ) -> Result<RoundOutcome, SyncError> {
-        let result = tokio::select! {
-            biased;
-            result = Box::pin(self.run_attempts(handoff_snapshot)) => result,
-            () = self.monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
+        self.record_result(self.run_until_deadline(handoff_snapshot, None).await)
+    }
+
+    /// Compares the root digests in datagrams, and reconciles a small difference on a short stream.
+    ///
+    /// Only a difference that does not fit there is worth a dial, whose retransmissions have no bound.
+    /// A few records can arrive from elsewhere meanwhile, and the round then has to meet P5.
+    pub async fn probe_and_reconcile(
+        &self,
+        probe_timeout: Duration,
+    ) -> Result<RoundOutcome, SyncError> {
+        let meter = TrafficMeter::for_datagrams();
+        let rounds = async {
+            let count_difference = match self.send_datagram_probe(probe_timeout, &meter).await? {
+                Comparison::Equal(outcome) => {
+                    let report = self.create_report(&meter, 1);
+                    return Ok(RoundOutcome { report, ..outcome });
+                }
+                Comparison::Different { count_difference } => count_difference,
+            };
+            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE {
+                match self.run_until_deadline(None, Some(&meter)).await {
+                    Err(_) if meter.needs_connection() => self.monitor.wait_for_ingest().await,
+                    result => return result.map(|outcome| add_probe(outcome, Default::default())),
+                }
+            }
+            let outcome = self.run_until_deadline(None, None).await?;
+            Ok(add_probe(outcome, meter.get_traffic()))
         };
-        self.record_result(result)
+        self.record_result(Box::pin(rounds).await)
     }
 
     /// Compares the root digests in one short request, the own without `omitted_ids`. `None` if they differ.
@@ -95,47 +124,6 @@ impl Initiator<'_> {
         result.map(|result| self.record_result(result)).transpose()
     }
 
-    /// Compares the root digests in datagrams, and dials for a round only if they differ. A dial would
-    /// take the route of an unanswered probe, and on a stalled link its retransmissions can exceed 16 kB.
-    ///
-    /// Without a connection, a difference is probed once more after a pause. A record in flight makes the
-    /// digests differ briefly, and a forwarded handshake costs 10 to 15 kB.
-    pub async fn probe_before_dialing(&self) -> Result<RoundOutcome, SyncError> {
-        let network = &self.replication.network;
-        let (mut probe_traffic, mut response_count) = (Traffic::default(), 0);
-        let mut outcome = loop {
-            let (round, request) = self.create_probe(Vec::new()).await;
-            let (response, traffic): (Result<Response, _>, _) = network
-                .send_datagram_request(
-                    &self.peer.address,
-                    Service::Sync,
-                    &request,
-                    EXPECTED_PROBE_RESPONSE_BYTES,
-                    REQUESTED_PROBE_TIMEOUT,
-                )
-                .await;
-            probe_traffic = probe_traffic + traffic;
-            let has_response = response.is_ok();
-            let result = match response {
-                Ok(response) => self.evaluate_probe(round, &request, response).await,
-                Err(NetError::Timeout) => Err(NetError::Timeout.into()),
-                Err(_) => Ok(None),
-            };
-            if let Some(result) = result.transpose() {
-                break self.record_result(result)?;
-            }
-            response_count += u32::from(has_response);
-            if !has_response || response_count > 1 || network.is_connected(&self.peer.peer_id()) {
-                break self.run_round(None).await?;
-            }
-            tokio::time::sleep(MAX_ARRIVAL_AGE / 2).await;
-        };
-        outcome.report.round_trips += response_count;
-        outcome.report.bytes_sent += probe_traffic.bytes_sent;
-        outcome.report.bytes_received += probe_traffic.bytes_received;
-        Ok(outcome)
-    }
-
     async fn create_probe(&self, omitted_ids: Vec<IdPrefix>) -> (Round, Request) {
         let initiate = |input, options| Round::initiate_probe(input, options, omitted_ids);
         let (round, message) = self.initiate_round(initiate).await;
@@ -152,7 +140,39 @@ impl Initiator<'_> {
     ) -> Result<Option<RoundOutcome>, SyncError> {
         let (round, request) = self.create_probe(omitted_ids).await;
         let response = self.send_short_request(&request).await?;
-        self.evaluate_probe(round, &request, response).await
+        Ok(
+            match self.evaluate_probe(round, &request, response).await? {
+                Comparison::Equal(outcome) => Some(outcome),
+                Comparison::Different { .. } => None,
+            },
+        )
+    }
+
+    async fn send_datagram_probe(
+        &self,
+        timeout: Duration,
+        meter: &TrafficMeter,
+    ) -> Result<Comparison, SyncError> {
+        let (round, request) = self.create_probe(Vec::new()).await;
+        self.monitor.start_waiting();
+        let response = (self.replication.network)
+            .send_datagram_request(
+                &self.peer.address,
+                Service::Sync,
+                &request,
+                EXPECTED_PROBE_RESPONSE_BYTES,
+                timeout,
+                meter,
+            )
+            .await;
+        self.monitor.stop_waiting();
+        match response {
+            // The responder has stopped repeating its response.
+            Err(NetError::Unreachable(_)) => Ok(Comparison::Different {
+                count_difference: 0,
+            }),
+            response => self.evaluate_probe(round, &request, response?).await,
+        }
     }
 
     async fn send_short_request(&self, request: &Request) -> Result<Response, NetError> {
@@ -175,7 +195,7 @@ impl Initiator<'_> {
         round: Round,
         request: &Request,
         response: Response,
-    ) -> Result<Option<RoundOutcome>, SyncError> {
+    ) -> Result<Comparison, SyncError> {
         let acceptance = response?;
         let session = self.create_session(request, Some(round));
         session.handle_message(acceptance.message).await?;
@@ -186,7 +206,13 @@ impl Initiator<'_> {
             time_bound: round.time_bound(),
             declined_ids: Vec::new(),
         };
-        (session.with_round(|round| round.is_agreed().then(|| create_outcome(round)))).await
+        let compare_sets = |round: &Round| match round.is_agreed() {
+            true => Comparison::Equal(create_outcome(round)),
+            false => Comparison::Different {
+                count_difference: round.count_difference(),
+            },
+        };
+        session.with_round(compare_sets).await
     }
 
     fn record_result(
@@ -207,11 +233,25 @@ impl Initiator<'_> {
         result
     }
 
+    /// With `datagram_meter`, the round runs on short streams.
+    async fn run_until_deadline(
+        &self,
+        handoff_snapshot: Option<&RegionIndex>,
+        datagram_meter: Option<&TrafficMeter>,
+    ) -> Result<RoundOutcome, SyncError> {
+        tokio::select! {
+            biased;
+            result = Box::pin(self.run_attempts(handoff_snapshot, datagram_meter)) => result,
+            () = self.monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
+        }
+    }
+
     async fn run_attempts(
         &self,
         handoff_snapshot: Option<&RegionIndex>,
+        datagram_meter: Option<&TrafficMeter>,
     ) -> Result<RoundOutcome, SyncError> {
-        let mut stream = self.open_stream().await?;
+        let mut stream = self.open_stream(datagram_meter).await?;
         let meter = stream.meter.clone();
         self.monitor.set_meter(meter.clone());
         let mut round_trips = 0;
@@ -227,7 +267,7 @@ impl Initiator<'_> {
         };
         if matches!(result, Err(SyncError::DigestMismatch)) {
             tracing::debug!(peer_id = ?self.peer.peer_id(), range = ?self.range, "starting the salted fallback");
-            stream = self.open_stream().await?;
+            stream = self.open_stream(datagram_meter).await?;
             result = self
                 .reconcile_range(&mut stream, true, &mut round_trips)
                 .await;
@@ -254,12 +294,13 @@ impl Initiator<'_> {
         }
     }
 
-    async fn open_stream(&self) -> Result<Stream, NetError> {
+    async fn open_stream(&self, datagram_meter: Option<&TrafficMeter>) -> Result<Stream, NetError> {
         self.monitor.start_waiting();
-        self.replication
-            .network
-            .open_stream(&self.peer.address, Service::Sync)
-            .await
+        let (network, address) = (&self.replication.network, &self.peer.address);
+        match datagram_meter {
+            Some(meter) => network.open_short_stream(address, Service::Sync, meter),
+            None => network.open_stream(address, Service::Sync).await,
+        }
     }
 
     /// Takes the snapshot, and returns the round with its first message.
@@ -399,6 +440,14 @@ impl Initiator<'_> {
             end.own.declined_ids,
         ))
     }
+}
+
+/// Adds the round trip of a probe, and the `traffic` that the report lacks.
+fn add_probe(mut outcome: RoundOutcome, traffic: Traffic) -> RoundOutcome {
+    outcome.report.round_trips += 1;
+    outcome.report.bytes_sent += traffic.bytes_sent;
+    outcome.report.bytes_received += traffic.bytes_received;
+    outcome
 }
 
 /// The parts of `claims` that lie in `ranges`.

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::frame::Purpose;
-use super::initiator::{Initiator, MAX_PROBE_RECORD_COUNT};
+use super::initiator::{Initiator, MAX_PROBE_RECORD_COUNT, PROBE_TIMEOUT};
 use super::monitor::RoundMonitor;
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
@@ -21,17 +21,11 @@ const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
 /// A longer background round would delay the other ranges. The next one resumes its transfer.
 const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
-
-/// How a round compares the root digests before it opens a stream.
-enum Probe {
-    /// In an exchange, or on a stream if the messages are too large.
-    Exchange,
-    /// In datagrams only.
-    Datagrams,
-}
+/// A user waits for this probe, and no other holder can replace its peer.
+const REQUESTED_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
-/// comes first, so that agreement needs no connection. Reports success to the slice state.
+/// comes first, so that agreement and small differences need no connection. Reports success to the slice state.
 pub(crate) async fn run_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
@@ -44,7 +38,7 @@ pub(crate) async fn run_round(
         range,
         kind,
         &RoundMonitor::new(),
-        Probe::Exchange,
+        PROBE_TIMEOUT,
     )
     .await
 }
@@ -61,7 +55,7 @@ pub(crate) async fn run_background_round(
         + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
     tokio::select! {
         biased;
-        result = run_monitored_round(replication, peer, range, kind, &monitor, Probe::Exchange) => result.ok(),
+        result = run_monitored_round(replication, peer, range, kind, &monitor, PROBE_TIMEOUT) => result.ok(),
         () = monitor.wait_for_stall(stall_timeout) => {
             replication.membership.report_unreachable(peer.peer_id());
             None
@@ -76,7 +70,7 @@ async fn run_monitored_round(
     range: AddressRange,
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
-    probe: Probe,
+    probe_timeout: Duration,
 ) -> Result<RoundOutcome, SyncError> {
     let version = replication.slice.get_version();
     let (purpose, handoff_snapshot) = match &kind {
@@ -92,13 +86,10 @@ async fn run_monitored_round(
         monitor,
     };
     let has_path = replication.network.has_datagram_path(&peer.address);
-    let probed_outcome = match (probe, handoff_snapshot) {
+    let probed_outcome = match handoff_snapshot {
         _ if !has_path => None,
-        (Probe::Datagrams, _) => Some(Box::pin(initiator.probe_before_dialing()).await?),
-        (Probe::Exchange, None) => initiator.probe_agreement(Vec::new()).await?,
-        (Probe::Exchange, Some(snapshot))
-            if snapshot.count_range(range) <= MAX_PROBE_RECORD_COUNT =>
-        {
+        None => Some(initiator.probe_and_reconcile(probe_timeout).await?),
+        Some(snapshot) if snapshot.count_range(range) <= MAX_PROBE_RECORD_COUNT => {
             let entries = Vec::from_iter(snapshot.iter_range(range));
             Box::pin(initiator.probe_offer(&entries)).await?
         }
@@ -145,7 +136,7 @@ pub(crate) async fn sync_with_peer(
         range,
         RoundKind::Full,
         &monitor,
-        Probe::Datagrams,
+        REQUESTED_PROBE_TIMEOUT,
     );
     Ok(round.await?.report)
 }

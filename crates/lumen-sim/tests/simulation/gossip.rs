@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use lumen_core::VerifiedRecord;
-use lumen_sim::{Direction, LinkProfile, SimulatedPeer, Simulation, run_simulation};
+use lumen_sim::{
+    Direction, HostKind, LinkProfile, PacketFaults, SimulatedPeer, Simulation, run_simulation,
+};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
@@ -151,6 +153,70 @@ fn requested_round_outlasts_an_outage_of_14_seconds_without_a_handshake() {
         let byte_count = report.bytes_sent + report.bytes_received;
         assert!((2000..8000).contains(&byte_count), "{report:?}");
     });
+}
+
+/// Returns two peers between which every packet is forwarded, and whose slices are the whole ring.
+async fn create_forwarded_pair(simulation: &Simulation) -> [SimulatedPeer; 2] {
+    for machine in [2, 3] {
+        (simulation.network()).set_host_kind(machine, HostKind::Symmetric);
+    }
+    let peers = simulation.add_peers(4).await;
+    [peers[2].clone(), peers[3].clone()]
+}
+
+#[test]
+fn requested_round_stays_under_16_kilobytes_if_its_difference_arrives_from_elsewhere() {
+    run_simulation(8, async |simulation| {
+        let [initiator, responder] = create_forwarded_pair(&simulation).await;
+        simulation.network().set_packet_faults(PacketFaults {
+            loss_probability: 0.15,
+            ..Default::default()
+        });
+        let mut late_agreement_count = 0;
+        for index in 0..60 {
+            // Idle connections close meanwhile.
+            sleep(Duration::from_secs(80)).await;
+            let (mut peers, records) = (simulation.get_peers(), simulation.create_records(3, 400));
+            let source = peers.remove(2 + index as usize % 2);
+            append_records(&[source], &records);
+            let deliver_records = async {
+                sleep(Duration::from_millis(50) * index).await;
+                append_records(&peers, &records);
+            };
+            let peer = initiator.peer();
+            let round = peer.sync_with_peer(Some(responder.peer_id()));
+            if let (Ok(report), ()) = tokio::join!(round, deliver_records)
+                && report.records_sent + report.records_received == 0
+            {
+                let byte_count = report.bytes_sent + report.bytes_received;
+                assert!(byte_count < 16_000, "{report:?}");
+                late_agreement_count += u32::from(report.round_trips > 1);
+            }
+        }
+        assert!(late_agreement_count >= 10, "{late_agreement_count}");
+    });
+}
+
+#[test]
+fn round_dials_only_for_a_difference_that_exceeds_a_short_stream() {
+    // The last difference has equal counts, so only its transfer shows its size.
+    for (counts, expected_handshake_count) in [([20, 5], 0), ([0, 300], 1), ([300, 300], 1)] {
+        run_simulation(9, async |simulation| {
+            let pair = create_forwarded_pair(&simulation).await;
+            sleep(Duration::from_secs(120)).await;
+            let records = counts.map(|count| simulation.create_records(count, 400));
+            append_records(&pair[..1], &records[0]);
+            append_records(&pair[1..], &records[1]);
+            let initial_count = simulation.network().get_handshake_count();
+            let round = (pair[0].peer().sync_with_peer(Some(pair[1].peer_id()))).await;
+            round.unwrap();
+            let handshake_count = simulation.network().get_handshake_count() - initial_count;
+            assert_eq!(handshake_count, expected_handshake_count, "{counts:?}");
+            for peer in &pair {
+                assert_eq!(peer.count_missing_records(&records.concat()), 0);
+            }
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,285 @@
+//! Short streams: a few frames in both directions, in datagrams and without a connection.
+//!
+//! A handshake through a forwarder costs 10 kB, and 5 kB more for each retransmitted flight. A short
+//! stream has none, and its opener bounds the bytes of its retransmissions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, WriteHalf, duplex, split};
+use tokio::time::{Instant, sleep_until};
+
+use super::packet::{Body, Content, Reply, Segment, StreamPacket, Token};
+use super::requester::MIN_RETRANSMISSION_DELAY;
+use super::responder::{HandlerPermit, Origin};
+use super::segments::{MAX_SEGMENTS, ReceiveBuffer, SendBuffer};
+use super::{Arrival, ExchangeKey, Exchanges, Registration, encode_packet};
+use crate::network_state::NetworkState;
+use crate::stream_activity::StreamActivity;
+use crate::traffic_meter::DatagramUsage;
+use crate::{
+    FrameReceiver, FrameSender, MAX_DATAGRAM_BYTES, NetError, PeerAddress, Service, Stream,
+    StreamWriter, TrafficMeter,
+};
+
+/// Holds all segments of one direction, so the driver never waits for the reader.
+const PIPE_BYTES: usize = MAX_SEGMENTS * MAX_DATAGRAM_BYTES;
+/// Lets an acknowledgement share the packet of the answer.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(50);
+/// Consecutive retransmissions without progress, which take about 15 s.
+const MAX_RETRANSMISSION_COUNT: u32 = 8;
+/// The opener fails the stream beyond this much traffic on its meter, or beyond
+/// [`MAX_TRAFFIC_PER_PAYLOAD_BYTE`] if that is more. The rest of P5's 16,000 B is for the packets that end it.
+const MIN_TRAFFIC_LIMIT_BYTES: u64 = 15_000;
+const MAX_TRAFFIC_PER_PAYLOAD_BYTE: u64 = 6;
+
+impl StreamWriter for WriteHalf<DuplexStream> {}
+
+enum Role {
+    Opener { service: Service },
+    Acceptor { _permit: Arc<HandlerPermit> },
+}
+
+/// The task of one side. It ends once the [`Stream`] is dropped and its frames are acknowledged.
+struct Driver {
+    network: Arc<NetworkState>,
+    address: PeerAddress,
+    registration: Registration,
+    role: Role,
+    meter: TrafficMeter,
+    token: Token,
+    /// Packets with another token belong to a repeated execution of the handler.
+    remote_token: Option<Token>,
+    send_buffer: SendBuffer,
+    receive_buffer: ReceiveBuffer,
+    /// Its other end is the [`Stream`].
+    pipe: DuplexStream,
+    retransmission_count: u32,
+    retransmit_at: Option<Instant>,
+    acknowledge_at: Option<Instant>,
+}
+
+impl Driver {
+    fn start_stream(
+        network: &Arc<NetworkState>,
+        address: PeerAddress,
+        registration: Registration,
+        (service, role): (Service, Role),
+        meter: TrafficMeter,
+    ) -> Stream {
+        let (pipe, stream_end) = duplex(PIPE_BYTES);
+        let (reader, writer) = split(stream_end);
+        let mut sender = FrameSender::new(Box::new(writer), Vec::new(), None);
+        let mut receiver = FrameReceiver::new(Box::new(reader), false, None);
+        if let Role::Acceptor { .. } = role {
+            sender.activity = Some(Arc::<StreamActivity>::default());
+            receiver.activity = sender.activity.clone();
+        }
+        let (halves, limits) = ((sender, receiver), &network.rate_limits);
+        let stream = Stream::new(address.peer_id, service, halves, meter.clone(), limits);
+        let driver = Self {
+            network: network.clone(),
+            address,
+            registration,
+            role,
+            meter,
+            token: network.exchanges.generate_token(),
+            remote_token: None,
+            send_buffer: SendBuffer::default(),
+            receive_buffer: ReceiveBuffer::default(),
+            pipe,
+            retransmission_count: 0,
+            retransmit_at: None,
+            acknowledge_at: None,
+        };
+        (network.executor).spawn_detached(driver.transfer_segments());
+        stream
+    }
+
+    async fn transfer_segments(mut self) {
+        while !(self.send_buffer.has_ended && self.send_buffer.is_acknowledged()) {
+            let due_times = self.retransmit_at.into_iter().chain(self.acknowledge_at);
+            let mut bytes = Vec::new();
+            let is_open = tokio::select! {
+                biased;
+                arrival = self.registration.arrivals.recv() => match arrival {
+                    Some((Arrival::Stream(packet), byte_count)) => {
+                        self.update_usage(|usage| usage.traffic.bytes_received += byte_count);
+                        self.handle_packet(packet).await;
+                        true
+                    }
+                    Some((Arrival::Reply(_), _)) | None => false,
+                },
+                Ok(_) = self.pipe.read_buf(&mut bytes), if !self.send_buffer.has_ended => {
+                    // Consecutive frames share a segment.
+                    tokio::task::unconstrained(self.pipe.read_to_end(&mut bytes)).now_or_never();
+                    self.send_bytes(bytes);
+                    true
+                }
+                Some(()) = OptionFuture::from(due_times.min().map(sleep_until)) => self.handle_timeout(),
+            };
+            if !is_open || self.is_over_traffic_limit() {
+                return;
+            }
+        }
+        if self.acknowledge_at.is_some() {
+            self.send_packet(None);
+        }
+    }
+
+    async fn handle_packet(&mut self, packet: StreamPacket) {
+        if *self.remote_token.get_or_insert(packet.token) != packet.token {
+            return;
+        }
+        if self.send_buffer.acknowledge_segments(packet.received) {
+            (self.retransmission_count, self.retransmit_at) = (0, None);
+            self.schedule_retransmission();
+        }
+        if let Some(segment) = packet.segment {
+            self.receive_buffer.insert_segment(segment);
+            (self.acknowledge_at).get_or_insert(Instant::now() + ACKNOWLEDGEMENT_DELAY);
+        }
+        while let Some(content) = self.receive_buffer.take_next_content() {
+            self.count_content(&content);
+            match content {
+                Content::Data(data) => self.pipe.write_all(&data).await.ok(),
+                Content::End | Content::Overflow => self.pipe.shutdown().await.ok(),
+            };
+        }
+    }
+
+    fn send_bytes(&mut self, bytes: Vec<u8>) {
+        for segment in self.send_buffer.append_bytes(bytes.into()) {
+            self.count_content(&segment.content);
+            self.send_packet(Some(segment));
+        }
+        self.schedule_retransmission();
+        if self.send_buffer.has_ended {
+            // The new pipe is closed, and dropping the old one fails the stream's reads and writes.
+            self.pipe = duplex(1).0;
+        }
+    }
+
+    fn count_content(&self, content: &Content) {
+        self.update_usage(|usage| match content {
+            Content::Data(data) => usage.payload_bytes += data.len() as u64,
+            Content::End => {}
+            Content::Overflow => usage.needs_connection = true,
+        });
+    }
+
+    /// Returns whether the stream stays open.
+    fn handle_timeout(&mut self) -> bool {
+        if (self.retransmit_at.take_if(|time| *time <= Instant::now())).is_none() {
+            self.send_packet(None);
+            return true;
+        }
+        self.retransmission_count += 1;
+        if self.retransmission_count > MAX_RETRANSMISSION_COUNT {
+            return false;
+        }
+        for segment in self.send_buffer.list_unacknowledged() {
+            self.send_packet(Some(segment));
+        }
+        self.schedule_retransmission();
+        true
+    }
+
+    fn schedule_retransmission(&mut self) {
+        if !self.send_buffer.is_acknowledged() {
+            let delay = self.network.compute_retransmission_delay(
+                &self.address.peer_id,
+                MIN_RETRANSMISSION_DELAY,
+                self.retransmission_count,
+            );
+            self.retransmit_at.get_or_insert(Instant::now() + delay);
+        }
+    }
+
+    /// Without `segment`, the packet is only an acknowledgement.
+    fn send_packet(&mut self, segment: Option<Segment>) {
+        self.acknowledge_at = None;
+        if self.is_over_traffic_limit() {
+            return;
+        }
+        let service = match self.role {
+            Role::Opener { service } if self.remote_token.is_none() => Some(service),
+            _ => None,
+        };
+        let body = Body::Stream(StreamPacket {
+            service,
+            token: self.token,
+            received: self.receive_buffer.received,
+            segment,
+        });
+        let exchanges = &self.network.exchanges;
+        let payload = encode_packet(self.registration.key, exchanges.clock, body);
+        let byte_count =
+            (exchanges.socket).send_request(&self.address, self.retransmission_count, &payload);
+        self.update_usage(|usage| usage.traffic.bytes_sent += byte_count);
+    }
+
+    fn is_over_traffic_limit(&self) -> bool {
+        let usage = self.meter.get_datagram_usage();
+        let limit = MIN_TRAFFIC_LIMIT_BYTES.max(MAX_TRAFFIC_PER_PAYLOAD_BYTE * usage.payload_bytes);
+        matches!(self.role, Role::Opener { .. }) && usage.traffic.get_total_bytes() > limit
+    }
+
+    fn update_usage(&self, update: impl FnOnce(&mut DatagramUsage)) {
+        self.meter.update_datagram_usage(update);
+    }
+}
+
+impl NetworkState {
+    pub fn open_short_stream(
+        self: &Arc<Self>,
+        address: &PeerAddress,
+        service: Service,
+        meter: TrafficMeter,
+    ) -> Result<Stream, NetError> {
+        self.pool.lock().check_running()?;
+        let key = ExchangeKey {
+            remote_id: address.peer_id,
+            exchange_id: self.exchanges.generate_token(),
+        };
+        let registration = Registration::new(&self.exchanges, key);
+        let role = (service, Role::Opener { service });
+        let address = address.clone();
+        Ok(Driver::start_stream(
+            self,
+            address,
+            registration,
+            role,
+            meter,
+        ))
+    }
+}
+
+impl Exchanges {
+    /// Passes `packet` to its short stream, which its opener's first packets create.
+    pub(super) fn handle_stream_packet(
+        self: &Arc<Self>,
+        network: &Arc<NetworkState>,
+        (key, origin): (ExchangeKey, Origin),
+        packet: StreamPacket,
+        wire_bytes: u64,
+    ) {
+        if !self.registrations.lock().contains_key(&key) {
+            let acquire_permit = |service| Some((service, HandlerPermit::acquire(self, key)?));
+            let Some((service, permit)) = packet.service.and_then(acquire_permit) else {
+                let replies = Vec::from_iter(packet.segment.map(|_| Reply::Closed));
+                return self.send_replies(key, origin, replies);
+            };
+            network.queue_incoming_stream(Driver::start_stream(
+                network,
+                PeerAddress::new(key.remote_id, Vec::new()),
+                Registration::new(self, key),
+                (service, Role::Acceptor { _permit: permit }),
+                TrafficMeter::for_datagrams(),
+            ));
+        }
+        self.deliver_arrival(key, Arrival::Stream(packet), wire_bytes);
+    }
+}
