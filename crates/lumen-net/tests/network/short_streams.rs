@@ -90,15 +90,13 @@ async fn overflow_on_either_side_is_reported_whichever_packet_is_lost() {
 #[tokio::test(start_paused = true)]
 async fn stream_with_little_payload_fails_before_it_costs_16_kilobytes() {
     let (switch, client, address) = start_pair();
-    switch
-        .packets
-        .set_filter(|index, _| (index % 5 < 2).then_some(Duration::ZERO));
+    // Each segment is retransmitted several times before its acknowledgement arrives.
+    (switch.packets).set_filter(|_, _| Some(Duration::from_secs(2)));
     let meter = TrafficMeter::for_datagrams();
-    let mut result = Ok(());
-    while result.is_ok() {
-        result = echo_frames(&client, &address, &meter, &[10; 5]).await;
-    }
-    assert!((15_000..16_000).contains(&meter.get_traffic().get_total_bytes()));
+    let result = echo_frames(&client, &address, &meter, &[70; 16]).await;
+    assert_eq!(result, Err(NetError::Closed));
+    let byte_count = meter.get_traffic().get_total_bytes();
+    assert!((15_000..16_000).contains(&byte_count), "{byte_count}");
     assert!(!meter.needs_connection());
 }
 
