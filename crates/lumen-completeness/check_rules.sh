@@ -44,7 +44,7 @@ check_rule "a veto overrides confirmations" 7,2,1,1:Departure absence.rs 'if vet
 check_rule "announcements are ordered" 6,2,1,1:Departure announcements.rs '> latest.sequence_number' '!= latest.sequence_number'
 check_rule "pending handoff" 6,2,1,1:Departure machine/queries.rs 'announcement.range.overlaps(range)' 'false'
 check_rule "suspected partition" 7,1,0,1 machine/queries.rs 'if self.view.is_partition_suspected' 'if false'
-check_rule "unstored record" 6,0,1,1:FullDisk machine/mod.rs 'has_unstored_record = true' 'has_unstored_record = false'
+check_rule "unstored record" 6,0,1,1:FullDisk machine/mod.rs 'is_lagging = true' 'is_lagging = false'
 check_rule "merge rounds" 6,1,1,1:Partition machine/queries.rs 'Some(Veto::Merge)
         } else if !self.is_reconciled' 'None
         } else if !self.is_reconciled'

@@ -19,8 +19,9 @@ pub enum Veto {
     Incomplete,
     /// No round with a complete holder has succeeded recently.
     Unreconciled,
-    /// The store refused a record, for lack of room or after a disk error.
-    UnstoredRecord,
+    /// The store refused a record, for lack of room or after a disk error, or lost a holder while it
+    /// had no recent round.
+    Lagging,
     /// The records of a merged ring may not have arrived.
     Merge,
     /// Members with an incompatible wire version may have saved records.
@@ -40,7 +41,7 @@ impl Veto {
     fn applies_to_all_holders(self) -> bool {
         !matches!(
             self,
-            Self::Incomplete | Self::Unreconciled | Self::UnstoredRecord | Self::Merge
+            Self::Incomplete | Self::Unreconciled | Self::Lagging | Self::Merge
         )
     }
 }

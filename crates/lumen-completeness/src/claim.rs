@@ -14,6 +14,8 @@ pub const TIME_RESOLUTION: Duration = Duration::from_mins(15);
 pub(crate) const MAX_SHORT_OUTAGE: Duration = Duration::from_mins(10);
 /// A claim keeps only its latest gaps.
 const MAX_GAP_COUNT: usize = 32;
+/// Bounds the former holders that a claim names.
+pub(crate) const MAX_DEPARTED_COUNT: usize = 64;
 /// Bounds the work that one remote peer can cause.
 const MAX_REMOTE_HOLDER_COUNT: usize = 4096;
 
@@ -136,8 +138,11 @@ pub struct Claim {
     pub stored_through: Timestamp,
     /// In ascending order.
     pub gaps: Arc<[Gap]>,
-    /// The newest known holder set, which may be another store's.
+    /// The newest known holder set, which may be another store's. The claim of a complete peer lists
+    /// holders only while the store lags them.
     pub last_holders: Arc<HolderSet>,
+    /// The holders that were seen to depart in the 10 minutes before `last_holders` was recorded.
+    pub departed_ids: Arc<[PeerId]>,
 }
 
 /// The claim of a store that knows nothing about a range.
@@ -154,6 +159,7 @@ impl Claim {
             stored_through: holder_set.recorded_at,
             gaps,
             last_holders: holder_set,
+            departed_ids: Arc::default(),
         }
     }
 
@@ -166,6 +172,27 @@ impl Claim {
             }),
             gaps,
         )
+    }
+
+    /// What a store with `claims` knows about all other addresses: the founder held the whole ring, so
+    /// they were complete when the founding gap ended. That exposes a founder's image from before then.
+    pub(crate) fn from_founding<'a>(claims: impl Iterator<Item = &'a Self>) -> Self {
+        let has_ended = |claim: &&Self| !claim.is_founding();
+        let gaps = claims.filter(has_ended).filter_map(|it| it.gaps.first());
+        let founding_gaps = gaps.filter(|gap| gap.start == Timestamp::MIN);
+        founding_gaps
+            .min_by_key(|gap| gap.end)
+            .map_or_else(Self::default, |&gap| Self {
+                stored_through: Timestamp::MIN,
+                ..Self::without_holders(Timestamp(gap.end.0.saturating_add(1)), Arc::from([gap]))
+            })
+    }
+
+    /// Whether neither this store nor an ancestor has been complete with a neighbor.
+    pub(crate) fn is_founding(&self) -> bool {
+        self.gaps.first().map_or(*self == Self::default(), |gap| {
+            gap.start == Timestamp::MIN && gap.end >= self.last_holders.recorded_at
+        })
     }
 
     pub(crate) fn to_lineage(&self) -> Lineage {
@@ -193,6 +220,8 @@ pub(crate) fn truncate_claims(
     let mut holder_count = 0;
     claims.into_iter().take_while(move |(_, claim)| {
         holder_count += claim.last_holders.holders.len().max(1);
-        holder_count <= MAX_REMOTE_HOLDER_COUNT && claim.gaps.len() <= MAX_GAP_COUNT
+        holder_count <= MAX_REMOTE_HOLDER_COUNT
+            && claim.gaps.len() <= MAX_GAP_COUNT
+            && claim.departed_ids.len() <= MAX_DEPARTED_COUNT
     })
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::claim::{MAX_SHORT_OUTAGE, intersect_gaps};
-use crate::quorum::count_machines;
 use crate::{
     Claim, Gap, Holder, Lineage, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM,
     intersects_every_quorum,
@@ -61,8 +60,8 @@ impl Evidence {
 pub enum Obstacle {
     /// Rounds with the online holders on these machines have failed, and the others do not suffice.
     FailingHolders(BTreeSet<Arc<str>>),
-    /// No complete holder continues the known lineage, and the last holders on these machines have
-    /// not returned. Empty if no store with the range's records is known.
+    /// No complete holder continues the known lineage, or all that do lag, and the former holders on
+    /// these machines have not returned. Empty if no store with the range's records is known.
     MissingHolders(BTreeSet<Arc<str>>),
 }
 
@@ -142,13 +141,16 @@ impl<'a> Situation<'a> {
         } else {
             self.list_open_claims()
         };
-        let awaited = open_claims
-            .iter()
+        let lagging_claims = self.list_claims_if_all_sources_lag();
+        let awaited = (open_claims.iter().chain(&lagging_claims))
             .flat_map(|claim| self.iter_last_holders(claim));
+        // The last holders may be old disk images, which only a peer that has withdrawn can expose.
+        let may_be_outdated = |claim: &&Claim| !self.is_recent(claim) || claim.is_founding();
+        let needs_all_neighbors = open_claims.iter().any(may_be_outdated);
         let mut awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
         let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
         for peer in self.neighbors {
-            if awaited_ids.remove(&peer.peer_id) || is_holder(peer) {
+            if awaited_ids.remove(&peer.peer_id) || needs_all_neighbors || is_holder(peer) {
                 let check = self.find_check(peer.peer_id);
                 let is_due = check.is_none_or(|check| {
                     !open_claims.is_empty()
@@ -164,15 +166,8 @@ impl<'a> Situation<'a> {
             .into_iter()
             .filter(|peer_id| self.find_claim(*peer_id).is_none());
         peers.extend(missing_ids.map(|peer_id| (peer_id, true)));
-        // A record that the sources had no room or no time to fetch may be left on a single holder.
-        let mut sources = self
-            .iter_claims()
-            .filter(|claim| is_current(claim))
-            .peekable();
-        let are_sources_lagging =
-            sources.peek().is_some() && sources.all(|claim| claim.stored_through < Timestamp::MAX);
-        let has_quorum =
-            unreconciled.is_empty() || (has_quorum_without(&unreconciled) && !are_sources_lagging);
+        let has_quorum = unreconciled.is_empty()
+            || (has_quorum_without(&unreconciled) && lagging_claims.is_empty());
         let progress = if !self.have_failed(&unreconciled) {
             Progress::Checking
         } else if !has_quorum {
@@ -180,6 +175,7 @@ impl<'a> Situation<'a> {
             Progress::Blocked(Obstacle::FailingHolders(machine_ids.collect()))
         } else if let Some(machine_ids) = (open_claims.iter())
             .find_map(|claim| self.find_missing_machines(claim))
+            .or_else(|| self.find_missing_quorum(&lagging_claims))
             .filter(|_| !self.is_loss_accepted)
         {
             Progress::Blocked(Obstacle::MissingHolders(machine_ids))
@@ -199,7 +195,7 @@ impl<'a> Situation<'a> {
         let is_own = |claim: &&Claim| claim.to_lineage() == self.own_claim.to_lineage();
         Judgment {
             progress,
-            has_quorum: has_quorum && open_claims.is_empty(),
+            has_quorum: has_quorum && open_claims.is_empty() && lagging_claims.is_empty(),
             inherited_claim: (open_claims.first().copied())
                 .filter(|_| may_inherit && !open_claims.iter().any(is_own)),
             peers,
@@ -234,30 +230,82 @@ impl<'a> Situation<'a> {
         claims.filter(|claim| !is_current(claim)).collect()
     }
 
+    /// A record that the complete holders had no room or no time to fetch may be left on a single
+    /// holder, or on former ones. Empty if one of them does not lag.
+    fn list_claims_if_all_sources_lag(&self) -> Vec<&'a Claim> {
+        let sources = Vec::from_iter(self.iter_claims().filter(|claim| is_current(claim)));
+        let is_lagging = |claim: &&Claim| claim.stored_through < Timestamp::MAX;
+        match sources.iter().all(is_lagging) {
+            true => sources,
+            false => Vec::new(),
+        }
+    }
+
+    /// The former holders of a lagging store that have not returned, if every such store has lost
+    /// as many as could have saved a record without it.
+    fn find_missing_quorum(&self, lagging_claims: &[&Claim]) -> Option<BTreeSet<Arc<str>>> {
+        (lagging_claims.iter())
+            .map(|claim| self.select_machines(claim, |holder| !self.has_returned(holder)))
+            .min_by_key(BTreeSet::len)
+            .filter(|missing| missing.len() >= WRITE_QUORUM)
+    }
+
     /// `None` if enough of the last holders of `claim` have returned. Any one of them may have
-    /// continued with new peers, so all are needed, unless the outage is so short that holders
-    /// which had stayed online would take the missing ones for churn.
+    /// continued with new peers, so all are needed, unless the outage resembles churn.
     fn find_missing_machines(&self, claim: &Claim) -> Option<BTreeSet<Arc<str>>> {
+        let missing = self.select_machines(claim, |holder| !self.has_returned(holder));
+        let have_all_returned = missing.is_empty()
+            && (self.iter_last_holders(claim)).any(|holder| self.has_records(holder, claim));
+        // The newest time need not be the newest view: clocks differ, and a departure is detected late.
+        let explains_loss = |witness: &Claim| {
+            !witness.departed_ids.is_empty()
+                && self.resembles_churn(claim, &witness.departed_ids)
+                && self.resembles_churn(witness, &[])
+        };
+        let is_closed = have_all_returned
+            || self.resembles_churn(claim, &[])
+            || self.iter_claims().any(explains_loss);
+        (!is_closed).then_some(missing)
+    }
+
+    /// Whether the outage is so short, and so few holders besides `departed_ids` are lost, that
+    /// holders which had stayed online would have gone on without them.
+    fn resembles_churn(&self, claim: &Claim, departed_ids: &[PeerId]) -> bool {
+        let is_lost = |holder: &Holder| {
+            !self.has_records(holder, claim) && !departed_ids.contains(&holder.peer_id)
+        };
+        self.is_recent(claim) && {
+            let lost_count = self.select_machines(claim, is_lost).len();
+            lost_count < WRITE_QUORUM
+                && 2 * lost_count < self.select_machines(claim, |_| true).len()
+        }
+    }
+
+    fn is_recent(&self, claim: &Claim) -> bool {
         let recorded_at = claim.last_holders.recorded_at;
-        let holders = Vec::from_iter(self.iter_last_holders(claim));
-        let has_records = |holder: &Holder| {
-            self.find_claim(holder.peer_id).is_some_and(|claim| {
-                recorded_at.saturating_duration_since(claim.stored_through) <= TIME_RESOLUTION
-            })
-        };
-        let select_machines = |predicate: &dyn Fn(&Holder) -> bool| {
-            let selected = holders.iter().filter(|holder| predicate(holder));
-            BTreeSet::from_iter(selected.map(|holder| holder.machine_id.clone()))
-        };
-        let missing = select_machines(&|holder| self.find_claim(holder.peer_id).is_none());
-        let lost_count = select_machines(&|holder| !has_records(holder)).len();
-        let machine_count = count_machines(holders.iter().map(|holder| &*holder.machine_id));
-        let is_short =
-            Duration::from_micros(self.time.0.abs_diff(recorded_at.0)) <= MAX_SHORT_OUTAGE;
-        let have_all_returned = missing.is_empty() && holders.iter().any(|it| has_records(it));
-        let resembles_churn =
-            is_short && lost_count < WRITE_QUORUM && 2 * lost_count < machine_count;
-        (!have_all_returned && !resembles_churn).then_some(missing)
+        Duration::from_micros(self.time.0.abs_diff(recorded_at.0)) <= MAX_SHORT_OUTAGE
+    }
+
+    fn has_returned(&self, holder: &Holder) -> bool {
+        self.find_claim(holder.peer_id).is_some()
+    }
+
+    /// Whether `holder` has returned with the store that it had at the time of `claim`.
+    fn has_records(&self, holder: &Holder, claim: &Claim) -> bool {
+        let recorded_at = claim.last_holders.recorded_at;
+        self.find_claim(holder.peer_id).is_some_and(|returned| {
+            recorded_at.saturating_duration_since(returned.stored_through) <= TIME_RESOLUTION
+        })
+    }
+
+    /// The machines of the last holders of `claim` that satisfy `predicate`.
+    fn select_machines(
+        &self,
+        claim: &Claim,
+        predicate: impl Fn(&Holder) -> bool,
+    ) -> BTreeSet<Arc<str>> {
+        let selected = self.iter_last_holders(claim).filter(|it| predicate(it));
+        selected.map(|holder| holder.machine_id.clone()).collect()
     }
 
     fn iter_last_holders<'b>(&self, claim: &'b Claim) -> impl Iterator<Item = &'b Holder> {

@@ -16,14 +16,15 @@ pub(crate) struct Status {
     pub covered_since: Version,
     /// Rounds that started earlier do not count.
     pub reset_at: Version,
-    /// The store has refused a record since it became complete or was last checked.
-    pub has_unstored_record: bool,
+    /// Since the store became complete or was last checked, it has refused a record, or has lost a
+    /// holder while it had no recent round.
+    pub is_lagging: bool,
 }
 
 impl Status {
     /// Whether the address needs rounds with a quorum of its holders.
     pub fn is_pending(&self) -> bool {
-        self.state < ChunkState::Complete || self.has_unstored_record
+        self.state < ChunkState::Complete || self.is_lagging
     }
 }
 
@@ -68,7 +69,7 @@ impl Statuses {
                 state_since: version,
                 covered_since: version,
                 reset_at: version,
-                has_unstored_record: false,
+                is_lagging: false,
             };
             self.by_address.insert(added, status);
         }
@@ -86,7 +87,7 @@ impl Statuses {
     /// Raises the addresses of `chunk` to its state. `Complete` also ends a veto.
     pub fn promote_chunk(&mut self, chunk: Chunk, version: Version) {
         self.by_address.update_range(chunk.range, |status| {
-            status.has_unstored_record &= chunk.state < ChunkState::Complete;
+            status.is_lagging &= chunk.state < ChunkState::Complete;
             if status.state < chunk.state {
                 (status.state, status.state_since) = (chunk.state, version);
             }

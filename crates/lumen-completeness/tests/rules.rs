@@ -109,6 +109,12 @@ impl Peer {
         holders.map(|holder| holder.peer_id.0[0]).collect()
     }
 
+    /// What a round would tell another peer about address 0.
+    fn get_remote_claim(&self) -> Claim {
+        let claims = (self.machine).list_claims_since(self.now, FULL, self.machine.get_version());
+        claims[0].1.clone()
+    }
+
     fn get_answer(&self) -> Answer {
         self.machine.get_answer(self.now, FULL)
     }
@@ -246,10 +252,7 @@ fn complete_store_inherits_no_claim_that_it_does_not_continue() {
         peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
     }
     assert_eq!(peer.get_claim(0).gaps, gaps);
-    assert_eq!(
-        peer.get_answer().verdict,
-        Verdict::Vetoed(Veto::UnstoredRecord)
-    );
+    assert_eq!(peer.get_answer().verdict, Verdict::Vetoed(Veto::Lagging));
 }
 
 #[test]
@@ -287,8 +290,108 @@ fn holders_beyond_a_suspected_partition_stay_in_the_holder_set() {
         }));
         peer.send_event(Event::Tick);
         peer.now += HOUR;
+        peer.finish_round(1, Claim::default(), Some(MergeLevel::Reconciled));
         peer.send_event(Event::Tick);
         assert_eq!(peer.list_holders(0), expected);
+    }
+}
+
+/// A founder with the holders 1 to 4, of which all but 1 depart after `cause`.
+fn lose_three_holders(cause: impl Fn(&mut Peer)) -> Peer {
+    let mut peer = Peer::found_network();
+    let view = create_view(&[1, 2, 3, 4], ChunkState::Complete);
+    peer.send_event(Event::ViewChanged(view));
+    peer.send_event(Event::Tick);
+    cause(&mut peer);
+    peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Complete)));
+    for _ in 0..2 {
+        peer.send_event(Event::Tick);
+        peer.now += Duration::from_mins(1);
+    }
+    peer
+}
+
+#[test]
+fn former_holders_are_awaited_while_every_source_lags() {
+    let refuse_record = |peer: &mut Peer| peer.send_event(Event::RecordsUnstored(FULL));
+    let miss_rounds = |peer: &mut Peer| peer.now += HOUR;
+    for mut peer in [
+        lose_three_holders(refuse_record),
+        lose_three_holders(miss_rounds),
+    ] {
+        let lagging_claim = peer.get_remote_claim();
+        let view = create_view(&[1], ChunkState::Complete);
+        let mut newcomer = Peer::start(RingMap::default(), peer.now, view);
+        let missing = Obstacle::MissingHolders([2, 3, 4].map(get_machine_id).into());
+        for peer in [&mut peer, &mut newcomer] {
+            peer.finish_round(1, lagging_claim.clone(), None);
+            assert_eq!(peer.machine.duties().obstacles, [(FULL, missing.clone())]);
+            assert!(matches!(peer.get_answer().verdict, Verdict::Vetoed(_)));
+            peer.finish_round(2, Claim::default(), None);
+            assert!(matches!(
+                peer.get_answer().verdict,
+                Verdict::Confirmed { .. }
+            ));
+        }
+    }
+}
+
+#[test]
+fn lagging_store_forgets_its_former_holders_after_a_check_with_a_current_source() {
+    let mut peer = lose_three_holders(|peer| peer.send_event(Event::RecordsUnstored(FULL)));
+    assert_eq!(peer.list_holders(0), [0, 1, 2, 3, 4]);
+    peer.finish_round(1, Peer::found_network().get_remote_claim(), None);
+    assert!(matches!(
+        peer.get_answer().verdict,
+        Verdict::Confirmed { .. }
+    ));
+    assert_eq!(peer.list_holders(0), [0, 1]);
+}
+
+#[test]
+fn short_outage_awaits_no_holder_that_another_store_saw_depart() {
+    let witness_claim = lose_three_holders(|_| {}).get_claim(0).clone();
+    let now = HOUR + Duration::from_mins(3);
+    let newest_claim = create_claim(Timestamp(now.as_micros() as i64), &[0, 1, 2, 3, 4]);
+    let unaware_claim = Claim {
+        departed_ids: Arc::default(),
+        ..witness_claim.clone()
+    };
+    for (claim, outage_duration, expected) in [
+        (&witness_claim, Duration::ZERO, ChunkState::Complete),
+        (&witness_claim, HOUR, ChunkState::Partial),
+        (&unaware_claim, Duration::ZERO, ChunkState::Partial),
+    ] {
+        let claims = RingMap::from_iter([(FULL, newest_claim.clone())]);
+        let view = create_view(&[1], ChunkState::Syncing);
+        let mut peer = Peer::start(claims, now + outage_duration, view);
+        peer.finish_round(1, claim.clone(), None);
+        assert_eq!(peer.get_state(0), Some(expected));
+    }
+}
+
+#[test]
+fn store_of_another_range_exposes_a_founder_image() {
+    let image = Peer::found_network().machine.claims().clone();
+    let mut member = Peer::found_network();
+    member.now += Duration::from_mins(1);
+    member.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Complete)));
+    member.send_event(Event::Tick);
+    let claims = RingMap::from_iter([(FIRST_HALF, member.get_claim(0).clone())]);
+    for (founder_claims, expected) in [
+        (member.machine.claims().clone(), ChunkState::Complete),
+        (image, ChunkState::Partial),
+    ] {
+        let mut founder = Peer::start(
+            founder_claims,
+            2 * HOUR,
+            create_view(&[], ChunkState::Complete),
+        );
+        founder.send_event(Event::LossAccepted);
+        let view = create_view(&[1], ChunkState::Complete);
+        let mut grown = Peer::start(claims.clone(), 2 * HOUR, view);
+        grown.finish_round(1, founder.get_remote_claim(), None);
+        assert_eq!(grown.get_state(u32::MAX), Some(expected));
     }
 }
 

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::iter_complete_ranges;
+use lumen_core::ranges::{iter_complete_ranges, merge_ranges};
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::announcements::Announcements;
-use crate::claim::truncate_claims;
+use crate::claim::{intersect_gaps, truncate_claims};
 use crate::evidence::{Evidence, Report};
 use crate::holders::RecentHolders;
 use crate::merge::MergeProgress;
@@ -134,23 +134,20 @@ impl Completeness {
     pub fn handle_event(&mut self, now: Duration, event: Event) {
         let is_loss_accepted = matches!(event, Event::LossAccepted);
         match event {
-            Event::NetworkFounded => {
-                let (range, state) = (self.statuses.range, ChunkState::Complete);
-                let version = self.statuses.advance_version();
-                self.statuses.promote_chunk(Chunk { range, state }, version);
-                self.statuses.reconciled_at.insert(range, now);
-                self.actions.insert(Action::PublishSlice);
-                self.record_holder_set(now);
-            }
+            Event::NetworkFounded => self.found_network(now),
             Event::ViewChanged(view) => self.apply_view(view),
             Event::TimeRead(time) => return self.apply_time(now, time),
-            Event::Tick => return self.record_holder_set(now),
+            Event::Tick => {
+                let version = self.statuses.version;
+                self.record_holder_set(now);
+                if self.statuses.version == version {
+                    return;
+                }
+            }
             Event::SliceResized(range) if range == self.statuses.range => return,
             Event::SliceResized(range) => self.resize_slice(now, range),
             Event::RecordsDamaged(range) => self.reset_range(range, return_to_syncing),
-            Event::RecordsUnstored(range) => self.reset_range(range, |status, _| {
-                status.has_unstored_record = true;
-            }),
+            Event::RecordsUnstored(range) => self.reset_range(range, mark_as_lagging),
             Event::RoundFinished(round) => self.apply_round(round),
             Event::TransferFailed(peer_id) => {
                 self.evidence.failed_source_ids.insert(peer_id);
@@ -175,6 +172,23 @@ impl Completeness {
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_first()
+    }
+
+    /// The ranges without a claim get a gap that ends now.
+    fn found_network(&mut self, now: Duration) {
+        let (range, state) = (self.statuses.range, ChunkState::Complete);
+        let time = self.time_origin.saturating_add(now);
+        for (part, claim) in Vec::from_iter(self.iter_stored_claims(range)) {
+            if self.claims.get(part.start()).is_none() {
+                let gaps = intersect_gaps(&[claim.to_lineage()], time);
+                self.claims.insert(part, Claim { gaps, ..claim });
+            }
+        }
+        let version = self.statuses.advance_version();
+        self.statuses.promote_chunk(Chunk { range, state }, version);
+        self.statuses.reconciled_at.insert(range, now);
+        self.actions.insert(Action::PublishSlice);
+        self.record_holder_set(now);
     }
 
     fn apply_view(&mut self, mut view: View) {
@@ -277,10 +291,28 @@ impl Completeness {
             slice: self.build_slice(),
             is_suspected: false,
         };
+        let list_complete_ranges = |range, is_lagging: bool| {
+            self.statuses.list_ranges(range, |status| {
+                status.state == ChunkState::Complete && status.is_lagging == is_lagging
+            })
+        };
+        let unreconciled = Vec::from_iter(
+            (list_complete_ranges(AddressRange::FULL, false).into_iter())
+                .flat_map(|range| self.list_unreconciled_ranges(now, range)),
+        );
+        let mut lagging = list_complete_ranges(AddressRange::FULL, true);
+        lagging.extend(&unreconciled);
         let holder_set = Arc::new(HolderSet {
             recorded_at: self.time_origin.saturating_add(now),
-            holders: self.recent_holders.update_holders(now, &own, &self.view),
+            holders: (self.recent_holders).update_holders(now, &own, &self.view, &lagging),
         });
+        // A round with a remaining holder would not fetch what only the former ones have.
+        let former = merge_ranges(self.recent_holders.iter_ranges_with_former_holders());
+        for range in unreconciled {
+            for part in former.iter().flat_map(|it| it.intersect(range)) {
+                self.reset_range(part, mark_as_lagging);
+            }
+        }
         let is_recorded = |claim: &Claim| {
             let age = holder_set.recorded_at.0.abs_diff(claim.stored_through.0);
             Duration::from_micros(age) < REFRESH_INTERVAL
@@ -290,11 +322,9 @@ impl Completeness {
         let ranges = iter_complete_ranges(own.slice.chunks());
         let claims = Vec::from_iter(ranges.flat_map(|range| self.iter_stored_claims(range)));
         if !claims.iter().all(|(_, claim)| is_recorded(claim)) {
+            let departed_ids = self.recent_holders.list_departed_ids();
             for (range, claim) in claims {
-                let is_founding = self.view.neighbors.is_empty()
-                    && (claim.gaps.first()).map_or(claim == Claim::default(), |gap| {
-                        gap.start == Timestamp::MIN && gap.end >= claim.last_holders.recorded_at
-                    });
+                let is_founding = self.view.neighbors.is_empty() && claim.is_founding();
                 let founding_gap = Gap {
                     start: Timestamp::MIN,
                     end: holder_set.recorded_at,
@@ -304,7 +334,11 @@ impl Completeness {
                 } else {
                     claim.gaps
                 };
-                (self.claims).insert(range, Claim::from_holder_set(holder_set.clone(), gaps));
+                let claim = Claim {
+                    departed_ids: departed_ids.clone(),
+                    ..Claim::from_holder_set(holder_set.clone(), gaps)
+                };
+                self.claims.insert(range, claim);
             }
             self.actions.insert(Action::PersistClaims);
         }
@@ -313,4 +347,8 @@ impl Completeness {
 
 fn return_to_syncing(status: &mut Status, version: Version) {
     (status.state, status.state_since) = (ChunkState::Syncing, version);
+}
+
+fn mark_as_lagging(status: &mut Status, _: Version) {
+    status.is_lagging = true;
 }

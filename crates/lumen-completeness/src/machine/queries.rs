@@ -1,8 +1,11 @@
 //! The questions that [`Completeness`] answers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, subtract_ranges};
+use lumen_core::ranges::{
+    iter_acknowledging_ranges, iter_complete_ranges, merge_ranges, subtract_ranges,
+};
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Slice, Timestamp};
 
 use super::{Completeness, REFRESH_INTERVAL};
@@ -26,13 +29,13 @@ impl Completeness {
         &self.duties
     }
 
-    /// The slice that other peers see. A range with an unstored record stays `Complete` in it:
+    /// The slice that other peers see. A lagging range stays `Complete` in it:
     /// otherwise no peer of a full network could confirm a handoff, which is what makes room.
     pub fn build_slice(&self) -> Slice {
         self.statuses.build_slice(|status| status.state)
     }
 
-    /// The slice that users see, in which a range with an unstored record is `Partial`.
+    /// The slice that users see, in which a lagging range is `Partial`.
     pub fn build_reported_slice(&self) -> Slice {
         self.statuses
             .build_slice(|status| match status.is_pending() {
@@ -79,7 +82,13 @@ impl Completeness {
     /// record. Pass the result to [`Self::revise_answer`] after the look-up.
     pub fn get_answer(&self, now: Duration, range: AddressRange) -> Answer {
         let mut lineages = Vec::new();
-        for (_, claim) in self.iter_claims_since(now, range, self.statuses.version) {
+        // A reader knows nothing about a range that it has never held.
+        let is_known = |(part, _): &(AddressRange, Claim)| {
+            part.overlaps(self.statuses.range) || self.claims.get(part.start()).is_some()
+        };
+        for (_, claim) in
+            (self.iter_claims_since(now, range, self.statuses.version)).filter(is_known)
+        {
             let lineage = claim.to_lineage();
             if !lineages.contains(&lineage) {
                 lineages.push(lineage);
@@ -180,15 +189,15 @@ impl Completeness {
             Some(veto)
         } else if !holds_everywhere(|status| status.state == ChunkState::Complete) {
             Some(Veto::Incomplete)
-        } else if !holds_everywhere(|status| !status.has_unstored_record) {
-            Some(Veto::UnstoredRecord)
+        } else if !holds_everywhere(|status| !status.is_lagging) {
+            Some(Veto::Lagging)
         } else if !(self.merge_progress).has_reached_level(
             &self.view,
             range,
             MergeLevel::Reconciled,
         ) {
             Some(Veto::Merge)
-        } else if !self.is_reconciled(now, range) {
+        } else if !self.list_unreconciled_ranges(now, range).is_empty() {
             Some(Veto::Unreconciled)
         } else {
             None
@@ -209,16 +218,22 @@ impl Completeness {
         }
     }
 
-    /// Whether each address of `range` has had a recent round, or has no other holder.
-    fn is_reconciled(&self, now: Duration, range: AddressRange) -> bool {
+    /// The parts of `range` that have another holder and have had no recent round.
+    pub(super) fn list_unreconciled_ranges(
+        &self,
+        now: Duration,
+        range: AddressRange,
+    ) -> Vec<AddressRange> {
         let recent = (self.statuses.reconciled_at.iter_range(range)).filter_map(|(part, time)| {
             (now.saturating_sub(*time) <= REFRESH_INTERVAL).then_some(part)
         });
         let stale = subtract_ranges(vec![range], recent);
-        (stale.iter().flat_map(|part| self.claims.iter_range(*part))).all(|(part, claim)| {
-            let mut holders = claim.last_holders.holders.iter();
-            holders.all(|holder| holder.peer_id == self.own_id || !holder.range.overlaps(part))
-        })
+        let claims = stale.iter().flat_map(|part| self.claims.iter_range(*part));
+        merge_ranges(claims.flat_map(|(part, claim)| {
+            let holders = claim.last_holders.holders.iter();
+            let others = holders.filter(|holder| holder.peer_id != self.own_id);
+            others.flat_map(move |holder| holder.range.intersect(part))
+        }))
     }
 
     /// A claim for every part of `range`, in no order.
@@ -227,10 +242,10 @@ impl Completeness {
         range: AddressRange,
     ) -> impl Iterator<Item = (AddressRange, Claim)> {
         let stored = self.claims.iter_range(range);
-        let unknown = self
-            .claims
-            .iter_gaps(range)
-            .map(|part| (part, Claim::default()));
+        let unknown = self.claims.iter_gaps(range).map(|part| {
+            let claims = self.claims.iter_range(AddressRange::FULL);
+            (part, Claim::from_founding(claims.map(|(_, claim)| claim)))
+        });
         stored
             .map(|(part, claim)| (part, claim.clone()))
             .chain(unknown)
@@ -247,13 +262,15 @@ impl Completeness {
             status.state == ChunkState::Complete && status.state_since <= version
         });
         let others = subtract_ranges(vec![range], complete.iter().copied());
-        let to_current = move |(part, claim): (AddressRange, Claim)| {
-            let mut claim = Claim::without_holders(Timestamp::MAX, claim.gaps);
+        let to_current = move |(part, stored): (AddressRange, Claim)| {
+            let mut claim = Claim::without_holders(Timestamp::MAX, stored.gaps);
             let mut statuses = self.statuses.by_address.iter_range(part);
-            if statuses.any(|(_, status)| status.has_unstored_record)
-                || !self.is_reconciled(now, part)
+            if statuses.any(|(_, status)| status.is_lagging)
+                || !self.list_unreconciled_ranges(now, part).is_empty()
             {
                 claim.stored_through = Timestamp::MIN;
+                Arc::make_mut(&mut claim.last_holders).holders =
+                    stored.last_holders.holders.clone();
             }
             (part, claim)
         };
