@@ -16,6 +16,8 @@ pub(crate) const MAX_SHORT_OUTAGE: Duration = Duration::from_mins(10);
 const MAX_GAP_COUNT: usize = 32;
 /// Bounds the former holders that a claim names.
 pub(crate) const MAX_DEPARTED_COUNT: usize = 64;
+/// Bounds the holders of a claim that stays open for weeks.
+const MAX_EXTENDED_HOLDER_COUNT: usize = 256;
 /// Bounds the work that one remote peer can cause.
 const MAX_REMOTE_HOLDER_COUNT: usize = 4096;
 
@@ -193,6 +195,19 @@ impl Claim {
         self.gaps.first().map_or(*self == Self::default(), |gap| {
             gap.start == Timestamp::MIN && gap.end >= self.last_holders.recorded_at
         })
+    }
+
+    /// Adds `holder` to the last holders, unless it is one, they are unknown, or they are too many.
+    pub(crate) fn add_holder(&mut self, holder: &Holder) {
+        let holders = &self.last_holders.holders;
+        let is_listed =
+            |it: &Holder| it.peer_id == holder.peer_id && it.range.contains_range(holder.range);
+        if (1..MAX_EXTENDED_HOLDER_COUNT).contains(&holders.len()) && !holders.iter().any(is_listed)
+        {
+            Arc::make_mut(&mut self.last_holders)
+                .holders
+                .push(holder.clone());
+        }
     }
 
     pub(crate) fn to_lineage(&self) -> Lineage {

@@ -17,7 +17,9 @@ use crate::holders::RecentHolders;
 use crate::merge::MergeProgress;
 use crate::quorum::has_quorum;
 use crate::statuses::{Status, Statuses};
-use crate::{Announcement, Claim, Duties, Gap, HolderSet, MergeLevel, Neighbor, Version, View};
+use crate::{
+    Announcement, Claim, Duties, Gap, Holder, HolderSet, MergeLevel, Neighbor, Version, View,
+};
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
 /// half of the 10 minutes for which a read may miss a record.
@@ -205,6 +207,11 @@ impl Completeness {
         if was_disrupted || is_new_epoch || previous_view.merge_count != self.view.merge_count {
             self.disrupted_at = self.statuses.advance_version();
         }
+        for peer in &previous_view.neighbors {
+            if !is_new_epoch && self.view.find_neighbor(peer.peer_id).is_none() {
+                self.await_departed_source(peer);
+            }
+        }
         let is_online = |peer_id: &PeerId| self.view.find_neighbor(*peer_id).is_some();
         self.evidence.failed_ids.retain(is_online);
         self.evidence.failed_source_ids.retain(is_online);
@@ -212,6 +219,23 @@ impl Completeness {
             self.evidence
                 .reports
                 .retain(|peer_id, _| is_online(peer_id));
+        }
+    }
+
+    /// A peer that was complete where this store is not shows that the range went on after the own
+    /// claim, so that claim's holders no longer suffice without it.
+    fn await_departed_source(&mut self, peer: &Neighbor) {
+        for range in iter_complete_ranges(peer.slice.chunks()) {
+            let holder = Holder {
+                peer_id: peer.peer_id,
+                machine_id: peer.machine_id.clone(),
+                range,
+            };
+            let is_incomplete = |status: &Status| status.state < ChunkState::Complete;
+            for part in self.statuses.list_ranges(range, is_incomplete) {
+                (self.claims).update_range(part, |claim| claim.add_holder(&holder));
+                self.actions.insert(Action::PersistClaims);
+            }
         }
     }
 
