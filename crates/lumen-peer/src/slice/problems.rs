@@ -42,9 +42,9 @@ pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
             )
         };
         let message = format!(
-            "Part of this slice stays partial, because all of its holders were offline at once and \
-            {cause}. Writes work, but a missing record is reported as unavailable. Start those \
-            peers. Only if they are gone for good, run `lumen recover`."
+            "Part of this slice stays partial, because all of its holders were offline or unable to \
+            store records at once, and {cause}. Writes work, but a missing record is reported as \
+            unavailable. Start those peers. Only if they are gone for good, run `lumen recover`."
         );
         problems.push(Problem::new("possible_loss", message));
     }
