@@ -12,6 +12,7 @@ use crate::world::{PeerSet, WAIT_DURATION, World};
 pub struct LastCompletion {
     /// The number of waits before it.
     pub period: u8,
+    /// Since when the store had had `holders` in that period. A claim is not dated more exactly.
     pub time: Duration,
     pub holders: PeerSet,
 }
@@ -20,8 +21,10 @@ pub struct LastCompletion {
 pub struct Ancestry {
     /// One bit for each period in which the store or an ancestor was complete.
     pub complete_periods: u16,
+    /// The `complete_periods` of the stores that this one has had a round with while incomplete.
+    pub seen_periods: u16,
     pub last_completion: Option<LastCompletion>,
-    /// The store or an ancestor became complete in an outage that did not resemble churn.
+    /// The store became complete in an outage that did not resemble churn, or without a period that it had seen.
     pub has_ignored_outage: bool,
     /// The store was emptied after `last_completion`.
     pub is_store_lost: bool,
@@ -52,9 +55,7 @@ impl World {
         };
         // Of the stores that were last complete at the same moment, any may be taken for the last.
         let mut outages: BTreeMap<Duration, Outage> = BTreeMap::new();
-        if ancestries().all(|(_, it)| it.complete_periods == 0)
-            || ancestries().any(|(_, it)| it.has_ignored_outage)
-        {
+        if ancestries().all(|(_, it)| it.complete_periods == 0) {
             outages.insert(Duration::ZERO, unknown);
         }
         for (_, ancestry) in ancestries() {
@@ -95,12 +96,13 @@ impl World {
             .iter()
             .all(Outage::resembles_churn);
         let sources = self.peers[index].contacted.iter();
-        let periods = sources.fold(0, |periods, it| {
+        let periods = sources.chain([index]).fold(0, |periods, it| {
             periods | self.peers[it].disk.ancestry.complete_periods
         });
         let ancestry = &mut self.peers[index].disk.ancestry;
         ancestry.complete_periods |= periods | 1 << self.period;
         ancestry.is_store_lost = false;
-        ancestry.has_ignored_outage = has_ignored_outage;
+        let seen_periods = std::mem::take(&mut ancestry.seen_periods);
+        ancestry.has_ignored_outage = has_ignored_outage || seen_periods & !periods != 0;
     }
 }

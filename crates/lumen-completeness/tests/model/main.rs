@@ -3,6 +3,7 @@
 //!
 //! `LUMEN_MODEL_BOUNDS` replaces the default bounds. Each of its words is `PEERS,RECONFIGURATIONS,FAULTS,WAITS`,
 //! optionally followed by the only kinds of fault to inject, as in `5,3,2,2:Partition+Slowness`.
+//! With the name `YoungNetwork` among them, the first neighbors have only just joined the founder.
 
 mod ancestry;
 mod rounds;
@@ -33,6 +34,7 @@ impl Model for Network {
             self.peer_count,
             self.peer_count - 2,
             self.budget,
+            self.fault_names.contains("YoungNetwork"),
         )]
     }
 
@@ -58,6 +60,9 @@ impl Model for Network {
             }),
             Property::always("complete has every earlier record", |_, world: &World| {
                 !world.has_false_completion
+            }),
+            Property::always("no completion ignores an outage", |_, world: &World| {
+                !(world.peers.iter()).any(|peer| peer.disk.ancestry.has_ignored_outage)
             }),
             Property::always(
                 "absence is proven once all peers are back",

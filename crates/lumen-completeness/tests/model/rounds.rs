@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lumen_completeness::{Announcement, Claim, Event, MergeLevel, Round, Version, View};
-use lumen_core::{AddressRange, Chunk, ChunkState};
+use lumen_core::{AddressRange, Chunk, ChunkState, Timestamp};
 
 use crate::world::{RANGE, WAIT_DURATION, World, get_peer_id};
 
@@ -39,7 +39,19 @@ impl World {
         if snapshot.has_record && !self.store_record(index) {
             return false;
         }
+        let periods = self.peers[snapshot.responder]
+            .disk
+            .ancestry
+            .complete_periods;
         let peer = &mut self.peers[index];
+        if !peer.was_complete
+            && !snapshot
+                .claims
+                .iter()
+                .any(|(_, it)| it.last_holders.recorded_at == Timestamp::MAX)
+        {
+            peer.disk.ancestry.seen_periods |= periods;
+        }
         peer.contacted = peer.contacted.with(snapshot.responder);
         peer.is_lagging &= snapshot.started_at < self.now;
         self.send_event(
@@ -97,17 +109,17 @@ impl World {
         {}
     }
 
-    fn run_duties(&mut self, index: usize) {
+    pub fn run_duties(&mut self, index: usize) {
         let responsive = self.get_responsive_peers(index);
         if !self.get_process(index).duties().transfers.is_empty()
             && let Some(source) = responsive
                 .iter()
                 .find(|it| self.get_state(*it) == Some(ChunkState::Complete))
         {
-            self.finish_round(
-                self.begin_round(index, source),
-                Some(MergeLevel::Reconciled),
-            );
+            // The source's clock can exclude a recent record from a transfer.
+            let mut snapshot = self.begin_round(index, source);
+            snapshot.has_record &= self.saved_in != Some(self.period);
+            self.finish_round(snapshot, Some(MergeLevel::Reconciled));
         }
         for holder in self.get_neighbors(index).iter() {
             let process = self.get_process(index);

@@ -28,7 +28,11 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Partition,
+    /// A partition whose sides have incompatible wire versions.
+    VersionSplit,
     Slowness,
+    /// All online peers crash and start again.
+    Restart,
     /// The peers restart from their old disk images.
     OldImage,
     FounderImage,
@@ -99,11 +103,11 @@ impl World {
         let have_images = peers
             .iter()
             .all(|it| self.images[it].ancestry.last_completion.is_some());
+        let can_separate = self.separated.count() == 0 && 2 * peers.count() <= self.peers.len();
         let faults = [
-            (
-                Fault::Partition,
-                self.separated.count() == 0 && 2 * peers.count() <= self.peers.len(),
-            ),
+            (Fault::Partition, can_separate),
+            (Fault::VersionSplit, can_separate),
+            (Fault::Restart, peers == self.get_online_peers()),
             (
                 Fault::Slowness,
                 self.slow.count() == 0 && peers.count() <= 3,
@@ -177,6 +181,9 @@ impl World {
             Step::Heal => self.heal_faults(),
             Step::Fault(fault, peers) => {
                 self.budget.fault_count -= 1;
+                if fault == Fault::Restart {
+                    peers.iter().for_each(|index| self.stop_peer(index));
+                }
                 peers
                     .iter()
                     .for_each(|index| self.inject_fault(fault, index));
@@ -188,7 +195,11 @@ impl World {
     fn inject_fault(&mut self, fault: Fault, index: usize) {
         let is_online = self.peers[index].process.is_some();
         match fault {
-            Fault::Partition => self.separated = self.separated.with(index),
+            Fault::Partition | Fault::VersionSplit => {
+                self.separated = self.separated.with(index);
+                self.is_version_split = fault == Fault::VersionSplit;
+            }
+            Fault::Restart => self.start_peer(index),
             Fault::Slowness => self.slow = self.slow.with(index),
             Fault::OldImage | Fault::FounderImage | Fault::LostStore => {
                 self.has_lost_store = true;
@@ -246,6 +257,7 @@ impl World {
         self.peers.iter_mut().for_each(|peer| peer.is_full = false);
         self.slow = PeerSet::default();
         self.separated = PeerSet::default();
+        self.is_version_split = false;
         for index in self.iter_online() {
             let other_ring = self
                 .get_neighbors(index)

@@ -114,6 +114,8 @@ pub struct World {
     pub saved_in: Option<u8>,
     /// The peers beyond a partition.
     pub separated: PeerSet,
+    /// The two sides of the partition hear each other, with incompatible wire versions.
+    pub is_version_split: bool,
     /// The peers that stay listed, and whose rounds and reads fail.
     pub slow: PeerSet,
     /// The rounds of one peer whose results have yet to arrive.
@@ -125,7 +127,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn create(peer_count: usize, holder_count: usize, budget: Budget) -> Self {
+    pub fn create(peer_count: usize, holder_count: usize, budget: Budget, is_young: bool) -> Self {
         let mut world = Self {
             peers: vec![Peer::default(); peer_count],
             images: Arc::default(),
@@ -138,6 +140,7 @@ impl World {
             period: 0,
             saved_in: None,
             separated: PeerSet::default(),
+            is_version_split: false,
             slow: PeerSet::default(),
             delayed_rounds: Vec::new(),
             has_false_completion: false,
@@ -153,7 +156,9 @@ impl World {
         (1..holder_count).for_each(|index| world.start_peer(index));
         world.settle_network();
         world.images = Arc::new(world.peers.iter().map(|peer| peer.disk.clone()).collect());
-        world.pass_time();
+        if !is_young {
+            world.pass_time();
+        }
         world
     }
 
@@ -175,6 +180,11 @@ impl World {
         let side = self.separated.contains(index);
         (self.get_online_peers())
             .filter(|other| other != index && self.separated.contains(other) == side)
+    }
+
+    fn get_incompatible_peers(&self, index: usize) -> PeerSet {
+        let others = (self.get_online_peers()).subtract(self.get_neighbors(index).with(index));
+        others.filter(|_| self.is_version_split)
     }
 
     pub fn get_responsive_peers(&self, index: usize) -> PeerSet {
@@ -201,6 +211,8 @@ impl World {
         peer.needs_record = self.saved_in.is_some();
         if !peer.has_left {
             self.send_event(index, Event::SliceResized(RANGE));
+            self.set_partial_view(index);
+            self.run_duties(index);
         }
     }
 
@@ -239,8 +251,14 @@ impl World {
             let peer = &self.peers[index];
             let replicas = (self.get_neighbors(index))
                 .filter(|it| self.peers[it].disk.has_record && self.get_state(it).is_some());
+            // A holder in this ring has had the record for a whole wait, and a source has refused it.
+            let is_overdue = replicas.count() > 0
+                && (peer.contacted.iter())
+                    .any(|it| self.peers[it].is_full && self.peers[it].is_lagging)
+                && (peer.contacted.iter())
+                    .all(|it| self.peers[it].is_lagging || !self.peers[it].was_complete);
             self.has_false_completion |=
-                peer.needs_record && !peer.disk.has_record && replicas.count() >= 3;
+                peer.needs_record && !peer.disk.has_record && (replicas.count() >= 3 || is_overdue);
             self.record_completion(index);
         }
         self.peers[index].was_complete = is_complete;
@@ -249,12 +267,8 @@ impl World {
     /// Tells `index` of its neighbors as membership would. Returns whether its view changed.
     pub fn update_view(&mut self, index: usize) -> bool {
         let neighbors = self.get_neighbors(index);
-        let records = Vec::from_iter(neighbors.iter().map(|other| Neighbor {
-            peer_id: get_peer_id(other),
-            machine_id: MACHINE_IDS[other].clone(),
-            slice: self.get_process(other).build_slice(),
-            is_suspected: false,
-        }));
+        let records = Vec::from_iter(neighbors.iter().map(|other| self.to_neighbor(other)));
+        let has_version_conflict = self.get_incompatible_peers(index).count() > 0;
         let peer = &mut self.peers[index];
         let lost = std::mem::replace(&mut peer.neighbors, neighbors).subtract(neighbors);
         if lost.count() >= 4 {
@@ -271,6 +285,7 @@ impl World {
             known_range: if is_known { RANGE } else { AddressRange::EMPTY },
             neighbors: records,
             is_partition_suspected: peer.mass_loss.is_some(),
+            has_version_conflict,
             ..peer.view.clone()
         };
         let has_changed = view != peer.view;
@@ -281,6 +296,25 @@ impl World {
             self.set_view(index, view);
         }
         has_changed
+    }
+
+    /// Lets a starting peer hear of only one neighbor, before it has looked up the others.
+    fn set_partial_view(&mut self, index: usize) {
+        let neighbor = self.get_neighbors(index).iter().last();
+        let view = View {
+            neighbors: Vec::from_iter(neighbor.map(|it| self.to_neighbor(it))),
+            ..View::default()
+        };
+        self.set_view(index, view);
+    }
+
+    fn to_neighbor(&self, index: usize) -> Neighbor {
+        Neighbor {
+            peer_id: get_peer_id(index),
+            machine_id: MACHINE_IDS[index].clone(),
+            slice: self.get_process(index).build_slice(),
+            is_suspected: false,
+        }
     }
 
     pub fn set_view(&mut self, index: usize, view: View) {
@@ -307,11 +341,15 @@ impl World {
             if peer.was_complete {
                 let (period, time) = (self.period, self.now);
                 peer.disk.ancestry.complete_periods |= 1 << period;
-                peer.disk.ancestry.last_completion = Some(LastCompletion {
-                    period,
-                    time,
-                    holders: peer.recent_holders,
-                });
+                let (holders, last) =
+                    (peer.recent_holders, &mut peer.disk.ancestry.last_completion);
+                if last.is_none_or(|it| (it.period, it.holders) != (period, holders)) {
+                    *last = Some(LastCompletion {
+                        period,
+                        time,
+                        holders,
+                    });
+                }
             }
         }
     }
@@ -362,6 +400,7 @@ impl World {
                 .filter_map(|index| self.peers[index].mass_loss);
             misses.push(Miss {
                 is_copy_reachable: self.get_responsive_peers(reader).iter().any(has_record)
+                    || self.get_incompatible_peers(reader).iter().any(has_record)
                     || self.get_neighbors(reader).filter(has_record).count() >= 3,
                 // `has_false_confirmation` excludes it.
                 has_due_ancestor: false,

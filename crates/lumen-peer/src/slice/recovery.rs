@@ -27,8 +27,7 @@ pub(crate) async fn accept_missing_holders(
     let list_awaited_ranges = || get_incomplete_ranges(&slice.watch_reported_slice().borrow());
     let awaited_ranges = list_awaited_ranges();
     slice.handle_event(Event::LossAccepted);
-    let completed_ranges =
-        subtract_ranges(awaited_ranges, list_awaited_ranges());
+    let completed_ranges = subtract_ranges(awaited_ranges, list_awaited_ranges());
     slice.persist_state().await?;
     // Any one holder that still suspects the partition would veto every miss.
     slice.membership.dismiss_suspicion().await;
