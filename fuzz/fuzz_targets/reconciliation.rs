@@ -46,6 +46,7 @@ fn create_input(record_numbers: Range<u32>) -> RoundInput {
             id: IdPrefix(*hash.first_chunk().unwrap()),
             timestamp: Timestamp(ADMISSION_LIMIT.0 + 10_000_000 - age_us as i64),
             location: number.into(),
+            author_tag: 0,
         }
     };
     let range = AddressRange::new(record_numbers.start << 20, 15 << 28);
@@ -80,7 +81,7 @@ fn run_round(scenario: u8, mut intercept_message: impl FnMut(usize, &mut Vec<u8>
         for entry in step.records_to_send {
             assert_eq!(inputs[side].index.get(&entry.id), Some(entry));
             assert!(inputs[side].range.contains(entry.id.address()));
-            assert!(entry.timestamp <= ADMISSION_LIMIT);
+            assert!({ entry.timestamp } <= ADMISSION_LIMIT);
         }
         let Some(reply) = step.message else { return };
         assert!(reply.len() <= MAX_MESSAGE_BYTES);

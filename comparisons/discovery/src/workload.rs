@@ -100,6 +100,7 @@ pub fn generate_entries(seed: u64, count: usize) -> Vec<IndexEntry> {
             id: IdPrefix(id),
             timestamp: Timestamp(NOW.0 - age as i64 + rng.random_range(-240_000_000..240_000_000)),
             location: index as u64,
+            author_tag: 0,
         }
     };
     (0..count).map(generate_entry).collect()

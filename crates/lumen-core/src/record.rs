@@ -90,6 +90,12 @@ impl Record {
         (bytes.len() >= MIN_RECORD_BYTES).then(|| Timestamp((&bytes[TIMESTAMP_OFFSET..]).get_i64()))
     }
 
+    /// Reads the author of an encoded record without hashing it. `None` if `bytes` is truncated.
+    #[inline]
+    pub fn read_author(bytes: &[u8]) -> Option<PublicKey> {
+        Some(PublicKey(*bytes.get(AUTHOR_OFFSET..)?.first_chunk()?))
+    }
+
     pub(crate) fn sign(
         key: &SecretKey,
         timestamp: Timestamp,

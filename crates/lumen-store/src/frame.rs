@@ -184,6 +184,13 @@ pub(crate) fn decode_frame(
     })
 }
 
+/// Whether a frame starts at `buffer[start]` and ends beyond the buffer, according to its header.
+pub(crate) fn is_frame_incomplete(buffer: &[u8], start: usize) -> bool {
+    let frame = buffer.get(start..).unwrap_or_default();
+    matches!(frame.strip_prefix(&MARKER), Some(&[low, middle, high, ..])
+        if HEADER_BYTES + u32::from_le_bytes([low, middle, high, 0]) as usize > frame.len())
+}
+
 fn decode_record_entry(mut body: Bytes, origin: Origin) -> Option<LogEntry> {
     let id = IdPrefix(*body.first_chunk()?);
     bytes::Buf::advance(&mut body, id.0.len());

@@ -7,6 +7,7 @@
 //! The log files are the only source of truth. Every change is a frame, which the writer makes
 //! durable and then applies to the in-memory catalog; recovery applies the same frames again.
 
+mod author_tag;
 mod catalog;
 mod compaction;
 mod error;
@@ -34,6 +35,7 @@ mod store;
 mod writer;
 mod writes;
 
+pub use author_tag::compute_author_tag;
 pub use error::StoreError;
 pub use file_system::{File, FileSystem};
 pub use frame::{ControlEntry, Frame, LogEntry};

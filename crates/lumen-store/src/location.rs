@@ -67,6 +67,13 @@ impl Location {
         self.content_bytes() + RECORD_OVERHEAD_BYTES
     }
 
+    /// File offsets that contain the frame, unless it has unusually many escape bytes.
+    pub fn likely_range(self) -> Range<u64> {
+        let frame_bytes = self.record_frame_bytes();
+        // Random bytes need one escape byte in 65,536.
+        self.offset()..self.offset() + frame_bytes + 2 + frame_bytes / 4096
+    }
+
     /// File offsets that contain the frame, whatever its number of escape bytes.
     pub fn enclosing_range(self) -> Range<u64> {
         self.offset()..self.offset() + self.record_frame_bytes() * 3 / 2

@@ -15,7 +15,7 @@ use crate::writer::MAX_TRAILER_BYTES;
 use crate::{FileSystem, Origin, Store};
 
 /// The snapshot bytes of one index, outbox or receipt entry, with its share of the fingerprints.
-const SNAPSHOT_ENTRY_BYTES: u64 = 37;
+const SNAPSHOT_ENTRY_BYTES: u64 = 39;
 /// The old and the new snapshot coexist during a replacement.
 const SNAPSHOT_RESERVE_BYTES: u64 = 2 * SNAPSHOT_ENTRY_BYTES;
 /// A receipt frame for one record with three replicas.

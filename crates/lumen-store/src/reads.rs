@@ -11,13 +11,13 @@ use lumen_sync::IndexEntry;
 use parking_lot::RwLock;
 
 use crate::catalog::Catalog;
-use crate::frame::{ControlEntry, LogEntry, decode_frame};
+use crate::frame::{ControlEntry, LogEntry, decode_frame, is_frame_incomplete};
 use crate::location::Location;
 use crate::log_files::LogFiles;
 use crate::{Store, StoreError, WriteState};
 
 /// Frames at most this far apart share one read. The returned records keep the whole buffer alive.
-const MAX_MERGED_GAP_BYTES: u64 = 1024;
+pub(crate) const MAX_MERGED_GAP_BYTES: u64 = 1024;
 /// Only frames that start in the same aligned block of this size share one read.
 const MERGED_BLOCK_BYTES: u64 = 64 << 10;
 /// Short reads share allocations of up to this size. One allocation per record would take a third of
@@ -27,7 +27,8 @@ const MAX_SHARED_BYTES: usize = 64 << 10;
 impl Store {
     /// Blocks. Checks the hash; a damaged record leaves the index and gives `None`.
     pub fn read_record(&self, id: &RecordId) -> Result<Option<Record>, StoreError> {
-        let mut records = read_indexed_records(&self.log_files, &self.catalog, vec![id.prefix()])?;
+        let mut records =
+            read_indexed_records(&self.log_files, &self.catalog, vec![id.prefix()], 0)?;
         Ok(records.pop().filter(|record| record.id() == *id))
     }
 
@@ -35,8 +36,22 @@ impl Store {
     /// come from an old snapshot. Sorting entries by `location` before batching lets reads merge.
     /// The records share allocations, so a caller that keeps only a few should copy them.
     pub fn read_records(&self, entries: &[IndexEntry]) -> Result<Vec<Record>, StoreError> {
+        self.read_records_with_gaps(entries, MAX_MERGED_GAP_BYTES)
+    }
+
+    /// Blocks. Like `read_records`, but two reads merge only if at most `max_gap_bytes` lie between them.
+    pub fn read_records_with_gaps(
+        &self,
+        entries: &[IndexEntry],
+        max_gap_bytes: u64,
+    ) -> Result<Vec<Record>, StoreError> {
         let ids = entries.iter().map(|entry| entry.id).collect();
-        Ok(read_indexed_records(&self.log_files, &self.catalog, ids)?)
+        Ok(read_indexed_records(
+            &self.log_files,
+            &self.catalog,
+            ids,
+            max_gap_bytes,
+        )?)
     }
 
     /// Blocks. `None` unless the record is an own record. A record whose receipt is damaged
@@ -71,6 +86,7 @@ pub(crate) fn read_indexed_records(
     log_files: &LogFiles,
     catalog: &RwLock<Catalog>,
     mut ids: Vec<IdPrefix>,
+    max_gap_bytes: u64,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::with_capacity(ids.len());
     while !ids.is_empty() {
@@ -86,11 +102,11 @@ pub(crate) fn read_indexed_records(
         let mut failed_targets = Vec::new();
         let mut block = BytesMut::new();
         let mut remaining_count = targets.len();
-        for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1)) {
+        for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1, max_gap_bytes)) {
             let (file_number, start_offset) = run[0].1.position();
             let end_offset = run
                 .iter()
-                .map(|(_, location)| location.enclosing_range().end)
+                .map(|(_, location)| location.likely_range().end)
                 .fold(0, u64::max);
             let length = (end_offset - start_offset) as usize;
             if block.capacity() < length {
@@ -101,12 +117,12 @@ pub(crate) fn read_indexed_records(
             let buffer =
                 log_files.read_range_into(file_number, start_offset..end_offset, &mut block)?;
             for &(id, location) in run {
-                let frame = decode_frame(
-                    &buffer,
-                    (location.offset() - start_offset) as usize,
-                    file_number,
-                    location.offset(),
-                );
+                let start = (location.offset() - start_offset) as usize;
+                let mut frame = decode_frame(&buffer, start, file_number, location.offset());
+                if frame.is_none() && is_frame_incomplete(&buffer, start) {
+                    let buffer = log_files.read_range(file_number, location.enclosing_range())?;
+                    frame = decode_frame(&buffer, 0, file_number, location.offset());
+                }
                 match frame.and_then(|frame| frame.entry.into_record()) {
                     Some(record) if record.id().prefix() == id => records.push(record),
                     _ => failed_targets.push((id, location)),
@@ -121,8 +137,8 @@ pub(crate) fn read_indexed_records(
     Ok(records)
 }
 
-fn can_merge_reads(first: Location, second: Location) -> bool {
+fn can_merge_reads(first: Location, second: Location, max_gap_bytes: u64) -> bool {
     first.file_number() == second.file_number()
         && first.offset() / MERGED_BLOCK_BYTES == second.offset() / MERGED_BLOCK_BYTES
-        && second.offset() <= first.enclosing_range().end + MAX_MERGED_GAP_BYTES
+        && second.offset() <= first.likely_range().end + max_gap_bytes
 }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use lumen_core::{AddressRange, MIN_RECORD_BYTES, Record};
 use parking_lot::RwLock;
 
+use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
 use crate::file_system::{format_temporary_name, remove_file_if_present};
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::log_files::{LogFiles, format_log_name};
-use crate::reads::read_indexed_records;
+use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::scanner::{LogItem, scan_log_file};
-use crate::snapshot::{SNAPSHOT_NAME, read_snapshot};
+use crate::snapshot::{SNAPSHOT_NAME, Snapshot, read_snapshot};
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
 use crate::{FileSystem, StoreError};
 
@@ -24,6 +25,8 @@ pub(crate) struct Recovery {
     /// The first file that the snapshot does not cover completely.
     pub replay_start: u32,
     pub snapshot_bytes: u64,
+    /// Whether the snapshot has an earlier version, so that its migration is repeated until it is replaced.
+    pub is_migrated: bool,
 }
 
 /// The end of a replayed file.
@@ -57,12 +60,17 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
         &log_files,
         &RwLock::new(catalog),
         ids,
+        MAX_MERGED_GAP_BYTES,
     )?)
 }
 
 pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError> {
     let file_numbers = log_files.list_file_numbers()?;
-    let (mut catalog, snapshot_bytes) = load_snapshot(&*log_files.file_system, &file_numbers)?;
+    let Snapshot {
+        mut catalog,
+        file_length: snapshot_bytes,
+        lacks_author_tags,
+    } = load_snapshot(&*log_files.file_system, &file_numbers)?;
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = file_numbers
         .last()
@@ -99,6 +107,9 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
+    if lacks_author_tags {
+        add_author_tags(log_files, &mut catalog)?;
+    }
 
     log_files.file_system.sync_directory()?;
     for file_number in file_numbers {
@@ -111,22 +122,24 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
         active_file,
         replay_start,
         snapshot_bytes,
+        is_migrated: lacks_author_tags,
     })
 }
 
-/// Returns the snapshot and its length. Removes an unusable one and returns an empty catalog and 0.
-fn load_snapshot(file_system: &dyn FileSystem, file_numbers: &[u32]) -> io::Result<(Catalog, u64)> {
+/// Removes an unusable snapshot, and returns the default.
+fn load_snapshot(file_system: &dyn FileSystem, file_numbers: &[u32]) -> io::Result<Snapshot> {
     remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
     let reason = match read_snapshot(file_system) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
         Err(error) => error.to_string(),
-        Ok((catalog, length)) => {
+        Ok(snapshot) => {
+            let catalog = &snapshot.catalog;
             let is_unknown = |number: &&u32| {
                 **number < catalog.files.next_file_number() && catalog.files.get(**number).is_none()
             };
             match file_numbers.iter().find(is_unknown) {
                 Some(number) => format!("the snapshot does not list {}", format_log_name(*number)),
-                None => return Ok((catalog, length)),
+                None => return Ok(snapshot),
             }
         }
     };

@@ -165,6 +165,7 @@ mod tests {
             id: IdPrefix(MULTIPLIER.wrapping_mul(number.into()).to_be_bytes()),
             timestamp: Timestamp(number as i64),
             location: number,
+            author_tag: 0,
         }));
         entries.sort_unstable_by_key(|entry| entry.id.to_u128());
         entries

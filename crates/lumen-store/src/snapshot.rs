@@ -18,7 +18,9 @@ use crate::location::Location;
 use crate::{File, FileSystem};
 
 pub(crate) const SNAPSHOT_NAME: &str = "index.snapshot";
-const SNAPSHOT_VERSION: u16 = 1;
+const SNAPSHOT_VERSION: u16 = 2;
+/// The same format, with an index that has no author tags.
+const UNTAGGED_VERSION: u16 = 1;
 const BLOCK_BYTES: usize = 64 << 10;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -28,6 +30,14 @@ struct Metadata {
     totals: RecordTotals,
     outbox_length: usize,
     receipt_count: usize,
+}
+
+/// The default stands for a missing snapshot.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    pub catalog: Catalog,
+    pub file_length: u64,
+    pub lacks_author_tags: bool,
 }
 
 /// Durably replaces the snapshot. Calls `handle_release` once `catalog` is freed, before the
@@ -77,8 +87,7 @@ pub(crate) fn write_snapshot(
     })
 }
 
-/// Returns the catalog and the length of the snapshot.
-pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<(Catalog, u64)> {
+pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot> {
     let file = file_system.open_file(SNAPSHOT_NAME)?;
     let file_length = file.get_length()?;
     let mut reader = BlockReader {
@@ -89,7 +98,7 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<(Catalog
         consumed_bytes: 0,
     };
     let version = u16::from_le_bytes(reader.read_field()?);
-    if version != SNAPSHOT_VERSION {
+    if ![SNAPSHOT_VERSION, UNTAGGED_VERSION].contains(&version) {
         return Err(io::Error::other(format!(
             "snapshot version {version} is not supported"
         )));
@@ -117,7 +126,11 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<(Catalog
     catalog.receipts =
         IdMap::from_sorted((0..metadata.receipt_count).map(|_| read_receipt(&mut reader)))?;
     catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());
-    Ok((catalog, file_length))
+    Ok(Snapshot {
+        catalog,
+        file_length,
+        lacks_author_tags: version == UNTAGGED_VERSION,
+    })
 }
 
 fn read_receipt(reader: &mut BlockReader) -> io::Result<(IdPrefix, ReceiptEntry)> {

@@ -139,6 +139,11 @@ impl Store {
             // After a failure, the next append or compaction resizes the reserve.
             let _ = store.trim_reserve();
         }
+        if recovery.is_migrated
+            && let Err(error) = store.write_snapshot()
+        {
+            tracing::warn!(%error, "writing the migrated snapshot failed");
+        }
         Ok(store)
     }
 

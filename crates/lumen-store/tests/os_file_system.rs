@@ -192,3 +192,17 @@ fn snapshot_with_a_valid_checksum_and_an_impossible_length_is_discarded() {
     .unwrap();
     assert!(!path.exists());
 }
+
+#[test]
+fn records_with_any_number_of_escape_bytes_are_read_whole() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let key = SecretKey::from_bytes([1; 32]);
+    for payload_bytes in [0, 4, 5, 6, 7, 8, 300, 65_536] {
+        let record = VerifiedRecord::sign(&key, Timestamp(0), &vec![0xf5; payload_bytes]).unwrap();
+        let records = std::slice::from_ref(&record);
+        store.append_records(records, Origin::Replica).unwrap();
+        let stored_record = store.read_record(&record.id()).unwrap();
+        assert_eq!(stored_record.as_ref(), Some(&*record));
+    }
+}

@@ -15,6 +15,7 @@ fn create_index(numbers: impl Iterator<Item = u64>) -> RegionIndex {
             id: IdPrefix(std::array::from_fn(|index| hash.as_bytes()[index])),
             timestamp: Timestamp(number as i64 * 1_000_000),
             location: number,
+            author_tag: 0,
         }
     };
     let mut index = RegionIndex::default();

@@ -98,6 +98,7 @@ mod tests {
             id: IdPrefix::from_u128(address << 96),
             timestamp: Timestamp(0),
             location: 0,
+            author_tag: 0,
         });
         let range = AddressRange::new(0, 50);
         let mut confirmations =

@@ -12,7 +12,7 @@ use super::resizing::resize_now;
 
 /// A replica beyond `admission_limit` would fail the round of its whole batch.
 pub(crate) fn is_deliverable_replica(entry: &IndexEntry, admission_limit: Timestamp) -> bool {
-    Store::get_origin(entry) == Origin::Replica && entry.timestamp <= admission_limit
+    Store::get_origin(entry) == Origin::Replica && { entry.timestamp } <= admission_limit
 }
 
 impl SliceManager {

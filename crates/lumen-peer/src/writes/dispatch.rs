@@ -232,7 +232,7 @@ async fn enqueue_outbox(writes: &Writes) {
                     .store
                     .list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
                 for entry in &entries {
-                    if entry.timestamp > admission_limit {
+                    if { entry.timestamp } > admission_limit {
                         writes
                             .obstacles
                             .lock()

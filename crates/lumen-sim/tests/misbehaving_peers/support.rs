@@ -77,6 +77,7 @@ pub fn create_round_input(records: impl Iterator<Item = (IdPrefix, Timestamp)>) 
             id,
             timestamp,
             location: 0,
+            author_tag: 0,
         })
         .collect();
     let mut index = RegionIndex::default();

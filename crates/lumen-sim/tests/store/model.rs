@@ -215,7 +215,7 @@ fn read_state(store: &Store, record: &VerifiedRecord) -> RecordState {
         store.read_record(&record.id()).unwrap().as_ref(),
         entry.map(|_| &**record)
     );
-    assert!(entry.is_none_or(|entry| entry.timestamp == record.timestamp()));
+    assert!(entry.is_none_or(|entry| record.timestamp() == { entry.timestamp }));
     match (
         entry.as_ref().map(Store::get_origin),
         store.get_write_state(&id).unwrap(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::damage::Damage;
 pub(crate) use self::file_table::{FileState, FileTable};
 use crate::Origin;
+use crate::author_tag::compute_author_tag;
 use crate::frame::{ControlEntry, Frame, LogEntry};
 use crate::id_map::IdMap;
 use crate::location::Location;
@@ -92,6 +93,7 @@ pub(crate) fn create_index_entry(file_number: u32, frame: &Frame) -> Option<Inde
         id: *id,
         timestamp: Record::read_timestamp(bytes)?,
         location: Location::new(file_number, frame.offset, bytes.len() as u64, *origin).0,
+        author_tag: compute_author_tag(&Record::read_author(bytes)?, id),
     })
 }
 

@@ -22,8 +22,9 @@ use crate::lthash::LtHash;
 /// This many leaves fit the first-level cache.
 pub(crate) const PREFETCHED_LEAF_COUNT: usize = 16;
 
-/// One record in the index.
+/// One record in the index. Packing keeps it at 34 bytes instead of 40.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C, packed(2))]
 pub struct IndexEntry {
     /// The record's ID, which starts with its address.
     pub id: IdPrefix,
@@ -31,9 +32,11 @@ pub struct IndexEntry {
     pub timestamp: Timestamp,
     /// Opaque to this crate. The store keeps the record's position and flags here.
     pub location: u64,
+    /// Opaque to this crate. The store keeps a short hash of the record's author here.
+    pub author_tag: u16,
 }
 
-/// A set of records, searchable by ID and by region, in about 41 B per record.
+/// A set of records, searchable by ID and by region, in about 43 B per record.
 ///
 /// `clone` increments one reference count and gives a snapshot. While a snapshot exists, it retains
 /// the old version of each leaf (up to 2 kB) that is updated.

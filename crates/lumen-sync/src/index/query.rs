@@ -96,7 +96,7 @@ impl<'a> Subtree<'a> {
             Content::Leaf(entries) => {
                 let entries = entries[self.find_indexes(entries, interval)].iter();
                 entries
-                    .filter(|entry| entry.timestamp <= time_bound)
+                    .filter(|entry| time_bound >= { entry.timestamp })
                     .count()
             }
             Content::Branch(_) => self
@@ -136,7 +136,8 @@ impl<'a> Subtree<'a> {
         match &self.node.content {
             Content::Leaf(entries) => {
                 let is_selected = |entry: &IndexEntry| {
-                    interval.contains(&entry.id.address().into()) && entry.timestamp <= time_bound
+                    interval.contains(&entry.id.address().into()) && { entry.timestamp }
+                        <= time_bound
                 };
                 for run in entries
                     .split(|entry| is_selected(entry) == is_included)

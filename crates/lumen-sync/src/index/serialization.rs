@@ -1,7 +1,8 @@
 //! The index's snapshot format: a version byte, the tree's height, and its nodes in pre-order.
 //!
 //! A node starts with one byte, its number of children or entries. A branch continues with its
-//! fingerprints and its children. An entry is its ID, timestamp and location. Integers are little-endian.
+//! fingerprints and its children. An entry is its ID, timestamp, location and author tag. Integers
+//! are little-endian.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -13,8 +14,11 @@ use super::node::{Branch, Content, MAX_BRANCH_CHILDREN, MAX_LEAF_ENTRIES, Node};
 use super::{IndexEntry, RegionIndex};
 use crate::lthash::LtHash;
 
-const FORMAT_VERSION: u8 = 2;
-const ENTRY_BYTES: usize = 32;
+const FORMAT_VERSION: u8 = 3;
+const ENTRY_BYTES: usize = 34;
+/// The same format without author tags.
+const UNTAGGED_VERSION: u8 = 2;
+const UNTAGGED_ENTRY_BYTES: usize = 32;
 const MAX_HEIGHT: u8 = 16;
 
 impl RegionIndex {
@@ -28,11 +32,16 @@ impl RegionIndex {
     }
 
     /// Reads exactly the bytes that [`write_to`](Self::write_to) wrote. The structure is
-    /// validated; the fingerprints are not recomputed.
+    /// validated; the fingerprints are not recomputed. Entries of version 2 get the author tag 0.
     pub fn read_from(reader: &mut dyn Read) -> io::Result<Self> {
         let root = match read_array(reader)? {
-            [FORMAT_VERSION, 0] => None,
-            [FORMAT_VERSION, height @ ..=MAX_HEIGHT] => Some(read_node(reader, height, &mut None)?),
+            [FORMAT_VERSION | UNTAGGED_VERSION, 0] => None,
+            [FORMAT_VERSION, height @ ..=MAX_HEIGHT] => {
+                Some(NodeReader::<ENTRY_BYTES>::new(reader).read_node(height)?)
+            }
+            [UNTAGGED_VERSION, height @ ..=MAX_HEIGHT] => {
+                Some(NodeReader::<UNTAGGED_ENTRY_BYTES>::new(reader).read_node(height)?)
+            }
             [version, height] => {
                 return Err(create_error(format!(
                     "unsupported version {version} or height {height}"
@@ -50,7 +59,8 @@ fn write_node(node: Node, writer: &mut dyn Write) -> io::Result<()> {
             for (bytes, entry) in buffer.iter_mut().zip(entries.iter()) {
                 bytes[..16].copy_from_slice(&entry.id.0);
                 bytes[16..24].copy_from_slice(&entry.timestamp.0.to_le_bytes());
-                bytes[24..].copy_from_slice(&entry.location.to_le_bytes());
+                bytes[24..32].copy_from_slice(&entry.location.to_le_bytes());
+                bytes[32..].copy_from_slice(&entry.author_tag.to_le_bytes());
             }
             writer.write_all(&[entries.len() as u8])?;
             writer.write_all(buffer[..entries.len()].as_flattened())
@@ -73,50 +83,85 @@ fn write_node(node: Node, writer: &mut dyn Write) -> io::Result<()> {
     }
 }
 
-fn read_node(reader: &mut dyn Read, height: u8, last_key: &mut Option<u128>) -> io::Result<Node> {
-    let length = usize::from(u8::from_le_bytes(read_array(reader)?));
-    let max_length = if height > 1 {
-        MAX_BRANCH_CHILDREN
-    } else {
-        MAX_LEAF_ENTRIES
-    };
-    if !(1..=max_length).contains(&length) {
-        return Err(create_error(format!(
-            "node length {length} is not in 1..={max_length}"
-        )));
+/// Reads a tree whose entries have `LENGTH` bytes.
+struct NodeReader<'a, const LENGTH: usize> {
+    reader: &'a mut dyn Read,
+    last_key: Option<u128>,
+    /// These two buffers serve every leaf.
+    encoded_entries: [[u8; LENGTH]; MAX_LEAF_ENTRIES],
+    entries: Vec<IndexEntry>,
+}
+
+impl<'a, const LENGTH: usize> NodeReader<'a, LENGTH> {
+    fn new(reader: &'a mut dyn Read) -> Self {
+        Self {
+            reader,
+            last_key: None,
+            encoded_entries: [[0; LENGTH]; MAX_LEAF_ENTRIES],
+            entries: Vec::new(),
+        }
     }
-    if height > 1 {
+
+    fn read_node(&mut self, height: u8) -> io::Result<Node> {
+        if height == 1 {
+            return self.read_leaf();
+        }
+        let child_count = self.read_length(MAX_BRANCH_CHILDREN)?;
         let mut fingerprints = Fingerprints::EMPTY;
-        fingerprints.hash = LtHash::from_bytes(&read_array(reader)?);
+        fingerprints.hash = LtHash::from_bytes(&read_array(self.reader)?);
         for sum in &mut fingerprints.sketch {
-            *sum = u32::from_le_bytes(read_array(reader)?);
+            *sum = u32::from_le_bytes(read_array(self.reader)?);
         }
-        let mut children = Vec::with_capacity(length);
-        for _ in 0..length {
-            children.push(read_node(reader, height - 1, last_key)?);
+        let mut children = Vec::with_capacity(child_count);
+        for _ in 0..child_count {
+            children.push(self.read_node(height - 1)?);
         }
-        return Ok(Node::from_branch(Arc::new(Branch {
+        Ok(Node::from_branch(Arc::new(Branch {
             children,
             fingerprints,
-        })));
+        })))
     }
-    let mut buffer = [0; MAX_LEAF_ENTRIES * ENTRY_BYTES];
-    reader.read_exact(&mut buffer[..length * ENTRY_BYTES])?;
-    let mut entries = Vec::with_capacity(length);
-    for entry_bytes in &buffer.as_chunks::<ENTRY_BYTES>().0[..length] {
-        let bytes = &mut &entry_bytes[..];
-        let id = IdPrefix(read_array(bytes)?);
-        let key = id.to_u128();
-        if last_key.replace(key) >= Some(key) {
-            return Err(create_error(format!("ID {id} is out of order")));
+
+    fn read_leaf(&mut self) -> io::Result<Node> {
+        let entry_count = self.read_length(MAX_LEAF_ENTRIES)?;
+        let encoded_entries = &mut self.encoded_entries[..entry_count];
+        self.reader.read_exact(encoded_entries.as_flattened_mut())?;
+        self.entries.clear();
+        self.entries
+            .extend(encoded_entries.iter().map(decode_entry));
+        for IndexEntry { id, .. } in &self.entries {
+            let key = id.to_u128();
+            if self.last_key.replace(key) >= Some(key) {
+                return Err(create_error(format!("ID {id} is out of order")));
+            }
         }
-        entries.push(IndexEntry {
-            id,
-            timestamp: Timestamp(i64::from_le_bytes(read_array(bytes)?)),
-            location: u64::from_le_bytes(read_array(bytes)?),
-        });
+        Ok(Node::from_entries(&self.entries))
     }
-    Ok(Node::from_entries(&entries))
+
+    fn read_length(&mut self, max_length: usize) -> io::Result<usize> {
+        let length = usize::from(u8::from_le_bytes(read_array(self.reader)?));
+        if !(1..=max_length).contains(&length) {
+            return Err(create_error(format!(
+                "node length {length} is not in 1..={max_length}"
+            )));
+        }
+        Ok(length)
+    }
+}
+
+fn decode_entry<const LENGTH: usize>(encoded: &[u8; LENGTH]) -> IndexEntry {
+    let mut padded = [0; ENTRY_BYTES];
+    padded[..LENGTH].copy_from_slice(encoded);
+    let mut bytes = &padded[..];
+    let mut read_fields = || {
+        io::Result::Ok(IndexEntry {
+            id: IdPrefix(read_array(&mut bytes)?),
+            timestamp: Timestamp(i64::from_le_bytes(read_array(&mut bytes)?)),
+            location: u64::from_le_bytes(read_array(&mut bytes)?),
+            author_tag: u16::from_le_bytes(read_array(&mut bytes)?),
+        })
+    };
+    read_fields().expect("the fields have ENTRY_BYTES bytes")
 }
 
 fn read_array<const LENGTH: usize>(reader: &mut (impl Read + ?Sized)) -> io::Result<[u8; LENGTH]> {

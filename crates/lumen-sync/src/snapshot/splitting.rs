@@ -104,7 +104,7 @@ impl Snapshot {
             let sample = self.iter_entries(region).take(super::MIN_TIME_SAMPLE_COUNT);
             sample
                 .map(|entry| {
-                    if entry.timestamp < boundaries[0] {
+                    if { entry.timestamp } < boundaries[0] {
                         1
                     } else {
                         -1
@@ -120,7 +120,7 @@ impl Snapshot {
         };
         let (mut segments, mut excluded) = (vec![Vec::new(); boundaries.len() + 1], Vec::new());
         self.visit_handles(region, earliest, |handle, entry| {
-            let index = boundaries.partition_point(|boundary| *boundary <= entry.timestamp);
+            let index = boundaries.partition_point(|boundary| *boundary <= { entry.timestamp });
             segments[index].push(handle);
             excluded.extend(is_earliest_indexed.then_some(handle));
         });
@@ -198,7 +198,7 @@ impl Snapshot {
             Members::Segment(handles) => {
                 for &handle in handles {
                     let entry = self.get_entry(handle);
-                    if entry.timestamp >= earliest {
+                    if { entry.timestamp } >= earliest {
                         visit(handle, entry);
                     }
                 }
@@ -212,7 +212,7 @@ impl Snapshot {
             for (leaf, indexes) in prefetch_leaves(leaves) {
                 let first_handle = self.leaves.len() * MAX_LEAF_ENTRIES + indexes.start;
                 for (entry, handle) in leaf[indexes].iter().zip(first_handle as u32..) {
-                    if entry.timestamp >= earliest && time_span.contains(entry.timestamp) {
+                    if { entry.timestamp } >= earliest && time_span.contains(entry.timestamp) {
                         visit(handle, entry);
                     }
                 }

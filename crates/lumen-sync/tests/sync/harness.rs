@@ -47,6 +47,7 @@ pub fn generate_entries(
             id: IdPrefix(id),
             timestamp: generate_timestamp(rng, distribution),
             location: rng.random(),
+            author_tag: 0,
         }
     };
     (0..count).map(generate_entry).collect()
@@ -133,7 +134,7 @@ pub fn run_round(inputs: &[RoundInput; 2], options: RoundOptions, is_fallback: b
 pub fn compute_difference(inputs: &[RoundInput; 2]) -> [BTreeSet<IdPrefix>; 2] {
     let is_covered = |entry: &IndexEntry| {
         inputs.iter().all(|input| {
-            input.range.contains(entry.id.address()) && entry.timestamp <= input.admission_limit
+            input.range.contains(entry.id.address()) && { entry.timestamp } <= input.admission_limit
         })
     };
     [0, 1].map(|side| {

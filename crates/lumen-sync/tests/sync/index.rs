@@ -46,7 +46,7 @@ fn check_index(index: &RegionIndex, model: &Model, rng: &mut ChaCha8Rng, seed: u
     let bounded: Vec<_> = expected
         .iter()
         .copied()
-        .filter(|entry| entry.timestamp <= time_bound)
+        .filter(|entry| time_bound >= { entry.timestamp })
         .collect();
     let rebuilt_digest =
         create_input(&[&bounded])

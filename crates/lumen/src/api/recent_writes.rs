@@ -76,7 +76,7 @@ fn read_recent_writes(store: &Store, limit: usize) -> Result<Vec<RecentWrite>, S
     if store.get_statistics().pending_write_count > 0 {
         index.iter_range(AddressRange::FULL).for_each(|entry| {
             let is_candidate = Store::get_origin(&entry) == Origin::Own
-                && (entries.len() < limit || entries.keys().next() < Some(&entry.location));
+                && (entries.len() < limit || entries.keys().next() < Some(&{ entry.location }));
             if is_candidate && store.is_write_pending(&entry.id) {
                 entries.insert(entry.location, entry);
                 if entries.len() > limit {

@@ -101,6 +101,7 @@ mod tests {
             id: IdPrefix([byte; 16]),
             timestamp: timestamps[usize::from(byte) % 3],
             location: 0,
+            author_tag: 0,
         })));
         let progress = RegionProgress {
             restarted_at: None,
@@ -120,7 +121,7 @@ mod tests {
             for (time_index, &timestamp) in timestamps.iter().enumerate() {
                 let expected = index
                     .iter_range(slice)
-                    .filter(|entry| entry.timestamp == timestamp);
+                    .filter(|entry| timestamp == { entry.timestamp });
                 let counts = segments
                     .iter()
                     .map(|segment| segment.stored_counts[time_index]);
