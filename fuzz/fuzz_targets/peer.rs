@@ -134,6 +134,8 @@ impl Fixture {
             since: None,
             until: None,
             author: None,
+            filter: None,
+            known_ids: Vec::new(),
             cursor: IdPrefix([0; 16]),
             last_address: Address::MAX,
             max_record_count: 10,

@@ -10,6 +10,8 @@ pub const UNFILTERED_QUERY: ListQuery = ListQuery {
     since: None,
     until: None,
     author: None,
+    filter: None,
+    known_ids: Vec::new(),
     cursor: IdPrefix([0; 16]),
     last_address: Address::MAX,
     max_record_count: 37,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lumen_core::IdPrefix;
-use lumen_peer::reads::ScanResponse;
+use lumen_peer::reads::{ScanOutcome, ScanPage, ScanResponse};
 use lumen_peer::writes::message::{RequestHeader, Targets};
 
 /// The first frame of a request to store `content_bytes` of records.
@@ -31,14 +31,15 @@ pub fn create_direct_request(body: Bytes, needs_acknowledgement: bool) -> Reques
 
 /// A conclusive response to a scan, which covers the IDs up to `last_id`.
 pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResponse {
-    ScanResponse {
+    let page = ScanPage {
         last_id,
-        batch,
+        candidates: None,
         answer: lumen_completeness::Answer {
             verdict: lumen_completeness::Verdict::Confirmed {
                 recorded_machine_count: 1,
             },
             lineages: Vec::new(),
         },
-    }
+    };
+    ScanOutcome::Page(page, batch)
 }

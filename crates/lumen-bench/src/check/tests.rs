@@ -410,6 +410,8 @@ fn listing_is_judged_in_the_shard_of_its_cursor() {
                 since: None,
                 until: None,
                 author: None,
+                payload_prefix: String::new(),
+                known_ids: Vec::new(),
             },
             ids: ids.into_iter().skip(skipped_count).collect(),
             uncovered_ranges: Vec::new(),

@@ -43,6 +43,8 @@ pub(super) async fn request_listings(machine: &Machine) -> anyhow::Result<()> {
                     since: None,
                     until: None,
                     author: None,
+                    payload_prefix: String::new(),
+                    known_ids: Vec::new(),
                 },
                 ids: page.records.iter().map(|record| record.id()).collect(),
                 uncovered_ranges: page.uncovered_ranges,

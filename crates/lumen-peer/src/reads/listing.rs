@@ -8,8 +8,9 @@ use tokio::time::Instant;
 
 use super::Reads;
 use super::listing_step::run_step;
-use super::message::ScanRequest;
+use super::message::ScanScope;
 use super::scan::{get_inclusive_range, get_last_id};
+use super::scan_source::StepQuery;
 use super::{ListQuery, ReadError, RecordPage};
 
 /// A page takes no further step once it has this many bytes or has taken this long.
@@ -18,11 +19,16 @@ const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
 const MAX_PAGE_STEP_COUNT: usize = 256;
 
 /// Returns one page of the network's records.
-pub(crate) async fn list_records(reads: &Reads, query: ListQuery) -> Result<RecordPage, ReadError> {
+pub(crate) async fn list_records(
+    reads: &Reads,
+    mut query: ListQuery,
+) -> Result<RecordPage, ReadError> {
     let _permit = reads
         .listing_permits
         .try_acquire()
         .map_err(|_| ReadError::Overloaded)?;
+    query.known_ids.sort_unstable_by_key(|id| id.to_u128());
+    query.known_ids.dedup();
     reads.wait_for_first_neighborhood().await;
     let started_at = Instant::now();
     let last_id = get_last_id(query.last_address);
@@ -40,16 +46,21 @@ pub(crate) async fn list_records(reads: &Reads, query: ListQuery) -> Result<Reco
         let Some(first_id) = page.next_cursor.filter(|_| !is_full) else {
             break;
         };
-        let request = ScanRequest {
-            first_id,
-            last_id,
-            since: query.since,
-            until: query.until,
-            author: query.author,
+        let step_query = StepQuery {
+            scope: ScanScope {
+                first_id,
+                last_id,
+                since: query.since,
+                until: query.until,
+                author: query.author,
+            },
+            filter: query.filter.as_ref(),
             max_record_count,
-            known_digest: None,
+            known_ids: &query.known_ids,
         };
-        let (mut scan, is_proven) = run_step(reads, request).await;
+        let (mut scan, is_proven) = run_step(reads, step_query).await;
+        // The author tags of a few other records are equal.
+        (scan.records).retain(|record| query.author.is_none_or(|author| record.author() == author));
         if scan.records.len() > max_record_count {
             scan.last_id = scan.records[max_record_count - 1].id().prefix();
             scan.records.truncate(max_record_count);

@@ -1,28 +1,28 @@
 //! One step of a listing: the records of a range in which all addresses have the same holders.
 //!
-//! One complete holder returns the records. A save needs only 3 holders, so that one may still lack a
-//! saved record. Every other holder therefore compares a digest, and returns its records if they
-//! differ. A [`Tally`] of their answers decides whether the union is whole.
+//! One complete holder reads the records. A save needs only 3 holders, so that one may still lack a
+//! saved record. Every other holder therefore compares a digest with its index, and reads only the
+//! records by which it differs. A [`Tally`] of their answers decides whether the union is whole.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lumen_completeness::{Answer, Tally};
-use lumen_core::{Address, ChunkState, IdPrefix, PeerId, RecordId, VerifiedRecord};
-use lumen_net::{NetError, decode_batch};
+use lumen_completeness::Tally;
+use lumen_core::{Address, ChunkState, IdPrefix, PeerId, VerifiedRecord};
+use lumen_net::NetError;
+use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
-use super::Reads;
 use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
-use super::message::{Request, ScanRequest, ScanResponse, send_request};
-use super::scan::{compute_id_digest, get_last_address, get_last_id, scan_local_records};
-use super::{LAST_ANSWERS_TIMEOUT, is_future_record};
+use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
+use super::message::{Mismatch, ScanScope};
+use super::scan::{get_last_address, get_last_id};
+use super::scan_source::{Source, SourcePage, StepQuery};
+use super::{LAST_ANSWERS_TIMEOUT, Reads};
 use crate::holder_selection::{rank_holders, report_failure};
-use crate::ingest::verify_records;
 use crate::membership::{Freshness, Holders, PeerRecord};
 
 /// The time for a scan and its transfer before another holder is asked as well.
@@ -30,31 +30,27 @@ const SCAN_TRANSFER_TIME: Duration = Duration::from_millis(1500);
 /// The comparison ends after this long without an answer.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The verified records from a request's `first_id` to `last_id`, distinct and in ID order.
+/// The verified, unknown records from a query's `first_id` to `last_id`, distinct and in ID order.
 pub(super) struct Scan {
     pub last_id: IdPrefix,
     pub records: Vec<VerifiedRecord>,
 }
 
 impl Scan {
-    fn new(last_id: IdPrefix, mut records: Vec<VerifiedRecord>) -> Self {
-        records.retain(|record| record.id().prefix() <= last_id);
-        records.sort_by_key(|record| record.id());
-        records.dedup_by_key(|record| record.id());
-        Self { last_id, records }
-    }
-
-    /// The union, as far as both scans reach.
-    fn merge(mut self, mut other: Self) -> Self {
-        self.records.append(&mut other.records);
-        Self::new(self.last_id.min(other.last_id), self.records)
+    /// Becomes the union, as far as both reach.
+    fn add_records(&mut self, last_id: IdPrefix, mut records: Vec<VerifiedRecord>) {
+        self.last_id = self.last_id.min(last_id);
+        self.records.append(&mut records);
+        (self.records).retain(|record| record.id().prefix() <= self.last_id);
+        self.records.sort_by_key(|record| record.id());
+        self.records.dedup_by_key(|record| record.id());
     }
 }
 
-/// Scans from `request.first_id` on, and returns whether the result has every saved record.
-pub(super) async fn run_step(reads: &Reads, mut request: ScanRequest) -> (Scan, bool) {
+/// Scans from `query.scope.first_id` on, and returns whether the result has every saved record.
+pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, bool) {
     let version = reads.slice.get_version();
-    let address = request.first_id.address();
+    let address = query.scope.first_id.address();
     // A cached look-up could lack the holders that acknowledged a recent save.
     let holders = reads
         .membership
@@ -64,67 +60,51 @@ pub(super) async fn run_step(reads: &Reads, mut request: ScanRequest) -> (Scan, 
     let last_address = holders
         .as_ref()
         .and_then(|holders| get_last_equivalent_address(holders, address));
-    request.last_id = request.last_id.min(get_last_id(
+    query.scope.last_id = query.scope.last_id.min(get_last_id(
         last_address.unwrap_or_else(|| get_last_unknown_address(reads, address)),
     ));
-    let mut sources = holders.map_or(Vec::new(), |holders| rank_holders(reads, &holders));
-    sources.retain(|holder| holder.slice.get_state_at(address).is_some());
+    let mut holders = holders.map_or(Vec::new(), |holders| rank_holders(reads, &holders));
+    holders.retain(|holder| holder.slice.get_state_at(address).is_some());
 
     let own_id = reads.identity.peer_key.peer_id();
-    let own_state = reads.slice.get_slice().get_state_at(address);
     let mut tally = Tally::default();
-    for holder in &sources {
+    for holder in &holders {
         tally.add_holder(holder.peer_id(), &holder.machine_id);
     }
     tally.add_holder(own_id, &reads.config.machine_id);
 
-    let first_scan = scan_complete_holder(reads, own_state, &sources, request).await;
-    let has_complete_holder = first_scan.is_some();
-    let mut scan = Scan::new(request.last_id, Vec::new());
-    if let Some((peer_id, (records, answer))) = first_scan {
-        tally.set_answer(peer_id, answer);
-        scan = records;
-    }
-    let comparison = ScanRequest {
-        last_id: scan.last_id,
-        known_digest: Some(compute_id_digest(
-            scan.records.iter().map(|record| record.id().prefix()),
-        )),
-        ..request
+    let mut scan = Scan {
+        last_id: query.scope.last_id,
+        records: Vec::new(),
     };
-    let mut requests = FuturesUnordered::new();
-    for (peer_id, _) in tally.iter_silent_holders() {
-        let scanning = match sources.iter().find(|holder| holder.peer_id() == peer_id) {
-            Some(holder) => scan_holder(reads, holder, comparison, &scan.records).left_future(),
-            None => scan_own_store(reads, comparison, &scan.records).right_future(),
-        };
-        requests.push(scanning.map(move |result| (peer_id, result)));
+    let first_page = scan_complete_holder(reads, &holders, query).await;
+    let has_complete_holder = first_page.is_some();
+    let mut candidates = None;
+    if let Some((peer_id, page)) = first_page {
+        tally.set_answer(peer_id, page.answer);
+        scan.add_records(page.last_id, page.records);
+        candidates = page.candidates;
     }
-    let mut scans = Vec::new();
-    loop {
-        let duration = if tally.is_proven() {
-            LAST_ANSWERS_TIMEOUT
-        } else {
-            COMPARISON_TIMEOUT
-        };
-        let Ok(Some((peer_id, result))) = timeout(duration, requests.next()).await else {
-            break;
-        };
-        if let Some((other, answer)) = result
-            && !(has_complete_holder && is_scan_truncated(&other, &comparison))
-        {
-            tally.set_answer(peer_id, answer);
-            scans.push(other);
-        }
-    }
-    drop(requests);
+    query.scope.last_id = scan.last_id;
+    let mut known_ids = query.scope.select_ids(query.known_ids).to_vec();
+    known_ids.extend(scan.records.iter().map(|record| record.id().prefix()));
+    known_ids.sort_by_key(|id| id.to_u128());
+    let comparison = Comparison {
+        query: StepQuery {
+            known_ids: &known_ids,
+            ..query
+        },
+        candidates,
+        has_complete_holder,
+    };
+    (comparison.compare_holders(reads, &holders, &mut tally, &mut scan)).await;
     for (peer_id, _) in tally.iter_silent_holders().filter(|(id, _)| *id != own_id) {
         report_failure(reads, peer_id, &NetError::Timeout);
     }
     // After a failed look-up, no other holder was asked.
     let is_proven =
         last_address.is_some() && reads.slice.is_view_intact_since(version) && tally.is_proven();
-    (scans.into_iter().fold(scan, Scan::merge), is_proven)
+    (scan, is_proven)
 }
 
 /// The last address from `address` on that has the same holders in the same states.
@@ -145,87 +125,115 @@ fn get_last_equivalent_address(holders: &Holders, address: Address) -> Option<Ad
 /// Prefers the own store.
 async fn scan_complete_holder(
     reads: &Reads,
-    own_state: Option<ChunkState>,
-    sources: &[Arc<PeerRecord>],
-    request: ScanRequest,
-) -> Option<(PeerId, (Scan, Answer))> {
-    if own_state == Some(ChunkState::Complete)
-        && let Ok(Some(scan)) =
-            timeout(COMPARISON_TIMEOUT, scan_own_store(reads, request, &[])).await
-    {
-        return Some((reads.identity.peer_key.peer_id(), scan));
+    holders: &[Arc<PeerRecord>],
+    query: StepQuery<'_>,
+) -> Option<(PeerId, SourcePage)> {
+    let address = query.scope.first_id.address();
+    let mut holders = holders.to_vec();
+    holders.retain(|holder| holder.slice.get_state_at(address) == Some(ChunkState::Complete));
+    let is_sparse =
+        query.scope.author.is_some() || !query.scope.select_ids(query.known_ids).is_empty();
+    let summary = if is_sparse {
+        // A probe needs no connection, and often shows that the range has nothing to transfer.
+        (query.summarize_known_ids(reads, IdSummary::create_digest)).await
+    } else {
+        // Concurrent steps then use different disks and uplinks, instead of one connected holder.
+        reads.environment.with_rng(|rng| holders.shuffle(rng));
+        holders.sort_by_cached_key(|holder| !reads.network.is_recent_peer(&holder.peer_id()));
+        IdSummary::List(Vec::new())
+    };
+    if reads.slice.get_slice().get_state_at(address) == Some(ChunkState::Complete) {
+        let scanning = Source::OwnStore.scan_records(reads, query, summary.clone());
+        if let Ok(Some(page)) = timeout(COMPARISON_TIMEOUT, scanning).await {
+            return Some((reads.identity.peer_key.peer_id(), page));
+        }
     }
-    let mut complete_holders = sources.to_vec();
-    complete_holders.retain(|holder| {
-        holder.slice.get_state_at(request.first_id.address()) == Some(ChunkState::Complete)
-    });
-    ask_hedged(reads, &complete_holders, SCAN_TRANSFER_TIME, |holder| {
-        scan_holder(reads, holder, request, &[])
+    ask_hedged(reads, &holders, SCAN_TRANSFER_TIME, |holder| {
+        Source::Holder(holder).scan_records(reads, query, summary.clone())
     })
     .await
 }
 
-/// Whether `scan` adds no record and ends in the first half of a range that a complete holder covered
-/// under the same work limit. Merging it would let one holder shorten every step to one ID.
-fn is_scan_truncated(scan: &Scan, request: &ScanRequest) -> bool {
-    let [first, last, reached] =
-        [request.first_id, request.last_id, scan.last_id].map(IdPrefix::to_u128);
-    scan.records.is_empty() && reached < first.midpoint(last)
+/// What the first holder of a step has left to the others.
+struct Comparison<'a> {
+    /// Its known IDs include the first holder's records.
+    query: StepQuery<'a>,
+    /// With a filter, the records that the first holder has evaluated.
+    candidates: Option<IdSummary>,
+    has_complete_holder: bool,
 }
 
-async fn scan_own_store(
-    reads: &Reads,
-    request: ScanRequest,
-    known_records: &[VerifiedRecord],
-) -> Option<(Scan, Answer)> {
-    let scan = scan_local_records(reads, request).await?;
-    let encoded = scan
-        .records
-        .iter()
-        .map(|record| record.bytes().clone())
-        .collect();
-    let records = verify_new_records(reads, request, encoded, known_records).await?;
-    Some((Scan::new(scan.last_id, records), scan.answer))
-}
-
-async fn scan_holder(
-    reads: &Reads,
-    holder: &PeerRecord,
-    request: ScanRequest,
-    known_records: &[VerifiedRecord],
-) -> Option<(Scan, Answer)> {
-    let response: ScanResponse = send_request(reads, holder, Request::Scan(request)).await?;
-    let encoded = match response.batch {
-        Some(batch) => reads
-            .executor()
-            .run_compute_job(move || decode_batch(&batch))
-            .await
-            .ok()?,
-        None => Vec::new(),
-    };
-    let records = verify_new_records(reads, request, encoded, known_records).await?;
-    let is_valid = (request.first_id..=request.last_id).contains(&response.last_id)
-        && !records.iter().any(|record| is_future_record(reads, record));
-    is_valid.then(|| (Scan::new(response.last_id, records), response.answer))
-}
-
-/// Verifies and returns the records that are not among `known_records`, which are in ID order.
-/// `None` if any is forged or does not match `request`.
-async fn verify_new_records(
-    reads: &Reads,
-    request: ScanRequest,
-    mut encoded: Vec<Bytes>,
-    known_records: &[VerifiedRecord],
-) -> Option<Vec<VerifiedRecord>> {
-    if !known_records.is_empty() {
-        encoded.retain(|bytes| {
-            known_records
-                .binary_search_by_key(&RecordId::from_record_bytes(bytes), |record| record.id())
-                .is_err()
-        });
+impl Comparison<'_> {
+    /// Adds the answers of the stores that are silent in `tally` to it, and their records to `scan`.
+    async fn compare_holders(
+        &self,
+        reads: &Reads,
+        holders: &[Arc<PeerRecord>],
+        tally: &mut Tally,
+        scan: &mut Scan,
+    ) {
+        let query = self.query;
+        let digest = match &self.candidates {
+            Some(candidates) => candidates.to_digest(),
+            None => (query.summarize_known_ids(reads, IdSummary::create_digest)).await,
+        };
+        let (mut probes, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
+        for (peer_id, _) in tally.iter_silent_holders() {
+            let holder = holders.iter().find(|holder| holder.peer_id() == peer_id);
+            let source = holder.map_or(Source::OwnStore, |holder| Source::Holder(holder));
+            let probe = source.request_page(reads, query, digest.clone());
+            probes.push(probe.map(move |result| (peer_id, source, result)));
+        }
+        loop {
+            // A holder that is known to differ is awaited also after the proof.
+            let duration = match tally.is_proven() && transfers.is_empty() {
+                true => LAST_ANSWERS_TIMEOUT,
+                false => COMPARISON_TIMEOUT,
+            };
+            let responses = futures::stream::select(&mut probes, &mut transfers).into_future();
+            let Ok((Some((peer_id, source, result)), _)) = timeout(duration, responses).await
+            else {
+                return;
+            };
+            match result {
+                Some(Ok(page)) if !(self.has_complete_holder && self.is_page_truncated(&page)) => {
+                    tally.set_answer(peer_id, page.answer);
+                    scan.add_records(page.last_id, page.records);
+                }
+                Some(Err(mismatch)) => {
+                    let transfer = self.fetch_difference(reads, source, mismatch);
+                    transfers.push(transfer.map(move |page| (peer_id, source, page.map(Ok))));
+                }
+                _ => {}
+            }
+        }
     }
-    let results = verify_records(reads, encoded).await.into_iter();
-    results
-        .map(|result| result.ok().filter(|record| request.matches_record(record)))
-        .collect()
+
+    async fn fetch_difference(
+        &self,
+        reads: &Reads,
+        source: Source<'_>,
+        mismatch: Mismatch,
+    ) -> Option<SourcePage> {
+        match self.candidates.clone() {
+            Some(candidates) => source.scan_records(reads, self.query, candidates).await,
+            None => source.resolve_mismatch(reads, self.query, mismatch).await,
+        }
+    }
+
+    /// Whether `page` adds no record, and ends in the first half of a range that a complete holder
+    /// covered, before the IDs of a full summary. Merging it would let one holder shorten every step
+    /// to one ID.
+    fn is_page_truncated(&self, page: &SourcePage) -> bool {
+        let scope = self.query.scope;
+        let covered_scope = ScanScope {
+            last_id: page.last_id,
+            ..scope
+        };
+        let [first, last, reached] =
+            [scope.first_id, scope.last_id, page.last_id].map(IdPrefix::to_u128);
+        page.records.is_empty()
+            && reached < first.midpoint(last)
+            && covered_scope.select_ids(self.query.known_ids).len() < MAX_LISTED_ID_COUNT
+    }
 }

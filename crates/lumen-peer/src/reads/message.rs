@@ -8,33 +8,48 @@ use bytes::Bytes;
 use lumen_completeness::Answer;
 use lumen_core::{IdPrefix, PublicKey, Record, RecordId, Timestamp};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Service};
+use lumen_query::Filter;
+use lumen_store::compute_author_tag;
+use lumen_sync::IndexEntry;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Reads;
+use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
 use crate::holder_selection::report_failure;
 use crate::membership::{PeerRecord, SettledHolders};
 
-pub(super) const MAX_REQUEST_BYTES: usize = 256;
+/// A summary, and the longest filter with the other fields.
+pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
 /// Bounds one request and its response, on both sides.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A larger record takes one more round trip.
 const EXPECTED_RECORD_BYTES: usize = 1500;
+/// The response to a probe, with a few lineages in its answer.
+const EXPECTED_PROBE_BYTES: usize = 300;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Answered by a [`GetResponse`].
     Get(RecordId),
     /// Answered by a [`ScanResponse`].
-    Scan(ScanRequest),
+    Scan(Box<ScanRequest>),
 }
 
 impl Request {
     pub fn get_max_response_bytes(&self) -> usize {
         match self {
-            Self::Get(_) => lumen_core::MAX_RECORD_BYTES + 16,
-            Self::Scan(_) => MAX_BATCH_BYTES * 9 / 8,
+            Self::Scan(request) if !request.is_probe() => MAX_BATCH_BYTES * 9 / 8,
+            _ => lumen_core::MAX_RECORD_BYTES + 16,
+        }
+    }
+
+    /// The usual size of a response that needs no stream.
+    fn get_short_response_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Get(_) => Some(EXPECTED_RECORD_BYTES),
+            Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
         }
     }
 }
@@ -52,43 +67,92 @@ pub(super) struct Absence {
     pub settled_holders: SettledHolders,
 }
 
-/// Asks a holder for its records in a range of IDs.
+/// The part of a query that an index decides. The entries in it are a store's **candidates**.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct ScanRequest {
+pub struct ScanScope {
     pub first_id: IdPrefix,
     /// Inclusive.
     pub last_id: IdPrefix,
     pub since: Option<Timestamp>,
     pub until: Option<Timestamp>,
+    /// Compared by its tag, so a few candidates have another author.
     pub author: Option<PublicKey>,
+}
+
+impl ScanScope {
+    pub(super) fn contains_entry(&self, entry: &IndexEntry) -> bool {
+        self.contains(&entry.id, entry.timestamp, || entry.author_tag)
+    }
+
+    pub(super) fn contains_record(&self, record: &Record) -> bool {
+        let id = record.id().prefix();
+        self.contains(&id, record.timestamp(), || {
+            compute_author_tag(&record.author(), &id)
+        })
+    }
+
+    fn contains(&self, id: &IdPrefix, timestamp: Timestamp, get_tag: impl Fn() -> u16) -> bool {
+        (self.first_id.to_u128()..=self.last_id.to_u128()).contains(&id.to_u128())
+            && self.since.is_none_or(|since| timestamp >= since)
+            && self.until.is_none_or(|until| timestamp < until)
+            && (self.author).is_none_or(|author| compute_author_tag(&author, id) == get_tag())
+    }
+
+    /// The part of the ascending `ids` from `first_id` to `last_id`.
+    pub(super) fn select_ids<'a>(&self, ids: &'a [IdPrefix]) -> &'a [IdPrefix] {
+        let ids = &ids[ids.partition_point(|id| *id < self.first_id)..];
+        &ids[..ids.partition_point(|id| *id <= self.last_id)]
+    }
+}
+
+/// Asks a holder for the candidates that match `filter` and are not among `known_ids`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ScanRequest {
+    pub scope: ScanScope,
+    pub filter: Option<Filter>,
     pub max_record_count: usize,
-    /// The digest of the IDs that the requester already has for this request.
-    pub known_digest: Option<[u8; 32]>,
+    /// The IDs in `scope` that the holder need not read.
+    pub known_ids: IdSummary,
 }
 
 impl ScanRequest {
-    pub(super) fn matches_timestamp(&self, timestamp: Timestamp) -> bool {
-        self.since.is_none_or(|since| timestamp >= since)
-            && self.until.is_none_or(|until| timestamp < until)
-    }
-
-    pub(super) fn matches_record(&self, record: &Record) -> bool {
-        (self.first_id..=self.last_id).contains(&record.id().prefix())
-            && self.matches_timestamp(record.timestamp())
-            && self.author.is_none_or(|author| record.author() == author)
+    /// Whether the request only compares a digest, so that its response has no record.
+    pub(super) fn is_probe(&self) -> bool {
+        self.known_ids.get_cell_count() == Some(0)
     }
 }
 
-/// Answers a [`ScanRequest`].
+/// Answers a [`ScanRequest`]. Its records are a batch, or `None` if there are none.
+pub type ScanResponse = ScanOutcome<Option<Bytes>>;
+
+/// The result of a scan, with its records in any representation.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ScanResponse {
+#[allow(missing_docs)]
+pub enum ScanOutcome<Records> {
+    Page(ScanPage, Records),
+    Mismatch(Mismatch),
+}
+
+/// What a scan has covered.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ScanPage {
     /// The scan covered the IDs from `first_id` to this one, inclusive.
     pub last_id: IdPrefix,
-    /// The matching records as a batch; `None` if there are none or they match `known_digest`.
-    pub batch: Option<Bytes>,
     /// Whether the holder has every saved record of the requested range.
     pub answer: Answer,
+    /// With a filter: the candidates up to `last_id`, which no other holder then needs to read.
+    pub candidates: Option<IdSummary>,
+}
+
+/// The holder could not decode the sketch of the known IDs, and has read nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mismatch {
+    /// The request's `last_id`, or a lower one if the range has too many entries for one scan.
+    pub last_id: IdPrefix,
+    /// The number of candidates up to `last_id`.
+    pub candidate_count: usize,
 }
 
 /// Returns the response, or `None` after any failure.
@@ -98,12 +162,12 @@ pub(super) async fn send_request<Response: DeserializeOwned>(
     request: Request,
 ) -> Option<Response> {
     let exchange = async {
-        if matches!(request, Request::Get(_)) {
+        if let Some(expected_bytes) = request.get_short_response_bytes() {
             let response = reads.network.send_short_request(
                 &peer.address,
                 Service::Read,
                 &request,
-                EXPECTED_RECORD_BYTES,
+                expected_bytes,
                 REQUEST_TIMEOUT,
             );
             return response.await;

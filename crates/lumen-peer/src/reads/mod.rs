@@ -2,11 +2,13 @@
 
 mod coverage;
 mod hedging;
+mod id_summary;
 mod listing;
 mod listing_step;
 mod message;
 mod record;
 mod scan;
+mod scan_source;
 mod server;
 
 use std::sync::Arc;
@@ -15,12 +17,13 @@ use std::time::Duration;
 use lumen_core::{
     Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp, VerifiedRecord,
 };
+use lumen_query::Filter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
 pub(crate) use self::listing::list_records;
-pub use self::message::{ScanRequest, ScanResponse};
+pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;
@@ -31,6 +34,8 @@ use crate::slice::SliceManager;
 const MAX_READ_COUNT: usize = 2048;
 /// The most listing pages in progress for clients.
 const MAX_LISTING_COUNT: usize = 64;
+/// The most [`ListQuery::known_ids`] that a client should send at once, which take 4 MiB.
+pub const MAX_KNOWN_ID_COUNT: usize = 1 << 18;
 
 /// How long a reader waits for its own disk before it counts itself as a silent holder.
 const LOCAL_READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,6 +66,11 @@ pub struct ListQuery {
     pub until: Option<Timestamp>,
     /// The only author to list.
     pub author: Option<PublicKey>,
+    /// The condition on the payload, which the holders evaluate.
+    pub filter: Option<Filter>,
+    /// The records that the client already has, from `cursor` to `last_address`. The page omits them,
+    /// and its network cost follows the number of the others.
+    pub known_ids: Vec<IdPrefix>,
     /// The lowest ID of the page: all zeros, or the previous page's `next_cursor`.
     pub cursor: IdPrefix,
     /// The highest address to list, so that a client can walk parts of the ring in parallel.
@@ -101,6 +111,10 @@ pub(crate) struct Reads {
     slice: Arc<SliceManager>,
     read_permits: Semaphore,
     listing_permits: Semaphore,
+    /// Scans of the own store take at most half of the cores, and leave the rest to writes and catch-up.
+    scan_permits: Semaphore,
+    /// The same for probes, which read only the index and so need not wait for the disk.
+    probe_permits: Semaphore,
     /// The responses being prepared or sent for other peers.
     response_budget: ByteBudget<{ 32 << 20 }, { 96 << 20 }>,
 }
@@ -109,11 +123,14 @@ deref_to_services!(Reads);
 
 impl Reads {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
+        let scan_count = (services.executor().compute_thread_count() / 2).max(1);
         Self {
             services,
             slice,
             read_permits: Semaphore::new(MAX_READ_COUNT),
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
+            scan_permits: Semaphore::new(scan_count),
+            probe_permits: Semaphore::new(scan_count),
             response_budget: ByteBudget::default(),
         }
     }

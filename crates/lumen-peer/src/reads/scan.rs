@@ -1,17 +1,25 @@
 //! Scans a range of the own store with bounded work.
 
-use lumen_completeness::Answer;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use lumen_core::{Address, AddressRange, IdPrefix, Record};
 use lumen_net::MAX_BATCH_BYTES;
+use lumen_query::Filter;
 use lumen_store::{Store, StoreError};
+use lumen_sync::{IndexEntry, RegionIndex};
+use tokio::time::Instant;
 
 use super::Reads;
-use super::message::ScanRequest;
+use super::id_summary::IdSummary;
+use super::message::{Mismatch, ScanOutcome, ScanPage, ScanRequest, ScanScope};
 
 /// The most index entries that one scan visits.
 const MAX_VISITED_ENTRY_COUNT: usize = 1 << 17;
-/// The most bytes that one scan reads to filter by author, which the index does not hold.
-const MAX_FILTERED_BYTES: usize = 4 << 20;
+/// A scan starts no further read after this long, so that a slow disk causes no hedged request.
+const MAX_READ_DURATION: Duration = Duration::from_millis(500);
+/// Another holder's candidates may differ by this many without it reading all of them.
+const CANDIDATE_DIFFERENCE_COUNT: usize = 8;
 
 /// The highest ID with `address`.
 pub(super) fn get_last_id(address: Address) -> IdPrefix {
@@ -29,98 +37,208 @@ pub(super) fn get_last_address(range: AddressRange, address: Address) -> Option<
     Some(part.end().wrapping_sub(1))
 }
 
-/// Hashes ascending IDs.
-pub(super) fn compute_id_digest(ids: impl Iterator<Item = IdPrefix>) -> [u8; 32] {
-    blake3::hash(&Vec::from_iter(ids.flat_map(|id| id.0))).into()
-}
-
-/// A [`ScanResponse`](super::message::ScanResponse) whose records are not encoded.
-pub(super) struct LocalScan {
-    pub last_id: IdPrefix,
-    pub records: Vec<Record>,
-    pub answer: Answer,
+fn get_address_range(scope: &ScanScope) -> AddressRange {
+    get_inclusive_range(scope.first_id.address(), scope.last_id.address())
 }
 
 /// `None` if the store failed.
-pub(super) async fn scan_local_records(reads: &Reads, request: ScanRequest) -> Option<LocalScan> {
-    let range = get_inclusive_range(request.first_id.address(), request.last_id.address());
-    // A job starts when it is created, which must follow the answer.
-    let scan = async {
-        reads
-            .run_store_job(move |store| scan_store(store, &request))
-            .await
+pub(super) async fn scan_local_records(
+    reads: &Reads,
+    request: ScanRequest,
+) -> Option<ScanOutcome<Vec<Record>>> {
+    let permits = match request.is_probe() {
+        true => &reads.probe_permits,
+        false => &reads.scan_permits,
     };
-    let (result, answer) = reads.slice.answer_look_up(range, scan).await;
-    let (last_id, records) = result
-        .inspect_err(|error| tracing::warn!(%error, "scanning the store failed"))
-        .ok()?;
-    Some(LocalScan {
-        last_id,
-        records,
-        answer,
-    })
+    let _permit = permits.acquire().await.ok()?;
+    let range = get_address_range(&request.scope);
+    let scanning = run_scan(reads, request);
+    let (result, answer) = reads.slice.answer_look_up(range, scanning).await;
+    match result {
+        Ok(Ok((scan, candidates))) => {
+            let page = ScanPage {
+                last_id: scan.last_id,
+                answer,
+                candidates,
+            };
+            Some(ScanOutcome::Page(page, scan.records))
+        }
+        Ok(Err(mismatch)) => Some(ScanOutcome::Mismatch(mismatch)),
+        Err(error) => {
+            tracing::warn!(%error, "scanning the store failed");
+            None
+        }
+    }
 }
 
-fn scan_store(store: &Store, request: &ScanRequest) -> Result<(IdPrefix, Vec<Record>), StoreError> {
-    let max_record_count = request.max_record_count.max(1);
-    let (max_read_count, max_read_bytes) = match request.author {
-        Some(_) => (usize::MAX, MAX_FILTERED_BYTES),
-        None => (max_record_count, MAX_BATCH_BYTES),
+/// Each disk job reads at most one batch, so that other jobs run between them.
+async fn run_scan(
+    reads: &Reads,
+    request: ScanRequest,
+) -> Result<Result<(StoreScan, Option<IdSummary>), Mismatch>, StoreError> {
+    let started_at = Instant::now();
+    let starting = reads.run_store_job(move |store| StoreScan::start(store, request));
+    let mut scan = match starting.await {
+        Ok(scan) => scan,
+        Err(mismatch) => return Ok(Err(mismatch)),
     };
-    let mut last_id = request.last_id;
-    let mut entries = Vec::new();
-    let mut read_bytes = 0;
-    let index = store.get_index();
-    let visited = index
-        .iter_range(get_inclusive_range(
-            request.first_id.address(),
-            last_id.address(),
-        ))
-        .filter(|entry| (request.first_id..=request.last_id).contains(&entry.id));
-    for (visited_count, entry) in (1..).zip(visited) {
-        if request.matches_timestamp(entry.timestamp) {
-            read_bytes += Store::get_size_bound(&entry);
-            entries.push(entry);
-        }
-        if visited_count == MAX_VISITED_ENTRY_COUNT
-            || entries.len() == max_read_count
-            || read_bytes >= max_read_bytes
-        {
-            last_id = entry.id;
+    while scan.next_id.is_some() {
+        scan = (reads.run_store_job(move |store| scan.read_next_entries(store))).await?;
+        if scan.is_full() || started_at.elapsed() > MAX_READ_DURATION {
             break;
         }
     }
-    drop(index);
-    if request.known_digest == Some(compute_id_digest(entries.iter().map(|entry| entry.id))) {
-        return Ok((last_id, Vec::new()));
+    if scan.filter.is_none() {
+        return Ok(Ok((scan, None)));
+    }
+    let summarizing = reads.run_store_job(move |_| {
+        let candidates = scan.summarize_candidates();
+        (scan, Some(candidates))
+    });
+    Ok(Ok(summarizing.await))
+}
+
+/// The index entries from `scope.first_id` to `scope.last_id`, whether or not they are candidates.
+fn iter_entries(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = IndexEntry> {
+    let ids = scope.first_id.to_u128()..=scope.last_id.to_u128();
+    (index.iter_range(get_address_range(&scope)))
+        .filter(move |entry| ids.contains(&entry.id.to_u128()))
+}
+
+fn iter_candidate_ids(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = IdPrefix> {
+    let candidates = iter_entries(index, scope).filter(move |entry| scope.contains_entry(entry));
+    candidates.map(|entry| entry.id)
+}
+
+/// A scan of one snapshot of the index.
+struct StoreScan {
+    index: RegionIndex,
+    scope: ScanScope,
+    filter: Option<Filter>,
+    known_ids: Vec<IdPrefix>,
+    /// The candidates that were damaged or deleted when they were read, in ID order.
+    missing_ids: Vec<IdPrefix>,
+    records: Vec<Record>,
+    remaining_count: usize,
+    remaining_bytes: usize,
+    visited_count: usize,
+    /// The last ID that the scan has covered.
+    last_id: IdPrefix,
+    /// `None` once the scan has covered its scope.
+    next_id: Option<IdPrefix>,
+}
+
+impl StoreScan {
+    fn start(store: &Store, request: ScanRequest) -> Result<Self, Mismatch> {
+        let scope = request.scope;
+        let index = store.get_index().clone_range(get_address_range(&scope));
+        let is_probe = request.is_probe();
+        let (mut last_id, mut candidate_count) = (scope.last_id, 0);
+        let list_candidates = || {
+            let mut ids = Vec::new();
+            for (visited_count, entry) in (1..).zip(iter_entries(&index, scope)) {
+                ids.extend(scope.contains_entry(&entry).then_some(entry.id));
+                if visited_count == MAX_VISITED_ENTRY_COUNT {
+                    last_id = entry.id;
+                    break;
+                }
+            }
+            candidate_count = ids.len();
+            ids
+        };
+        let known_ids = request.known_ids.decode_ids(list_candidates);
+        // No sketch is needed to tell that there is nothing to read.
+        let is_finished =
+            (is_probe && known_ids.is_some()) || (known_ids.is_none() && candidate_count == 0);
+        if known_ids.is_none() && !is_finished {
+            return Err(Mismatch {
+                last_id,
+                candidate_count,
+            });
+        }
+        Ok(Self {
+            index,
+            scope: ScanScope { last_id, ..scope },
+            filter: request.filter,
+            known_ids: known_ids.unwrap_or_default(),
+            missing_ids: Vec::new(),
+            records: Vec::new(),
+            remaining_count: request.max_record_count.max(1),
+            remaining_bytes: MAX_BATCH_BYTES,
+            visited_count: 0,
+            last_id,
+            next_id: (!is_finished).then_some(scope.first_id),
+        })
     }
 
-    entries.sort_unstable_by_key(|entry| entry.location);
-    let mut records = store.read_records(&entries)?;
-    records.retain(|record| request.matches_record(record));
-    if records.len() < entries.len() / 2 {
-        // Copies release the allocations that these records share with the omitted ones.
-        let copy_record =
-            |record: Record| Record::decode(record.bytes().to_vec().into()).unwrap_or(record);
-        records = records.into_iter().map(copy_record).collect();
+    /// Whether a further read would be too short to be worth its job. Any record fits otherwise.
+    fn is_full(&self) -> bool {
+        self.remaining_count == 0
+            || self.remaining_bytes < MAX_BATCH_BYTES / 4
+            || self.visited_count == MAX_VISITED_ENTRY_COUNT
     }
-    records.sort_unstable_by_key(Record::id);
-    let mut batch_bytes = 0;
-    let fitting = records.iter().take(max_record_count).take_while(|record| {
-        batch_bytes += record.bytes().len();
-        batch_bytes <= MAX_BATCH_BYTES
-    });
-    let fitting_count = fitting.count();
-    if fitting_count < records.len() {
-        records.truncate(fitting_count);
-        last_id = records[fitting_count - 1].id().prefix();
+
+    /// Takes as many unknown candidates as fit the response if all of them match, so that no record is
+    /// read again for the next page.
+    fn take_next_entries(&mut self, first_id: IdPrefix) -> Vec<IndexEntry> {
+        let scope = ScanScope {
+            first_id,
+            ..self.scope
+        };
+        let mut known_ids = scope.select_ids(&self.known_ids).iter().peekable();
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        for entry in iter_entries(&self.index, scope) {
+            while known_ids
+                .next_if(|id| id.to_u128() < entry.id.to_u128())
+                .is_some()
+            {}
+            let is_selected = scope.contains_entry(&entry) && known_ids.peek() != Some(&&entry.id);
+            byte_count += usize::from(is_selected) * Store::get_size_bound(&entry);
+            if byte_count > self.remaining_bytes
+                || (is_selected && entries.len() == self.remaining_count)
+                || self.visited_count == MAX_VISITED_ENTRY_COUNT
+            {
+                self.next_id = Some(entry.id);
+                self.last_id = IdPrefix::from_u128(entry.id.to_u128() - 1);
+                return entries;
+            }
+            self.visited_count += 1;
+            entries.extend(is_selected.then_some(entry));
+        }
+        (self.next_id, self.last_id) = (None, scope.last_id);
+        entries
     }
-    if request.known_digest
-        == Some(compute_id_digest(
-            records.iter().map(|record| record.id().prefix()),
-        ))
-    {
-        records.clear();
+
+    fn read_next_entries(mut self, store: &Store) -> Result<Self, StoreError> {
+        let entries = (self.next_id).map_or(Vec::new(), |id| self.take_next_entries(id));
+        // The records in a gap would be read again by the scan of their own range.
+        let mut records = store.read_records_with_gaps(&entries, 0)?;
+        if records.len() < entries.len() {
+            let read_ids = BTreeSet::from_iter(records.iter().map(|record| record.id().prefix()));
+            let ids = entries.iter().map(|entry| entry.id);
+            (self.missing_ids).extend(ids.filter(|id| !read_ids.contains(id)));
+        }
+        if let Some(filter) = &self.filter {
+            records.retain(|record| filter.matches_payload(record.payload()));
+            // Copies release the allocations that these records share with the omitted ones.
+            let copy_record =
+                |record: Record| Record::decode(record.bytes().to_vec().into()).unwrap_or(record);
+            records = records.into_iter().map(copy_record).collect();
+        }
+        self.remaining_count -= records.len();
+        self.remaining_bytes -= (records.iter().map(|record| record.bytes().len())).sum::<usize>();
+        self.records.append(&mut records);
+        Ok(self)
     }
-    Ok((last_id, records))
+
+    /// Summarizes the covered candidates that were known or have been compared with the filter.
+    fn summarize_candidates(&self) -> IdSummary {
+        let scope = ScanScope {
+            last_id: self.last_id,
+            ..self.scope
+        };
+        let ids = iter_candidate_ids(&self.index, scope)
+            .filter(|id| self.missing_ids.binary_search(id).is_err());
+        IdSummary::create(&Vec::from_iter(ids), CANDIDATE_DIFFERENCE_COUNT).0
+    }
 }

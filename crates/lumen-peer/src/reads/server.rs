@@ -7,9 +7,9 @@ use tokio::time::timeout;
 
 use super::Reads;
 use super::message::{
-    Absence, GetResponse, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request, ScanResponse,
+    Absence, GetResponse, MAX_REQUEST_BYTES, REQUEST_TIMEOUT, Request, ScanOutcome, ScanResponse,
 };
-use super::scan::{LocalScan, scan_local_records};
+use super::scan::scan_local_records;
 
 /// Serves one request of the read service.
 pub(crate) async fn handle_stream(reads: &Reads, stream: Stream) -> Result<(), NetError> {
@@ -37,24 +37,20 @@ async fn serve_request(reads: &Reads, mut stream: Stream) -> Result<(), NetError
             stream.sender.send_message(&response).await
         }
         Request::Scan(request) => {
-            let Some(LocalScan {
-                last_id,
-                records,
-                answer,
-            }) = scan_local_records(reads, request).await
-            else {
-                return Ok(());
+            let response: ScanResponse = match scan_local_records(reads, *request).await {
+                Some(ScanOutcome::Page(page, records)) if records.is_empty() => {
+                    ScanOutcome::Page(page, None)
+                }
+                Some(ScanOutcome::Page(page, records)) => {
+                    let encoding = reads
+                        .executor()
+                        .run_compute_job(move || encode_batch(&records));
+                    ScanOutcome::Page(page, Some(encoding.await))
+                }
+                Some(ScanOutcome::Mismatch(mismatch)) => ScanOutcome::Mismatch(mismatch),
+                None => return Ok(()),
             };
-            let encode = move || (!records.is_empty()).then(|| encode_batch(&records));
-            let batch = reads.executor().run_compute_job(encode).await;
-            stream
-                .sender
-                .send_message(&ScanResponse {
-                    last_id,
-                    batch,
-                    answer,
-                })
-                .await
+            stream.sender.send_message(&response).await
         }
     }
 }

@@ -192,6 +192,10 @@ pub struct ListingScope {
     pub until: Option<Timestamp>,
     /// The only author.
     pub author: Option<PublicKey>,
+    /// The payloads that the filter selects are exactly those that start with this text.
+    pub payload_prefix: String,
+    /// The ascending IDs that earlier runs of an incremental listing have returned.
+    pub known_ids: Vec<IdPrefix>,
 }
 
 /// The response to a write.

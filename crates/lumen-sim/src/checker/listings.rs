@@ -1,4 +1,5 @@
 //! P3: a listing or an export has every saved record outside the ranges that it names as uncovered.
+//! An incremental one has exactly those that its earlier runs have not returned.
 
 use lumen_core::RecordId;
 
@@ -57,10 +58,12 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
 fn is_in_scope(scope: &ListingScope, id: &RecordId, record: &RecordTimeline) -> bool {
     scope.first_id <= id.prefix()
         && scope.end_id.is_none_or(|end_id| id.prefix() < end_id)
-        && (scope.author.is_none() || scope.author == record.author)
-        && record.verification.as_ref().is_ok_and(|timestamp| {
-            scope.since.is_none_or(|since| since <= *timestamp)
-                && scope.until.is_none_or(|until| *timestamp < until)
+        && scope.known_ids.binary_search(&id.prefix()).is_err()
+        && record.content.as_ref().is_some_and(|record| {
+            scope.since.is_none_or(|since| since <= record.timestamp())
+                && scope.until.is_none_or(|until| record.timestamp() < until)
+                && scope.author.is_none_or(|author| author == record.author())
+                && (record.payload()).starts_with(scope.payload_prefix.as_bytes())
         })
 }
 
@@ -78,6 +81,6 @@ fn describe_invalid_ids(
     };
     let id = ids.iter().find(|id| !is_expected(id))?;
     Some(format!(
-        "has record {id:?}, which is forged, refused or outside {scope:?}"
+        "has record {id:?}, which is forged, refused, already known or outside {scope:?}"
     ))
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_core::{
-    Address, AddressRange, ChunkState, IdPrefix, PeerId, PublicKey, RecordError, RecordId, Slice,
-    Timestamp, VerifiedRecord,
+    Address, AddressRange, ChunkState, IdPrefix, PeerId, RecordError, RecordId, Slice, Timestamp,
+    VerifiedRecord,
 };
 
 use super::{Event, Inventory, MachineName, Observation, WriteOutcome};
@@ -221,7 +221,8 @@ impl Save<'_> {
 pub(super) struct RecordTimeline<'a> {
     /// The signed timestamp, or why the checker's own verification refuses the record.
     pub verification: Result<Timestamp, RecordError>,
-    pub author: Option<PublicKey>,
+    /// `None` if the verification fails.
+    pub content: Option<VerifiedRecord>,
     pub submitted_at: Timestamp,
     pub is_always_refused: bool,
     pub save: Option<Save<'a>>,
@@ -575,7 +576,7 @@ impl<'a> Timeline<'a> {
                 self.records.entry(id).or_insert_with(|| {
                     let result = VerifiedRecord::verify(Bytes::copy_from_slice(record));
                     RecordTimeline {
-                        author: result.as_ref().ok().map(|record| record.author()),
+                        content: result.clone().ok(),
                         verification: result.map(|record| record.timestamp()),
                         submitted_at: *started_at,
                         is_always_refused: true,

@@ -51,6 +51,7 @@ struct DiskState {
     unsynced_changes: Vec<DirectoryChange>,
     capacity_bytes: Option<u64>,
     operation_count: u64,
+    read_bytes: u64,
     sync_count: u64,
     failing_sync_numbers: Range<u64>,
     scheduled_crash: Option<ScheduledCrash>,
@@ -135,6 +136,7 @@ impl SimulatedDisk {
             unsynced_changes: Vec::new(),
             capacity_bytes: None,
             operation_count: 0,
+            read_bytes: 0,
             sync_count: 0,
             failing_sync_numbers: 0..0,
             scheduled_crash: None,
@@ -284,6 +286,11 @@ impl SimulatedDisk {
     /// Returns the number of mutating operations so far, syncs included.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count
+    }
+
+    /// Returns the number of bytes requested by reads so far.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.0.lock().read_bytes
     }
 
     /// Returns the number of file and directory syncs so far.

@@ -127,7 +127,8 @@ impl FileHandle {
 
 impl File for FileHandle {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let _state = self.mount.lock_state()?;
+        let mut state = self.mount.lock_state()?;
+        state.read_bytes += buffer.len() as u64;
         let inode = self.inode.lock();
         let (start, end) = (offset as usize, offset as usize + buffer.len());
         if start.max(inode.unreadable_range.start) < end.min(inode.unreadable_range.end) {

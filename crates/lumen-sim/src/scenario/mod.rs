@@ -156,13 +156,19 @@ impl Scenario {
             tracing::info!("growth phase");
             let duration = GROWTH_DURATION + self.fault_duration;
             let requests = workload::run_load(cluster, duration);
+            let mut copies = listings::create_copies(cluster);
             tokio::select! {
                 biased;
                 _ = join(requests, self.grow_and_inject_faults(cluster)) => {}
                 () = round_probes::probe_rounds_under_load(cluster, duration) => {}
+                () = listings::update_copies(cluster, &mut copies, duration) => {}
             }
             tracing::info!("convergence phase");
-            convergence::run_convergence_phase(cluster).await;
+            tokio::select! {
+                biased;
+                () = convergence::run_convergence_phase(cluster) => {}
+                () = listings::update_copies(cluster, &mut copies, CONVERGENCE_DEADLINE) => {}
+            }
         };
         tokio::select! {
             biased;

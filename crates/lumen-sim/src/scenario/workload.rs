@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::contacts::record_unreachable_ring;
-use super::listings::{export_records, list_random_records};
+use super::listings::{add_category, export_records, list_random_records};
 use super::observer::DurableStores;
 use crate::checker::{Observation, ReadOutcome, WriteOutcome};
 use crate::{MachineIndex, SimulatedPeer, Simulation, WRITE_TIMEOUT};
@@ -440,6 +440,7 @@ fn sign_payload(cluster: &Cluster<'_>, offset_us: i64, payload_bytes: usize) -> 
     cluster
         .simulation
         .with_rng(|rng| rng.fill_bytes(&mut payload));
+    add_category(&mut payload);
     let key = &cluster.client_state.borrow().author_keys[draw_zipf_index(cluster, AUTHOR_COUNT)];
     let timestamp = Timestamp(cluster.simulation.get_true_time().0 + offset_us);
     VerifiedRecord::sign(key, timestamp, &payload)

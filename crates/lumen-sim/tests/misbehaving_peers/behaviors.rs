@@ -162,7 +162,7 @@ impl MockHolder {
                     .await
             }
             (Behavior::EmptyBatches, Service::Read, _) => {
-                let first_id = decode_scan_request(&request).first_id;
+                let first_id = decode_scan_request(&request).scope.first_id;
                 sender
                     .send_message(&create_scan_response(first_id, None))
                     .await
@@ -170,7 +170,7 @@ impl MockHolder {
             (_, Service::Read, _) => {
                 sender
                     .send_message(&create_scan_response(
-                        decode_scan_request(&request).last_id,
+                        decode_scan_request(&request).scope.last_id,
                         Some(self.create_batch()),
                     ))
                     .await

@@ -10,6 +10,7 @@ mod isolation;
 mod late_holders;
 mod leave;
 mod lifecycle;
+mod listing_cost;
 mod load_test;
 mod membership;
 mod mock_holders;

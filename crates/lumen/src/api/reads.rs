@@ -81,6 +81,8 @@ pub(super) async fn list_records(
         since: parameters.since_us.map(Timestamp),
         until: parameters.until_us.map(Timestamp),
         author: parameters.author,
+        filter: None,
+        known_ids: Vec::new(),
         cursor: parameters.cursor.unwrap_or(IdPrefix([0; 16])),
         last_address: parameters.last_address.unwrap_or(Address::MAX),
         max_record_count: limit,

@@ -11,6 +11,8 @@ pub const WHOLE_RING: ListingScope = ListingScope {
     since: None,
     until: None,
     author: None,
+    payload_prefix: String::new(),
+    known_ids: Vec::new(),
 };
 
 impl History {
@@ -139,7 +141,27 @@ fn listing_has_exactly_the_records_in_its_scope() {
             false,
         ),
     ];
-    for (scope, is_included) in scopes {
+    let filter_scopes = [("pay", true), ("load", false)].map(|(prefix, is_included)| {
+        let payload_prefix = prefix.into();
+        (
+            ListingScope {
+                payload_prefix,
+                ..WHOLE_RING
+            },
+            is_included,
+        )
+    });
+    let incremental_scopes = [(next_id, true), (id.prefix(), false)].map(|(id, is_included)| {
+        let known_ids = vec![id];
+        (
+            ListingScope {
+                known_ids,
+                ..WHOLE_RING
+            },
+            is_included,
+        )
+    });
+    for (scope, is_included) in [&scopes[..], &filter_scopes, &incremental_scopes].concat() {
         let fails = |ids| {
             History::new()
                 .add_listing(1, &scope, ids, &[])

@@ -1,0 +1,231 @@
+//! Incremental listings, and listings by author and filter: exact, at a cost that follows the result.
+
+use std::time::Duration;
+
+use lumen_core::{AddressRange, IdPrefix, RecordId, SecretKey, Timestamp, VerifiedRecord};
+use lumen_peer::reads::ListQuery;
+use lumen_query::{Filter, FilterOptions};
+use lumen_sim::{
+    Direction, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
+};
+use lumen_store::{Origin, compute_author_tag};
+use rand::RngExt;
+use tokio::time::sleep;
+
+use crate::reads::get_sorted_ids;
+
+const RECORD_BYTES: u64 = 400;
+
+/// Records whose field `n` cycles from 0 to 99, with timestamps in 1970.
+fn create_records(simulation: &Simulation, record_count: usize) -> Vec<VerifiedRecord> {
+    let key = simulation.create_key();
+    let create_record = |index| {
+        let nonce: u128 = simulation.with_rng(|rng| rng.random());
+        let payload = format!(r#"{{"n":{:2},"nonce":"{nonce:0276x}"}}"#, index % 100);
+        VerifiedRecord::sign(&key, Timestamp(index as i64), payload.as_bytes()).unwrap()
+    };
+    (0..record_count).map(create_record).collect()
+}
+
+/// Stores each record at those of `peers` whose slice covers it.
+fn store_records(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
+    for peer in peers.iter().map(SimulatedPeer::peer) {
+        let (slice, mut replicas) = (peer.get_status().slice, records.to_vec());
+        replicas.retain(|record| slice.contains(record.address()));
+        (peer.store().append_records(&replicas, Origin::Replica)).unwrap();
+    }
+}
+
+fn create_filter(range: &str) -> Option<Filter> {
+    let options = FilterOptions {
+        ranges: vec![format!("n={range}")],
+        ..FilterOptions::default()
+    };
+    options.build_filter().unwrap()
+}
+
+fn create_query(known_records: &[VerifiedRecord]) -> ListQuery {
+    ListQuery {
+        known_ids: Vec::from_iter(known_records.iter().map(|record| record.id().prefix())),
+        max_record_count: 10_000,
+        ..UNFILTERED_QUERY
+    }
+}
+
+/// Asserts that `query` gives exactly `expected`. Returns the bytes that all disks have read, and the
+/// bytes that `reader` has sent and received.
+async fn measure_listing(
+    simulation: &Simulation,
+    reader: &SimulatedPeer,
+    query: ListQuery,
+    expected: &[VerifiedRecord],
+) -> [u64; 2] {
+    let get_counters = || {
+        let (peers, status) = (simulation.get_peers(), reader.peer().get_status());
+        let read_bytes: u64 = peers.iter().map(|peer| peer.disk().get_read_bytes()).sum();
+        [read_bytes, status.bytes_sent + status.bytes_received]
+    };
+    let before = get_counters();
+    let (ids, uncovered_ranges) = list_all_pages(reader, query).await;
+    assert_eq!((ids.len(), uncovered_ranges), (expected.len(), Vec::new()));
+    assert!(ids == get_sorted_ids(expected));
+    let after = get_counters();
+    [after[0] - before[0], after[1] - before[1]]
+}
+
+#[test]
+fn cost_of_each_query_follows_its_result() {
+    run_simulation(1, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(16).await;
+        sleep(Duration::from_secs(60)).await;
+        let archive = create_records(&simulation, 20_000);
+        let new_records = create_records(&simulation, 20);
+        let all_records = [&archive[..], &new_records].concat();
+        store_records(&peers, &all_records);
+        let archive_bytes = all_records.len() as u64 * RECORD_BYTES;
+        let new_bytes = new_records.len() as u64 * RECORD_BYTES;
+        let max_overhead_bytes = 5000 * peers.len() as u64;
+        let measure = async |query, expected: &[VerifiedRecord]| {
+            measure_listing(&simulation, &peers[15], query, expected).await
+        };
+
+        let by_author = ListQuery {
+            author: Some(new_records[0].author()),
+            ..create_query(&[])
+        };
+        for query in [create_query(&archive), by_author] {
+            let [read_bytes, wire_bytes] = measure(query, &new_records).await;
+            assert!(read_bytes < archive_bytes / 100, "{read_bytes}");
+            assert!(
+                wire_bytes < 2 * new_bytes + max_overhead_bytes,
+                "{wire_bytes}"
+            );
+        }
+        for (range, match_count) in [("..0", 1), ("..59", 60)] {
+            let mut matches = all_records.clone();
+            matches.retain(|record| record.timestamp().0 % 100 < match_count);
+            let query = ListQuery {
+                filter: create_filter(range),
+                ..create_query(&[])
+            };
+            let [read_bytes, wire_bytes] = measure(query, &matches).await;
+            assert!(read_bytes < archive_bytes * 6 / 5, "{read_bytes}");
+            assert!(
+                wire_bytes < archive_bytes / 50 * match_count as u64,
+                "{wire_bytes}"
+            );
+        }
+    });
+}
+
+/// The reader's own store is asked first, and each other holder has further records.
+#[test]
+fn records_that_the_first_holder_lacks_are_listed_from_the_others() {
+    for extra_count in [1, 5, 400] {
+        run_simulation(2, async |simulation| {
+            let peers = simulation.add_peers(6).await;
+            let archive = create_records(&simulation, 3000);
+            store_records(&peers, &archive);
+            let mut extra_records = Vec::new();
+            for peer in &peers[1..3] {
+                let records = create_records(&simulation, extra_count);
+                store_records(std::slice::from_ref(peer), &records);
+                extra_records.extend(records);
+            }
+            let mut matches = [&archive[..], &extra_records].concat();
+            matches.retain(|record| record.timestamp().0 % 100 == 0);
+            let filtered = ListQuery {
+                filter: create_filter("..0"),
+                ..create_query(&matches[..10])
+            };
+            let [read_bytes, _] =
+                measure_listing(&simulation, &peers[0], filtered, &matches[10..]).await;
+            assert!(
+                extra_count > 5 || read_bytes < 3600 * RECORD_BYTES,
+                "{read_bytes}"
+            );
+            measure_listing(
+                &simulation,
+                &peers[0],
+                create_query(&archive),
+                &extra_records,
+            )
+            .await;
+            assert!(
+                !peers[0].has_record(extra_records[0].id()),
+                "gossip has spread the records"
+            );
+        });
+    }
+}
+
+#[test]
+fn incremental_listing_is_exact_for_any_known_ids() {
+    run_simulation(3, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let mut archive = create_records(&simulation, 12_000);
+        store_records(&peers, &archive);
+        let scattered_records = archive.clone();
+        archive.sort_by_key(|record| record.id());
+        for records in [&archive, &scattered_records] {
+            for (new_count, lost_count) in [(0, 0), (0, 50), (700, 700), (2500, 0), (7000, 0)] {
+                let mut query = create_query(&records[new_count..]);
+                let lost_ids = (0..lost_count).map(|_| simulation.with_rng(|rng| rng.random()));
+                query.known_ids.extend(lost_ids.map(IdPrefix));
+                measure_listing(&simulation, &peers[0], query, &records[..new_count]).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn next_run_covers_an_uncovered_range_after_all_holders_were_replaced() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let records = create_records(&simulation, 200);
+        peers[0].save_records(&records[..100]).await;
+        sleep(Duration::from_secs(60)).await;
+        let network = simulation.network();
+        network.partition_machines([peers[5].machine()], Direction::Both);
+        peers[0].save_records(&records[100..]).await;
+        let (ids, uncovered_ranges) = list_all_pages(&peers[5], create_query(&[])).await;
+        assert_eq!(ids, get_sorted_ids(&records[..100]));
+        assert_eq!(uncovered_ranges, [AddressRange::FULL]);
+        network.heal_partitions();
+        let mut new_peers = Vec::new();
+        for peer in &peers {
+            sleep(Duration::from_secs(600)).await;
+            new_peers.extend(simulation.add_peers(1).await);
+            peer.shut_down().await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        let query = ListQuery {
+            known_ids: ids.iter().map(RecordId::prefix).collect(),
+            ..create_query(&[])
+        };
+        measure_listing(&simulation, &new_peers[0], query, &records[100..]).await;
+    });
+}
+
+#[test]
+fn record_of_another_author_with_an_equal_tag_is_not_listed() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let records = create_records(&simulation, 1000);
+        store_records(&peers, &records);
+        let has_equal_tag = |key: &SecretKey| {
+            records.iter().any(|record| {
+                let get_tag = |author| compute_author_tag(&author, &record.id().prefix());
+                get_tag(key.public_key()) == get_tag(record.author())
+            })
+        };
+        let key = std::iter::repeat_with(|| simulation.create_key()).find(has_equal_tag);
+        let query = ListQuery {
+            author: key.map(|key| key.public_key()),
+            ..create_query(&[])
+        };
+        let [read_bytes, _] = measure_listing(&simulation, &peers[0], query, &[]).await;
+        assert!(read_bytes >= RECORD_BYTES);
+    });
+}
