@@ -102,9 +102,17 @@ pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, 
         report_failure(reads, peer_id, &NetError::Timeout);
     }
     // After a failed look-up, no other holder was asked.
-    let is_proven =
-        last_address.is_some() && reads.slice.is_view_intact_since(version) && tally.is_proven();
+    let is_proven = last_address.is_some()
+        && reads.slice.is_view_intact_since(version)
+        && is_whole(reads, &tally);
     (scan, is_proven)
+}
+
+/// The own store is never among the silent machines that a proof omits: it can have the only copy,
+/// and it is silent only if it has records that it cannot read in time.
+fn is_whole(reads: &Reads, tally: &Tally) -> bool {
+    let own_id = reads.identity.peer_key.peer_id();
+    tally.is_proven() && tally.iter_silent_holders().all(|(id, _)| id != own_id)
 }
 
 /// The last address from `address` on that has the same holders in the same states.
@@ -186,7 +194,7 @@ impl Comparison<'_> {
         }
         loop {
             // A holder that is known to differ is awaited also after the proof.
-            let duration = match tally.is_proven() && transfers.is_empty() {
+            let duration = match is_whole(reads, tally) && transfers.is_empty() {
                 true => LAST_ANSWERS_TIMEOUT,
                 false => COMPARISON_TIMEOUT,
             };
@@ -196,7 +204,7 @@ impl Comparison<'_> {
                 return;
             };
             match result {
-                Some(Ok(page)) if !(self.has_complete_holder && self.is_page_truncated(&page)) => {
+                Some(Ok(page)) if !self.is_page_truncated(source, &page) => {
                     tally.set_answer(peer_id, page.answer);
                     scan.add_records(page.last_id, page.records);
                 }
@@ -224,7 +232,7 @@ impl Comparison<'_> {
     /// Whether `page` adds no record, and ends in the first half of a range that a complete holder
     /// covered, before the IDs of a full summary. Merging it would let one holder shorten every step
     /// to one ID.
-    fn is_page_truncated(&self, page: &SourcePage) -> bool {
+    fn is_page_truncated(&self, source: Source<'_>, page: &SourcePage) -> bool {
         let scope = self.query.scope;
         let covered_scope = ScanScope {
             last_id: page.last_id,
@@ -232,7 +240,9 @@ impl Comparison<'_> {
         };
         let [first, last, reached] =
             [scope.first_id, scope.last_id, page.last_id].map(IdPrefix::to_u128);
-        page.records.is_empty()
+        self.has_complete_holder
+            && matches!(source, Source::Holder(_))
+            && page.records.is_empty()
             && reached < first.midpoint(last)
             && covered_scope.select_ids(self.query.known_ids).len() < MAX_LISTED_ID_COUNT
     }

@@ -111,10 +111,10 @@ pub(crate) struct Reads {
     slice: Arc<SliceManager>,
     read_permits: Semaphore,
     listing_permits: Semaphore,
-    /// Scans of the own store take at most half of the cores, and leave the rest to writes and catch-up.
-    scan_permits: Semaphore,
-    /// The same for probes, which read only the index and so need not wait for the disk.
-    probe_permits: Semaphore,
+    /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
+    disk_job_permits: Semaphore,
+    /// The same for their jobs on the compute threads.
+    index_job_permits: Semaphore,
     /// The responses being prepared or sent for other peers.
     response_budget: ByteBudget<{ 32 << 20 }, { 96 << 20 }>,
 }
@@ -123,14 +123,14 @@ deref_to_services!(Reads);
 
 impl Reads {
     pub fn new(services: Arc<Services>, slice: Arc<SliceManager>) -> Self {
-        let scan_count = (services.executor().compute_thread_count() / 2).max(1);
+        let job_count = (services.executor().compute_thread_count() / 2).max(1);
         Self {
             services,
             slice,
             read_permits: Semaphore::new(MAX_READ_COUNT),
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
-            scan_permits: Semaphore::new(scan_count),
-            probe_permits: Semaphore::new(scan_count),
+            disk_job_permits: Semaphore::new(job_count),
+            index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),
         }
     }

@@ -46,11 +46,6 @@ pub(super) async fn scan_local_records(
     reads: &Reads,
     request: ScanRequest,
 ) -> Option<ScanOutcome<Vec<Record>>> {
-    let permits = match request.is_probe() {
-        true => &reads.probe_permits,
-        false => &reads.scan_permits,
-    };
-    let _permit = permits.acquire().await.ok()?;
     let range = get_address_range(&request.scope);
     let scanning = run_scan(reads, request);
     let (result, answer) = reads.slice.answer_look_up(range, scanning).await;
@@ -71,19 +66,32 @@ pub(super) async fn scan_local_records(
     }
 }
 
+/// Runs a job that reads only the index, so it waits for no disk.
+async fn run_index_job<T: Send + 'static>(
+    reads: &Reads,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let _permit = reads.index_job_permits.acquire().await;
+    reads.executor().run_compute_job(job).await
+}
+
 /// Each disk job reads at most one batch, so that other jobs run between them.
 async fn run_scan(
     reads: &Reads,
     request: ScanRequest,
 ) -> Result<Result<(StoreScan, Option<IdSummary>), Mismatch>, StoreError> {
-    let started_at = Instant::now();
-    let starting = reads.run_store_job(move |store| StoreScan::start(store, request));
-    let mut scan = match starting.await {
+    let (started_at, store) = (Instant::now(), reads.store.clone());
+    let mut scan = match run_index_job(reads, move || StoreScan::start(&store, request)).await {
         Ok(scan) => scan,
         Err(mismatch) => return Ok(Err(mismatch)),
     };
-    while scan.next_id.is_some() {
-        scan = (reads.run_store_job(move |store| scan.read_next_entries(store))).await?;
+    while let Some(first_id) = scan.next_id {
+        let entries;
+        (entries, scan) = run_index_job(reads, move || (scan.take_entries(first_id), scan)).await;
+        if !entries.is_empty() {
+            let _permit = reads.disk_job_permits.acquire().await;
+            scan = (reads.run_store_job(move |store| scan.read_entries(store, &entries))).await?;
+        }
         if scan.is_full() || started_at.elapsed() > MAX_READ_DURATION {
             break;
         }
@@ -91,11 +99,9 @@ async fn run_scan(
     if scan.filter.is_none() {
         return Ok(Ok((scan, None)));
     }
-    let summarizing = reads.run_store_job(move |_| {
-        let candidates = scan.summarize_candidates();
-        (scan, Some(candidates))
-    });
-    Ok(Ok(summarizing.await))
+    let (candidates, scan) =
+        run_index_job(reads, move || (scan.summarize_candidates(), scan)).await;
+    Ok(Ok((scan, Some(candidates))))
 }
 
 /// The index entries from `scope.first_id` to `scope.last_id`, whether or not they are candidates.
@@ -180,7 +186,7 @@ impl StoreScan {
 
     /// Takes as many unknown candidates as fit the response if all of them match, so that no record is
     /// read again for the next page.
-    fn take_next_entries(&mut self, first_id: IdPrefix) -> Vec<IndexEntry> {
+    fn take_entries(&mut self, first_id: IdPrefix) -> Vec<IndexEntry> {
         let scope = ScanScope {
             first_id,
             ..self.scope
@@ -209,10 +215,9 @@ impl StoreScan {
         entries
     }
 
-    fn read_next_entries(mut self, store: &Store) -> Result<Self, StoreError> {
-        let entries = (self.next_id).map_or(Vec::new(), |id| self.take_next_entries(id));
+    fn read_entries(mut self, store: &Store, entries: &[IndexEntry]) -> Result<Self, StoreError> {
         // The records in a gap would be read again by the scan of their own range.
-        let mut records = store.read_records_with_gaps(&entries, 0)?;
+        let mut records = store.read_records_with_gaps(entries, 0)?;
         if records.len() < entries.len() {
             let read_ids = BTreeSet::from_iter(records.iter().map(|record| record.id().prefix()));
             let ids = entries.iter().map(|entry| entry.id);

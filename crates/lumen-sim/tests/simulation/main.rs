@@ -10,7 +10,7 @@ mod isolation;
 mod late_holders;
 mod leave;
 mod lifecycle;
-mod listing_cost;
+mod listings;
 mod load_test;
 mod membership;
 mod mock_holders;

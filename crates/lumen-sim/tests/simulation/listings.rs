@@ -229,3 +229,25 @@ fn record_of_another_author_with_an_equal_tag_is_not_listed() {
         assert!(read_bytes >= RECORD_BYTES);
     });
 }
+
+#[test]
+fn slow_own_disk_leaves_only_the_range_of_its_unique_record_uncovered() {
+    run_simulation(6, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(16).await;
+        sleep(Duration::from_secs(60)).await;
+        let (reader, mut records) = (peers[15].peer(), create_records(&simulation, 200));
+        let is_outside =
+            |record: &VerifiedRecord| !reader.get_status().slice.contains(record.address());
+        let unique_record = [records.remove(records.iter().position(is_outside).unwrap())];
+        store_records(&peers, &records);
+        peers[15]
+            .process()
+            .set_disk_latency(Duration::from_secs(600));
+        (reader.store().append_records(&unique_record, Origin::Own)).unwrap();
+        let (ids, uncovered_ranges) = list_all_pages(&peers[15], create_query(&[])).await;
+        assert_eq!(ids, get_sorted_ids(&records));
+        assert_eq!(uncovered_ranges.len(), 1);
+        assert!(uncovered_ranges[0].contains(unique_record[0].address()));
+    });
+}
