@@ -65,6 +65,10 @@ impl Gap {
         }
     }
 
+    fn is_founding(self) -> bool {
+        self.start == Timestamp::MIN
+    }
+
     fn duration(self) -> Duration {
         self.end.saturating_duration_since(self.start)
     }
@@ -93,7 +97,7 @@ impl Lineage {
             let shared =
                 (overlaps.map(Gap::duration)).fold(Duration::ZERO, Duration::saturating_add);
             // No clock is compared with another where there was no ancestor.
-            let tolerance = if gap.start == Timestamp::MIN {
+            let tolerance = if gap.is_founding() {
                 Duration::ZERO
             } else {
                 TIME_RESOLUTION
@@ -117,8 +121,11 @@ impl Lineage {
 
 /// The gaps of a store that becomes complete at `time` and descends from all of `lineages`.
 pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]> {
+    // An operator's recovery without any store is no founding: it concerns one range, and other peers
+    // may do the same at about the same time.
+    let has_founding = (lineages.iter()).any(|it| it.gaps.iter().any(|gap| gap.is_founding()));
     let mut gaps = vec![Gap {
-        start: Timestamp::MIN,
+        start: Timestamp(Timestamp::MIN.0 + i64::from(!has_founding)),
         end: Timestamp::MAX,
     }];
     for lineage in lineages {
@@ -181,7 +188,7 @@ impl Claim {
     pub(crate) fn from_founding<'a>(claims: impl Iterator<Item = &'a Self>) -> Self {
         let has_ended = |claim: &&Self| !claim.is_founding();
         let gaps = claims.filter(has_ended).filter_map(|it| it.gaps.first());
-        let founding_gaps = gaps.filter(|gap| gap.start == Timestamp::MIN);
+        let founding_gaps = gaps.filter(|gap| gap.is_founding());
         founding_gaps
             .min_by_key(|gap| gap.end)
             .map_or_else(Self::default, |&gap| Self {
@@ -193,7 +200,7 @@ impl Claim {
     /// Whether neither this store nor an ancestor has been complete with a neighbor.
     pub(crate) fn is_founding(&self) -> bool {
         self.gaps.first().map_or(*self == Self::default(), |gap| {
-            gap.start == Timestamp::MIN && gap.end >= self.last_holders.recorded_at
+            gap.is_founding() && gap.end >= self.last_holders.recorded_at
         })
     }
 

@@ -541,3 +541,21 @@ fn announcement_applies_until_it_expires_or_its_own_process_cancels_it() {
     peer.now += lumen_completeness::ANNOUNCEMENT_LIFETIME;
     assert!(!is_vetoed(&peer));
 }
+
+#[test]
+fn concurrent_recoveries_without_a_store_continue_each_other() {
+    let recover = |now| {
+        let mut peer = Peer::start(
+            RingMap::default(),
+            now,
+            create_view(&[], ChunkState::Syncing),
+        );
+        peer.send_event(Event::LossAccepted);
+        peer.now += Duration::from_mins(6);
+        peer.send_event(Event::Tick);
+        peer
+    };
+    let (first, second) = (recover(HOUR), recover(HOUR + Duration::from_secs(1)));
+    let restarted = Peer::start(first.machine.claims().clone(), 2 * HOUR, View::default());
+    assert!(is_proven(&[second.get_answer(), restarted.get_answer()]));
+}

@@ -176,12 +176,12 @@ impl Completeness {
         self.actions.pop_first()
     }
 
-    /// The ranges without a claim get a gap that ends now.
+    /// If the store has claims of an earlier network, its other ranges get a gap that ends now.
     fn found_network(&mut self, now: Duration) {
         let (range, state) = (self.statuses.range, ChunkState::Complete);
         let time = self.time_origin.saturating_add(now);
         for (part, claim) in Vec::from_iter(self.iter_stored_claims(range)) {
-            if self.claims.get(part.start()).is_none() {
+            if self.claims.get(part.start()).is_none() && !claim.is_founding() {
                 let gaps = intersect_gaps(&[claim.to_lineage()], time);
                 self.claims.insert(part, Claim { gaps, ..claim });
             }
