@@ -124,7 +124,12 @@ impl<'a> Situation<'a> {
                 && !peer.is_suspected
                 && !self.evidence.failed_source_ids.contains(&peer.peer_id)
         };
-        !self.iter_claims().any(is_current) && self.neighbors.iter().any(is_source)
+        !self.has_source() && self.neighbors.iter().any(is_source)
+    }
+
+    /// Whether this store, or one that it has had a round with, is complete.
+    pub fn has_source(&self) -> bool {
+        self.iter_claims().any(is_current)
     }
 
     /// The address is complete once the rounds intersect every write quorum among its online

@@ -19,6 +19,8 @@ pub(crate) struct Status {
     /// Since the store became complete or was last checked, it has refused a record, or has lost a
     /// holder while it had no recent round.
     pub is_lagging: bool,
+    /// The store had no replica when the address joined the slice, and has acknowledged no write since.
+    pub is_new: bool,
 }
 
 impl Status {
@@ -70,6 +72,7 @@ impl Statuses {
                 covered_since: version,
                 reset_at: version,
                 is_lagging: false,
+                is_new: false,
             };
             self.by_address.insert(added, status);
         }
@@ -88,6 +91,7 @@ impl Statuses {
     pub fn promote_chunk(&mut self, chunk: Chunk, version: Version) {
         self.by_address.update_range(chunk.range, |status| {
             status.is_lagging &= chunk.state < ChunkState::Complete;
+            status.is_new = false;
             if status.state < chunk.state {
                 (status.state, status.state_since) = (chunk.state, version);
             }

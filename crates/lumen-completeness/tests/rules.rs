@@ -559,3 +559,18 @@ fn concurrent_recoveries_without_a_store_continue_each_other() {
     let restarted = Peer::start(first.machine.claims().clone(), 2 * HOUR, View::default());
     assert!(is_proven(&[second.get_answer(), restarted.get_answer()]));
 }
+
+#[test]
+fn new_range_is_compared_by_no_check_and_waits_for_the_stored_one() {
+    let second_half = FIRST_HALF.complement();
+    let mut claim = create_claim(Timestamp(0), &[0, 1]);
+    let claims = RingMap::from_iter([(FIRST_HALF, claim.clone())]);
+    let mut peer = Peer::start(claims, HOUR, create_view(&[1], ChunkState::Syncing));
+    peer.send_event(Event::RangeFoundEmpty(second_half));
+    assert_eq!(peer.machine.find_compared_range(FULL), FIRST_HALF);
+    assert_eq!(peer.machine.duties().checked_ranges, [FIRST_HALF]);
+    Arc::make_mut(&mut claim.last_holders).holders[0].peer_id = get_id(2);
+    peer.finish_round(1, claim, None);
+    assert_eq!(peer.get_state(u32::MAX), Some(ChunkState::Partial));
+    assert_eq!(peer.machine.find_compared_range(FULL), FULL);
+}

@@ -38,12 +38,22 @@ impl Completeness {
             boundaries.push(range);
             boundaries.extend(claim.last_holders.holders.iter().map(|holder| holder.range));
         }
+        boundaries.extend(
+            self.statuses
+                .list_ranges(AddressRange::FULL, |it| it.is_new),
+        );
         boundaries.sort_unstable();
         boundaries.dedup();
 
         let mut duties = Duties::default();
         let mut due_ids = BTreeSet::new();
         let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
+        let is_resuming = |status: &Status| status.state == ChunkState::Syncing && !status.is_new;
+        let is_resuming = !(self
+            .statuses
+            .list_ranges(self.view.known_range, is_resuming))
+        .is_empty();
+        let mut has_deferred_range = false;
         let known = pending
             .iter()
             .flat_map(|range| range.intersect(self.view.known_range));
@@ -65,6 +75,13 @@ impl Completeness {
             };
             if situation.needs_transfer() {
                 append_range(&mut duties.transfers, range);
+                continue;
+            }
+            // After an outage, the stores that exist compare themselves first. They then serve as
+            // sources, instead of each offering all of its records in a check.
+            let is_new = (self.statuses.by_address.get(address)).is_some_and(|it| it.is_new);
+            if is_new && is_resuming && !situation.has_source() {
+                has_deferred_range = true;
                 continue;
             }
             let judgment = situation.judge();
@@ -118,7 +135,11 @@ impl Completeness {
             self.claims.insert(range, claim);
             self.actions.insert(Action::PersistClaims);
         }
+        let version = self.statuses.version;
         self.promote_ranges(now, promotions);
+        if has_deferred_range && self.statuses.version != version {
+            self.judge_pending_ranges(now, is_loss_accepted);
+        }
     }
 
     fn promote_ranges(

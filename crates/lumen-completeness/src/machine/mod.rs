@@ -60,6 +60,8 @@ pub enum Event {
     Tick,
     /// The slice now covers this range.
     SliceResized(AddressRange),
+    /// The store has no replica in this range, which has just joined the slice.
+    RangeFoundEmpty(AddressRange),
     /// Replicas outside the slice are about to be deleted, once the claims are durable.
     DeletionStarted,
     /// The store has lost records in this range.
@@ -148,6 +150,11 @@ impl Completeness {
             }
             Event::SliceResized(range) if range == self.statuses.range => return,
             Event::SliceResized(range) => self.resize_slice(now, range),
+            Event::RangeFoundEmpty(range) => {
+                (self.statuses.by_address).update_range(range, |status| {
+                    status.is_new = status.state == ChunkState::Syncing;
+                });
+            }
             Event::RecordsDamaged(range) => self.reset_range(range, return_to_syncing),
             Event::RecordsUnstored(range) => self.reset_range(range, mark_as_lagging),
             Event::RoundFinished(round) => self.apply_round(round),

@@ -78,6 +78,17 @@ impl Completeness {
         claims.iter_range(range).map(restrict).collect()
     }
 
+    /// The part of `range` that another peer's check must compare. Where this store has only begun to
+    /// fetch, it is no replica of any write, and finding out what it lacks would be costly.
+    pub fn find_compared_range(&self, range: AddressRange) -> AddressRange {
+        let new_ranges = self.statuses.list_ranges(range, |status| status.is_new);
+        match subtract_ranges(vec![range], new_ranges)[..] {
+            [] => AddressRange::EMPTY,
+            [remainder] => remainder,
+            _ => range,
+        }
+    }
+
     /// What it means that a look-up in `range`, which starts after this call, finds no further
     /// record. Pass the result to [`Self::revise_answer`] after the look-up.
     pub fn get_answer(&self, now: Duration, range: AddressRange) -> Answer {

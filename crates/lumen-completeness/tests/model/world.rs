@@ -211,6 +211,15 @@ impl World {
         peer.needs_record = self.saved_in.is_some();
         if !peer.has_left {
             self.send_event(index, Event::SliceResized(RANGE));
+            let disk = &self.peers[index].disk;
+            if !disk.has_record
+                && disk
+                    .claims
+                    .get(0)
+                    .is_none_or(|it| it.stored_through == Timestamp::MIN)
+            {
+                self.send_event(index, Event::RangeFoundEmpty(RANGE));
+            }
             self.set_partial_view(index);
             self.run_duties(index);
         }

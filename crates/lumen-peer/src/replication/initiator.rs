@@ -202,7 +202,7 @@ impl Initiator<'_> {
         let create_outcome = |round: &Round| RoundOutcome {
             report: self.create_report(&TrafficMeter::default(), 1),
             remote_chunks: clip_chunks(&acceptance.chunks, round.covered_ranges()),
-            remote_claims: clip_claims(&acceptance.claims, round.covered_ranges()),
+            remote_claims: self.clip_claims(&acceptance.claims, round.covered_ranges()),
             time_bound: round.time_bound(),
             declined_ids: Vec::new(),
         };
@@ -213,6 +213,25 @@ impl Initiator<'_> {
             },
         };
         session.with_round(compare_sets).await
+    }
+
+    /// The parts of `claims` that a round of `covered_ranges` vouches for. The responder of a check
+    /// omits only ranges in which it has no record to give.
+    fn clip_claims(
+        &self,
+        claims: &[(AddressRange, Claim)],
+        covered_ranges: &[AddressRange],
+    ) -> Vec<(AddressRange, Claim)> {
+        let ranges = match self.purpose {
+            Purpose::CrossCheck { .. } => std::slice::from_ref(&self.range),
+            _ => covered_ranges,
+        };
+        let mut clipped = Vec::new();
+        for (claimed, claim) in claims.iter().take(MAX_CHUNK_COUNT) {
+            let parts = ranges.iter().flat_map(|range| range.intersect(*claimed));
+            clipped.extend(parts.map(|part| (part, claim.clone())));
+        }
+        clipped
     }
 
     fn record_result(
@@ -412,7 +431,7 @@ impl Initiator<'_> {
         };
         Ok((
             clip_chunks(&chunks, &covered_ranges),
-            clip_claims(&acceptance.claims, &covered_ranges),
+            self.clip_claims(&acceptance.claims, &covered_ranges),
             time_bound,
             declined_ids,
         ))
@@ -448,19 +467,6 @@ fn add_probe(mut outcome: RoundOutcome, traffic: Traffic) -> RoundOutcome {
     outcome.report.bytes_sent += traffic.bytes_sent;
     outcome.report.bytes_received += traffic.bytes_received;
     outcome
-}
-
-/// The parts of `claims` that lie in `ranges`.
-fn clip_claims(
-    claims: &[(AddressRange, Claim)],
-    ranges: &[AddressRange],
-) -> Vec<(AddressRange, Claim)> {
-    let mut clipped = Vec::new();
-    for (claimed, claim) in claims.iter().take(MAX_CHUNK_COUNT) {
-        let parts = ranges.iter().flat_map(|range| range.intersect(*claimed));
-        clipped.extend(parts.map(|part| (part, claim.clone())));
-    }
-    clipped
 }
 
 fn iter_ranges<'a>(snapshot: &'a RegionIndex, ranges: &'a [AddressRange]) -> Box<Entries<'a>> {

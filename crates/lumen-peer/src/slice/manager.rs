@@ -7,9 +7,9 @@ use std::time::Duration;
 use lumen_completeness::{
     Action, Answer, Claim, Completeness, Duties, Event, Neighbor, Verdict, Version, Veto, View,
 };
-use lumen_core::ranges::merge_ranges;
+use lumen_core::ranges::{merge_ranges, subtract_ranges};
 use lumen_core::{Address, AddressRange, Chunk, RING_LENGTH, RingMap, Slice, Timestamp};
-use lumen_store::StoreError;
+use lumen_store::{Origin, Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -294,9 +294,18 @@ impl SliceManager {
         state.undelivered_ranges.remove(range);
         state.is_sized = true;
         state.sizing.length = length;
-        if range != state.completeness.range() {
-            tracing::debug!(old_range = ?state.completeness.range(), ?range, "slice resized");
+        let old_range = state.completeness.range();
+        if range != old_range {
+            tracing::debug!(?old_range, ?range, "slice resized");
+            let stored_ranges = Vec::from_iter(state.completeness.iter_stored_ranges(range));
             self.apply_event(state, Event::SliceResized(range));
+            let index = self.store.get_index();
+            for added in subtract_ranges(range.subtract(old_range).collect(), stored_ranges) {
+                let mut entries = index.iter_range(added);
+                if entries.all(|entry| Store::get_origin(&entry) != Origin::Replica) {
+                    self.apply_event(state, Event::RangeFoundEmpty(added));
+                }
+            }
         }
     }
 

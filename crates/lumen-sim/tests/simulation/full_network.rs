@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_peer::PeerConfig;
 use lumen_peer::reads::ReadError;
@@ -164,7 +165,8 @@ fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone
         for peer in full_peers {
             peer.disk().set_capacity(None);
         }
-        let newcomers = simulation.add_peers(3).await;
+        let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
+        let newcomers = join_all((0..3).map(add_peer)).await;
         sleep(Duration::from_mins(10)).await;
         for peer in full_peers.iter().chain(&newcomers) {
             let result = peer.peer().read_record(records[0].id()).await;
