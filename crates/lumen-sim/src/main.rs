@@ -171,6 +171,12 @@ fn run_scenario(scenario: Scenario) -> Option<(Scenario, Report)> {
             "slow: {seed} converged in {time:.0?}: {:?}",
             scenario.faults
         );
+    } else if report.late_write_count > 0 {
+        let late_count = report.late_write_count;
+        println!(
+            "late: {seed} had {late_count} late writes: {:?}",
+            scenario.faults
+        );
     }
     Some((scenario, report))
 }

@@ -182,7 +182,8 @@ impl AbsenceClaim<'_> {
         })
     }
 
-    /// Whether P2 made the record due at a reachable holder before a copy went offline.
+    /// Whether P2 made the record due at a reachable holder before a copy went offline or was
+    /// cut off.
     fn has_overdue_holder(&self) -> bool {
         let (timeline, address) = (self.timeline, self.id.address());
         let is_due_at = |holder: &PeerTimeline, source_id: &PeerId, time: Timestamp| {
@@ -199,8 +200,13 @@ impl AbsenceClaim<'_> {
                     || source.is_holder_throughout(address, interval))
                 && (timeline.iter_intact_copies(self.id, interval)).any(|id| id == source_id)
         };
+        let iter_separations = || {
+            (timeline.get_partitions(self.interval)).flat_map(|partition| {
+                (self.iter_former_copies()).map(|source_id| (source_id, partition.interval.start))
+            })
+        };
         self.iter_reachable_holders().any(|(_, holder)| {
-            (self.iter_copy_departures())
+            (self.iter_copy_departures().chain(iter_separations()))
                 .any(|(source_id, time)| is_due_at(holder, source_id, time))
         })
     }

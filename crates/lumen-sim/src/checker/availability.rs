@@ -131,7 +131,7 @@ fn is_savable(
     let holders = timeline.iter_possible_holders(address);
     is_usable(author)
         && !timeline.is_partitioned_during(interval)
-        && timeline.has_introducer(author, interval)
+        && timeline.has_public_member(author, interval)
         && can_join(timeline, author, interval)
         && 1 + count_distinct_machines(holders.filter(|peer| is_usable_holder(peer)))
             >= REQUIRED_MACHINE_COUNT

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use lumen_core::{PeerId, RecordId};
+use lumen_core::{PeerId, RecordId, Timestamp};
 
 use super::admission::get_admission_bounds;
 use super::timeline::{
-    Interval, PeerTimeline, Timeline, count_distinct_machines, iter_items_in_range,
+    INDEX_SAMPLING_INTERVAL, Interval, PeerTimeline, Timeline, count_distinct_machines,
+    iter_items_in_range,
 };
 use super::{CONVERGENCE_DEADLINE, Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
@@ -41,9 +42,11 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
             report.incomplete_catch_up_count += u64::from(!missing_ids.is_empty());
         }
         // A side of a partition can consist of several rings that have no address of each other.
+        let can_find_others = !is_partitioned
+            && timeline.has_introducer(peer, Interval::from_instant(interval.start));
         let is_in_ring = |id: &PeerId| {
             neighbor_ids.contains(id)
-                || !(is_partitioned || timeline.are_disconnected(peer_id, id, interval))
+                || can_find_others && !timeline.are_disconnected(peer_id, id, interval)
         };
         let due_id = (missing_ids.iter())
             .find(|id| is_record_obtainable(timeline, peer, id, interval, is_in_ring));
@@ -51,6 +54,27 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
         report.add_case(Property::CatchUp, *peer_id, is_judged);
         if let Some(id) = due_id {
             let message = format!("peer {peer_id:?} completed {range:?} without record {id:?}");
+            report.add_violation(Property::CatchUp, event.time, message);
+        }
+    }
+}
+
+/// A peer keeps every record of its slice unless its disk was lost or damaged. Otherwise a catch-up
+/// could count a record as present that is about to be deleted.
+pub(super) fn check_retention(timeline: &Timeline, report: &mut Report) {
+    for event in &timeline.events {
+        if let Observation::IndexChanged {
+            peer_id,
+            removed_ids,
+            ..
+        } = &event.observation
+            && let peer = timeline.get_peer(peer_id)
+            && let interval = Interval::from_end(event.time, INDEX_SAMPLING_INTERVAL)
+            && !peer.has_lost_data_during(Interval::new(Timestamp::MIN, event.time))
+            && let Some(id) =
+                (removed_ids.iter()).find(|id| peer.is_holder_throughout(id.address(), interval))
+        {
+            let message = format!("peer {peer_id:?} deleted record {id:?} of its slice");
             report.add_violation(Property::CatchUp, event.time, message);
         }
     }
@@ -91,7 +115,6 @@ pub(super) fn is_record_obtainable(
         >= REQUIRED_MACHINE_COUNT - 1
         || count_reachable_machines(&mut old_copies, long_interval) > 0)
         && !peer.has_lost_data_during(interval)
-        && timeline.has_introducer(peer, Interval::from_instant(interval.start))
         && (record.verification.as_ref()).is_ok_and(|timestamp| {
             *timestamp <= get_admission_bounds(timeline, peer, interval).start
         })

@@ -5,6 +5,9 @@ use lumen_core::{PeerId, RecordId, Timestamp};
 use super::timeline::{Interval, Save, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
 
+/// The machines whose loss a saved record survives.
+const MAX_FAILED_MACHINE_COUNT: usize = 2;
+
 /// Every `saved` response names replicas on 3 machines other than the author's.
 pub(super) fn check_acknowledgements(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
@@ -119,7 +122,8 @@ fn find_invalid_acknowledgement(
     })
 }
 
-/// An intact author keeps its record, and some disk has it unless faults hit every known copy.
+/// An intact author keeps its record, and some disk has it unless faults hit every known copy
+/// and over 2 machines.
 pub(super) fn check_survival(timeline: &Timeline, report: &mut Report) {
     for (id, record, save) in timeline.get_saved_records() {
         let is_intact = |peer_id| {
@@ -136,7 +140,16 @@ pub(super) fn check_survival(timeline: &Timeline, report: &mut Report) {
             .filter(|(_, indexed)| indexed.end == Timestamp::MAX)
             .map(|(peer_id, _)| peer_id);
         let has_intact_copy = kept_ids.any(is_intact) || later_ids.any(is_intact);
-        let message = if has_intact_copy && timeline.get_final_copies(id).is_empty() {
+        let copy_ids = timeline
+            .get_indexed_copies(id)
+            .iter()
+            .map(|(peer_id, _)| peer_id);
+        let failed_peers = (save.get_peer_ids().chain(copy_ids))
+            .filter(|peer_id| !is_intact(peer_id))
+            .map(|peer_id| timeline.get_peer(peer_id));
+        let must_survive =
+            has_intact_copy || count_distinct_machines(failed_peers) <= MAX_FAILED_MACHINE_COUNT;
+        let message = if must_survive && timeline.get_final_copies(id).is_empty() {
             format!("saved record {id:?} is on no disk")
         } else if is_intact(&save.author_id)
             && !timeline.get_peer(&save.author_id).has_record_at_end(id)

@@ -24,18 +24,14 @@ pub(super) fn check_listings(timeline: &Timeline, report: &mut Report) {
         report.uncovered_listing_count += u64::from(!uncovered_ranges.is_empty());
         report.add_case(Property::Listing, *peer_id, uncovered_ranges.is_empty());
         let interval = Interval::new(*started_at, event.time);
+        let peer = timeline.get_peer(peer_id);
         let describe_omission =
             |id: &RecordId| match judge_absence(timeline, *peer_id, interval, id) {
                 Verdict::Wrong(reason) => Some(format!("omits record {id:?}, {reason}")),
                 // Unlike a read, a listing includes a record that was saved a moment earlier.
                 Verdict::Correct => (!timeline.is_partitioned_during(interval)
-                    && is_record_obtainable(
-                        timeline,
-                        timeline.get_peer(peer_id),
-                        id,
-                        interval,
-                        |_| true,
-                    ))
+                    && timeline.has_introducer(peer, Interval::from_instant(interval.start))
+                    && is_record_obtainable(timeline, peer, id, interval, |_| true))
                 .then(|| format!("omits record {id:?}, although its replicas are reachable")),
                 Verdict::Destroyed | Verdict::Exempt => None,
             };

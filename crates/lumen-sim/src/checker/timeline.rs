@@ -17,6 +17,8 @@ pub(crate) const RING_MERGE_TIME: Duration = Duration::from_secs(120);
 /// How much later than a change of a slice or an index its sample may be.
 pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
 
+/// The time between two samples of an index.
+pub(crate) const INDEX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two samples of the groups.
 pub(crate) const GROUP_SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -375,7 +377,11 @@ impl<'a> Timeline<'a> {
     /// Whether a public member is online on the side of `peer`, without which peers behind NAT cannot
     /// contact each other.
     pub fn has_introducer(&self, peer: &PeerTimeline, interval: Interval) -> bool {
-        let interval = interval.extend_backward(REGISTRATION_TIME);
+        self.has_public_member(peer, interval.extend_backward(REGISTRATION_TIME))
+    }
+
+    /// Like [`Self::has_introducer`], but the peers need not have registered before `interval`.
+    pub fn has_public_member(&self, peer: &PeerTimeline, interval: Interval) -> bool {
         let is_introducer = |other: &PeerTimeline| {
             (self.nat_states.get(other.machine)).is_none_or(|states| {
                 states

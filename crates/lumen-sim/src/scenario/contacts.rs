@@ -146,19 +146,26 @@ pub(super) fn collect_peer_ids(peers: &[SimulatedPeer]) -> BTreeSet<PeerId> {
     peers.iter().map(SimulatedPeer::peer_id).collect()
 }
 
-/// Records the groups of rings that no surviving address connects, except during a partition.
+/// The groups of online peers between which there is no neighbor, and no address that has survived
+/// or should have been stored.
+fn find_disconnected_groups(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
+    let has_address = |ring: &Vec<SimulatedPeer>, other: &Vec<SimulatedPeer>| {
+        let graph = cluster.contact_graph.borrow();
+        (ring.iter()).any(|peer| other.iter().any(|contact| graph.has_edge(peer, contact)))
+            || should_have_address(cluster, ring, other)
+    };
+    let components = find_components(find_rings(cluster), has_address);
+    components.iter().map(|rings| rings.concat()).collect()
+}
+
+/// Records a change of [`find_disconnected_groups`], which has no meaning during a partition.
 fn record_groups(cluster: &Cluster<'_>) {
     let mut groups = Vec::new();
-    if cluster.simulation.network().list_partitions().is_empty() {
-        let has_address = |ring: &Vec<SimulatedPeer>, other: &Vec<SimulatedPeer>| {
-            let graph = cluster.contact_graph.borrow();
-            (ring.iter()).any(|peer| other.iter().any(|contact| graph.has_edge(peer, contact)))
-                || should_have_address(cluster, ring, other)
-        };
-        let components = find_components(find_rings(cluster), has_address);
-        if components.len() > 1 {
-            groups.extend((components.iter()).map(|rings| collect_peer_ids(&rings.concat())));
-        }
+    if cluster.simulation.network().list_partitions().is_empty()
+        && let components = find_disconnected_groups(cluster)
+        && components.len() > 1
+    {
+        groups.extend(components.iter().map(|group| collect_peer_ids(group)));
     }
     let recorded_groups = &mut cluster.contact_graph.borrow_mut().recorded_groups;
     if std::mem::replace(recorded_groups, groups.clone()) != groups {
@@ -254,8 +261,9 @@ pub(super) fn record_unreachable_ring(cluster: &Cluster<'_>, author: &SimulatedP
     if !is_sampled || !author.is_online() {
         return;
     }
-    let (own_groups, other_groups): (Vec<_>, Vec<_>) = (find_groups(cluster).into_iter())
-        .partition(|group| group.iter().any(|peer| peer.peer_id() == peer_id));
+    let (own_groups, other_groups): (Vec<_>, Vec<_>) = (find_disconnected_groups(cluster)
+        .into_iter())
+    .partition(|group| group.iter().any(|peer| peer.peer_id() == peer_id));
     let (group, others) = (own_groups.concat(), other_groups.concat());
     let members = group.iter().filter(|peer| has_slice(peer));
     let machine_count =

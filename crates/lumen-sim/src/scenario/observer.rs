@@ -2,17 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix, PeerId, RecordId, Timestamp};
 use lumen_store::{Store, StoreOptions};
 use lumen_sync::RegionIndex;
 use tokio::time::sleep;
 
-use crate::checker::{DiskInspector, Inventory, Observation, REQUIRED_MACHINE_COUNT};
+use crate::checker::{
+    DiskInspector, INDEX_SAMPLING_INTERVAL, Inventory, Observation, REQUIRED_MACHINE_COUNT,
+};
 use crate::{SimulatedPeer, Simulation};
 
-const SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 /// The most deletions inspected per peer and sample, spread evenly over the deleted range.
 const MAX_INSPECTED_DELETION_COUNT: usize = 16;
 /// A larger network is sampled less often, and only some of its saves are inspected.
@@ -63,7 +63,7 @@ impl<'a> Observer<'a> {
     pub async fn sample_periodically(&self) {
         loop {
             self.sample_peers();
-            sleep(SAMPLING_INTERVAL * self.sampling_factor as u32).await;
+            sleep(INDEX_SAMPLING_INTERVAL * self.sampling_factor as u32).await;
         }
     }
 

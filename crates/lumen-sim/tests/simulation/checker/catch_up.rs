@@ -3,7 +3,7 @@
 use lumen_core::{AddressRange, ChunkState, Timestamp};
 use lumen_sim::checker::{Observation, Property};
 
-use super::history::{History, SAVE_SECONDS, get_peer_id, get_time};
+use super::history::{History, PEER_COUNT, SAVE_SECONDS, get_peer_id, get_time};
 
 /// Peer 9 starts `age_seconds` after the save, and is complete without the record 5 minutes later.
 fn add_empty_catch_up(history: History, age_seconds: i64) -> History {
@@ -89,4 +89,51 @@ fn group_without_an_address_is_no_source_until_2_minutes_after_it_gets_one() {
     create_history(&[1, 2, 3], 119).assert_violations(&[]);
     create_history(&[1, 2, 3], 121).assert_violations(&[Property::CatchUp]);
     create_history(&[4, 5, 6], 119).assert_violations(&[Property::CatchUp]);
+}
+
+#[test]
+fn neighbors_are_sources_also_without_a_public_peer() {
+    let is_catch_up_wrong = |neighbor_indexes: &[u8]| {
+        let mut history = History::new();
+        for machine in (0..PEER_COUNT).map(|index| index.to_string()) {
+            let is_behind_nat = true;
+            history = history.add_event(
+                0,
+                Observation::NatChanged {
+                    machine,
+                    is_behind_nat,
+                },
+            );
+        }
+        let observation = Observation::CaughtUp {
+            peer_id: get_peer_id(9),
+            started_at: get_time(SAVE_SECONDS + 10),
+            range: AddressRange::FULL,
+            neighbor_ids: neighbor_indexes.iter().copied().map(get_peer_id).collect(),
+            stored_ids: [].into(),
+        };
+        (history.add_event(SAVE_SECONDS + 20, observation)).has_violation(Property::CatchUp)
+    };
+    assert!(is_catch_up_wrong(&[1, 2, 3]));
+    assert!(!is_catch_up_wrong(&[4, 5, 6]));
+}
+
+#[test]
+fn deletion_fails_only_inside_the_slice() {
+    let delete_record = |history: History| {
+        let observation = Observation::IndexChanged {
+            peer_id: get_peer_id(9),
+            added_ids: Vec::new(),
+            removed_ids: vec![history.record.id().prefix()],
+        };
+        history.add_event(SAVE_SECONDS + 20, observation)
+    };
+    delete_record(History::new()).assert_violations(&[Property::CatchUp]);
+    let history = History::new().add_slice(
+        SAVE_SECONDS + 10,
+        9,
+        AddressRange::EMPTY,
+        ChunkState::Syncing,
+    );
+    delete_record(history).assert_violations(&[]);
 }

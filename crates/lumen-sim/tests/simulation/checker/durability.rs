@@ -87,3 +87,23 @@ fn record_must_survive_on_the_intact_disks_that_have_not_handed_it_off() {
     assert!(is_loss_wrong(&[0, 1, 2]));
     assert!(is_loss_wrong(&[0, 1, 4]));
 }
+
+#[test]
+fn record_must_survive_the_loss_of_two_machines_after_all_replicas_handed_it_off() {
+    let mut history = History::new().add_copies(SAVE_SECONDS, &[1, 2, 3, 4]);
+    for peer_id in [1, 2, 3].map(get_peer_id) {
+        let handoff = Observation::IndexChanged {
+            peer_id,
+            added_ids: Vec::new(),
+            removed_ids: vec![history.record.id().prefix()],
+        };
+        history = history.add_event(SAVE_SECONDS + 10, handoff);
+    }
+    for peer_id in [0, 4].map(get_peer_id) {
+        history = history.add_event(SAVE_SECONDS + 20, Observation::DiskLost { peer_id });
+    }
+    let history = (0..PEER_COUNT).fold(history, |history, index| {
+        history.add_inventory(20, index, &[])
+    });
+    assert!(history.has_violation(Property::Durability));
+}

@@ -194,3 +194,19 @@ fn partition_is_no_evidence_for_a_side_whose_peers_all_joined_after_an_outage() 
     assert!(!history.has_violation(Property::Integrity));
     assert!((history.start_peers(SAVE_SECONDS + 1700, &[5])).has_violation(Property::Integrity));
 }
+
+#[test]
+fn one_old_image_does_not_excuse_holders_that_had_10_minutes_before_a_partition() {
+    let (peer_id, image_time) = (get_peer_id(8), get_time(500));
+    let history = (History::new().add_copies(SAVE_SECONDS, SAVING_PEERS))
+        .add_partition(SAVE_SECONDS + 700, 4)
+        .add_event(SAVE_SECONDS + 800, Observation::DiskLost { peer_id })
+        .add_event(
+            SAVE_SECONDS + 800,
+            Observation::DiskRestored {
+                peer_id,
+                image_time,
+            },
+        );
+    assert!(is_miss_wrong(history));
+}
