@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::cluster::Cluster;
+use super::workload::write_large_records;
 use crate::SimulatedPeer;
 use crate::checker::Observation;
 
@@ -24,6 +25,17 @@ pub(super) async fn erase_disks(cluster: &Cluster<'_>) {
         cluster.start_peers(&[peer], 0.1..30.0).await;
     };
     cluster.repeat_on_random_peers(1, erase_disk).await;
+}
+
+/// The write comes after the audits that follow a start, so only its recheck can restore it.
+pub(super) async fn erase_replicas(cluster: &Cluster<'_>) {
+    cluster.sleep_randomly(90.0..150.0).await;
+    let author = cluster.choose_online_peer().await;
+    let id = write_large_records(cluster, &author, 1, 100).await[0];
+    let mut replicas = cluster.simulation.get_online_peers();
+    replicas.retain(|peer| peer.index() != author.index() && peer.has_record(id));
+    replicas.iter().for_each(SimulatedPeer::erase_disk);
+    cluster.start_peers(&replicas, 0.1..30.0).await;
 }
 
 /// Damages each peer at most once: one bit of any file, or up to 4 bytes of the largest.

@@ -104,6 +104,16 @@ define_faults! {
     StaggeredOutage => outage_faults::stagger_outage,
     /// After such an outage, the first peers to return have an old image of their disk.
     OutageWithOldImages => outage_faults::restore_images_after_outage,
+    /// Peers with a slow disk begin to leave, and give up while they delete their replicas.
+    CanceledDeparture => departure_faults::cancel_departures,
+    /// An author leaves while only its own machine and 3 others can store its records.
+    SharedMachineDeparture => departure_faults::leave_shared_machine,
+    /// All holders of an address begin to leave just after a partition has begun.
+    PartitionedDeparture => departure_faults::leave_in_new_partition,
+    /// All 3 replicas of a write are erased at its acknowledgement, so only its author has it.
+    ReplicaLoss => disk_faults::erase_replicas,
+    /// After an outage, all peers but an author return with an image from before its saves.
+    NetworkRollback => outage_faults::roll_back_network,
 }
 
 impl Fault {
@@ -117,6 +127,10 @@ impl Fault {
                 | Self::LongOutage
                 | Self::StaggeredOutage
                 | Self::OutageWithOldImages
+                | Self::SharedMachineDeparture
+                | Self::PartitionedDeparture
+                | Self::ReplicaLoss
+                | Self::NetworkRollback
         )
     }
 
@@ -130,7 +144,8 @@ impl Fault {
             },
             Self::SlowChurn => 20 * 60,
             Self::FastChurn => 10 * 60,
-            Self::SlowLink => rng.random_range(200..=400),
+            Self::SlowLink | Self::ReplicaLoss => rng.random_range(200..=400),
+            Self::NetworkRollback => outage_faults::ROLLBACK_DURATION.as_secs(),
             Self::FullQuotas => capacity_faults::FULL_QUOTAS_DURATION.as_secs(),
             Self::LongOutage => outage_faults::MIN_OUTAGE_FAULT_DURATION.as_secs(),
             Self::StaggeredOutage | Self::OutageWithOldImages => {

@@ -127,8 +127,9 @@ impl Scenario {
             } else {
                 NetworkChoice::MIN_REPLICATION
             },
-            // With push, any one source of a slow catch-up would have every record.
-            is_push_enabled: rng.random_bool(0.8) && first_fault != Fault::SlowLink,
+            // With push, any one holder would have every record.
+            is_push_enabled: rng.random_bool(0.8)
+                && !matches!(first_fault, Fault::SlowLink | Fault::ReplicaLoss),
             log_file_bytes: if rng.random_bool(0.25) {
                 StoreOptions::default().log_file_bytes
             } else {

@@ -7,7 +7,11 @@ use super::cluster::Cluster;
 use crate::{Direction, PacketFaults, SimulatedPeer};
 
 /// Cuts off a random `fraction` of the machines, and at least one.
-fn partition_fraction(cluster: &Cluster<'_>, fraction: RangeInclusive<f64>, direction: Direction) {
+pub(super) fn partition_fraction(
+    cluster: &Cluster<'_>,
+    fraction: RangeInclusive<f64>,
+    direction: Direction,
+) {
     let machines = cluster.get_machines();
     let machine_count = (machines.len() as f64 * cluster.draw_number(fraction)) as usize;
     cluster.partition_machines(

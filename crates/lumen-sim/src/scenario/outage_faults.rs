@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::Fault;
 use super::cluster::Cluster;
 use super::listings::probe_records;
-use super::workload::write_random_batch;
+use super::workload::{write_large_records, write_random_batch};
 use crate::checker::CONVERGENCE_DEADLINE;
 use crate::{DiskImage, MachineIndex, SimulatedPeer};
 
@@ -24,6 +24,12 @@ const MAX_OUTAGE_HOURS: f64 = 10.0 * 24.0;
 const STAGE_DURATION: Duration = Duration::from_secs(200);
 /// The stages of an outage other than the one in which some stores become outdated.
 pub(super) const MIN_OUTAGE_FAULT_DURATION: Duration = Duration::from_mins(11);
+/// The time for all stages of [`roll_back_network`].
+pub(super) const ROLLBACK_DURATION: Duration = Duration::from_mins(23);
+/// The time after which an author's checkpoint has passed a save.
+const CHECKPOINT_DELAY: Duration = Duration::from_mins(17);
+/// Most of these saves are no sample of the audit.
+const FORGOTTEN_SAVE_COUNT: usize = 60;
 /// All peers share the monotonic clock, so it advances by this much for a machine that sleeps on.
 const MAX_MONOTONIC_DRIFT: Duration = Duration::from_secs(12);
 
@@ -135,6 +141,35 @@ pub(super) async fn restore_images_after_outage(cluster: &Cluster<'_>) {
 
 fn take_images(peers: &[SimulatedPeer]) -> Vec<(SimulatedPeer, DiskImage)> {
     Vec::from_iter(peers.iter().map(|peer| (peer.clone(), peer.take_image())))
+}
+
+/// The author is suspended or stopped during the outage. Outside its slice, only its audit can
+/// restore its saves.
+pub(super) async fn roll_back_network(cluster: &Cluster<'_>) {
+    sleep(SETTLING_TIME).await;
+    let author = cluster.choose_online_peer().await;
+    let list_others = || {
+        let mut peers = cluster.simulation.get_online_peers();
+        peers.retain(|peer| peer.machine() != author.machine());
+        peers
+    };
+    let images = take_images(&list_others());
+    let (ids, ()) = tokio::join!(
+        write_large_records(cluster, &author, FORGOTTEN_SAVE_COUNT, 100),
+        sleep(CHECKPOINT_DELAY)
+    );
+    let mut peers = list_others();
+    match cluster.draw_bool(0.5) {
+        true => author.suspend(),
+        false => peers.push(author.clone()),
+    }
+    stop_peers(cluster, &peers).await;
+    for (peer, image) in images {
+        cluster.restore_image(&peer, image);
+    }
+    skip_random_time(cluster);
+    author.resume();
+    run_return_stage(cluster, &peers, &ids).await;
 }
 
 /// The whole network stops for a long time, twice. In between it saves records, and the second time
