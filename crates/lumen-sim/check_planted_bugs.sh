@@ -56,28 +56,28 @@ plant_bug withdrawal-without-holders 'range-shrink Availability|Convergence|Cove
     $file 'snapshot.is_held_by_others(held)' true
 plant_bug withdrawal-before-upload 'test small_group_uploads_its_records_before_it_withdraws' \
     $file 'state.completeness.is_uploaded(range)' true
-plant_bug growth-during-deletion 'test departure_that_ends_during_a_deletion' \
+plant_bug growth-during-deletion 'canceled-departure CatchUp.* of its slice' \
     $file 'state.running_deletion_count > 0' false
 file=lumen-peer/src/slice/handoff.rs
-plant_bug deletion-after-growth 'test departure_that_ends_during_a_deletion' \
+plant_bug deletion-after-growth 'canceled-departure CatchUp.* of its slice' \
     $file 'state.completeness.has_grown_since(version)' false
 # A simulated job is canceled in the instant of the growth, which masks that rule, so both go.
-plant_bug deletion-after-growth 'test departure_that_ends_during_a_deletion' \
+plant_bug deletion-after-growth 'canceled-departure CatchUp.* of its slice' \
     lumen-peer/src/repair/driver.rs 'queue.is_running(*id)' true
 plant_bug deletion-before-stored-withdrawal 'test withdrawal_is_stored_before_its_records_are_deleted' \
     $file 'self.persist_state().await?' '()'
 file=lumen-peer/src/repair/confirmations.rs
 plant_bug declined-record-confirmed 'full-quotas Durability' $file '!declined_ids.contains(&entry.id)' true
-plant_bug own-machine-confirms 'test only_offered_and_accepted_records_count' \
+plant_bug own-machine-confirms 'shared-machine-departure Leave' \
     $file '*machine_id == self.own_machine_id' false
-plant_bug partial-holder-confirms 'test holders_that_are_not_complete_receive_a_replica' \
+plant_bug partial-holder-confirms 'partitioned-departure Availability.* stays unavailable' \
     $file 'chunk.state >= self.min_state' true
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \
     $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
-plant_bug no-faster-audit 'test sample_that_the_ring_lacks' $file 'lacking_count >= HANDOFF_MACHINE_COUNT' false
-plant_bug no-recheck 'test recheck_alone' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
-plant_bug no-audit 'test author_delivers_its_saves_after_leaving_a_suspected' \
+plant_bug no-faster-audit 'network-rollback Integrity|Listing' $file 'lacking_count >= HANDOFF_MACHINE_COUNT' false
+plant_bug no-recheck 'replica-loss Convergence|Integrity' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
+plant_bug no-audit 'network-rollback Integrity|Listing' \
     lumen-peer/src/repair/driver.rs 'queue.handle_reconnection(now)' '()'
 
 export CARGO_TARGET_DIR=$copy/target CARGO_PROFILE_RELEASE_LTO=off
