@@ -127,8 +127,12 @@ async fn ask_all_holders(reads: &Reads, id: RecordId) -> Result<Record, ReadErro
         let request = ask_holder(reads, holder, id).map(|result| (holder.peer_id(), result));
         requests.push(request.right_future());
     }
-    let is_not_found =
-        |tally: &Tally| tally.is_proven() && reads.slice.is_view_intact_since(version);
+    // The own store is silent only if its index has the record, which a slow disk has yet to return.
+    let is_not_found = |tally: &Tally| {
+        tally.is_proven()
+            && tally.iter_silent_holders().all(|(id, _)| id != own_id)
+            && reads.slice.is_view_intact_since(version)
+    };
     let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT + get_saturation_margin(reads);
     let mut settled_positions = BTreeSet::new();
     let mut proven_at = None;

@@ -315,3 +315,18 @@ fn reads_are_answered_when_every_response_is_late() {
         }
     });
 }
+
+#[test]
+fn slow_own_disk_with_the_only_copy_gives_no_absence() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let reader = simulation.add_peers(16).await.remove(15);
+        sleep(Duration::from_secs(60)).await;
+        let mut records = simulation.create_records(20, 100);
+        records.retain(|record| !reader.peer().get_status().slice.contains(record.address()));
+        reader.process().set_disk_latency(Duration::from_secs(60));
+        crate::catch_up::append_records(std::slice::from_ref(&reader), &records);
+        let result = reader.peer().read_record(records[0].id()).await;
+        assert_eq!(result, Err(ReadError::Unavailable));
+    });
+}
