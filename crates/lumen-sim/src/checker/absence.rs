@@ -59,6 +59,7 @@ pub(super) fn judge_absence(
         interval,
         id,
         save,
+        assumes_merge: false,
     };
     if age <= CONVERGENCE_DEADLINE {
         Verdict::Correct
@@ -66,6 +67,12 @@ pub(super) fn judge_absence(
         Verdict::Destroyed
     } else if let Some(evidence) = claim.find_evidence()
         && !claim.is_exempt_by_ring()
+        && (AbsenceClaim {
+            assumes_merge: true,
+            ..claim
+        })
+        .find_evidence()
+        .is_some()
     {
         Verdict::Wrong(format!("saved {age:.0?} earlier, although {evidence}"))
     } else {
@@ -81,6 +88,8 @@ struct AbsenceClaim<'a> {
     interval: Interval,
     id: &'a RecordId,
     save: &'a Save<'a>,
+    /// The history does not show when the rings of a healed partition merge, so both cases are judged.
+    assumes_merge: bool,
 }
 
 impl AbsenceClaim<'_> {
@@ -132,13 +141,18 @@ impl AbsenceClaim<'_> {
         (self.save.get_peer_ids()).chain(copies.iter().map(|(peer_id, _)| peer_id))
     }
 
-    fn find_reachable_copy(&self) -> Option<&PeerId> {
+    /// The peers of the save that still have the record, and all that had it throughout `interval`.
+    fn iter_copies(&self, interval: Interval) -> impl Iterator<Item = &PeerId> {
         let since_save = Interval::new(self.save.time, self.interval.end);
-        let is_partitioned = self.timeline.is_partitioned_during(self.interval);
-        let original_ids = self.save.get_peer_ids().filter(|peer_id| {
+        let original_ids = self.save.get_peer_ids().filter(move |peer_id| {
             !(self.timeline.get_peer(peer_id)).has_lost_data_during(since_save)
                 && !(self.timeline).has_deleted_copy(self.id, peer_id, self.interval.end)
         });
+        original_ids.chain(self.timeline.iter_intact_copies(self.id, interval))
+    }
+
+    fn find_reachable_copy(&self) -> Option<&PeerId> {
+        let is_partitioned = self.timeline.is_partitioned_during(self.interval);
         // A peer that has just returned, or has just fetched its copy across a healed partition, may
         // be in a ring that has yet to find the reader's.
         let merge_interval = self.interval.extend_backward(RING_MERGE_TIME);
@@ -160,12 +174,10 @@ impl AbsenceClaim<'_> {
                     merge_interval
                 })
         };
-        (original_ids.chain(self.timeline.iter_intact_copies(self.id, copy_interval))).find(
-            |peer_id| {
-                **peer_id == self.reader_id
-                    || (!self.is_unaware_of(peer_id) && is_online(self.timeline.get_peer(peer_id)))
-            },
-        )
+        self.iter_copies(copy_interval).find(|peer_id| {
+            **peer_id == self.reader_id
+                || (!self.is_unaware_of(peer_id) && is_online(self.timeline.get_peer(peer_id)))
+        })
     }
 
     /// The holders of the record's address that the reader has had time to discover, and whose disks
@@ -183,7 +195,7 @@ impl AbsenceClaim<'_> {
     }
 
     /// Whether P2 made the record due at a reachable holder before a copy went offline or was
-    /// cut off.
+    /// cut off, and the holder has not handed it off since.
     fn has_overdue_holder(&self) -> bool {
         let (timeline, address) = (self.timeline, self.id.address());
         let is_due_at = |holder: &PeerTimeline, source_id: &PeerId, time: Timestamp| {
@@ -205,9 +217,10 @@ impl AbsenceClaim<'_> {
                 (self.iter_former_copies()).map(|source_id| (source_id, partition.interval.start))
             })
         };
-        self.iter_reachable_holders().any(|(_, holder)| {
-            (self.iter_copy_departures().chain(iter_separations()))
-                .any(|(source_id, time)| is_due_at(holder, source_id, time))
+        self.iter_reachable_holders().any(|(holder_id, holder)| {
+            !timeline.has_deleted_copy(self.id, holder_id, self.interval.end)
+                && (self.iter_copy_departures().chain(iter_separations()))
+                    .any(|(source_id, time)| is_due_at(holder, source_id, time))
         })
     }
 
@@ -324,7 +337,19 @@ impl AbsenceClaim<'_> {
     }
 
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
-        (self.timeline).are_separated(self.reader, peer, self.interval)
+        (self.timeline.get_partitions(self.interval))
+            .any(|partition| partition.separates(self.reader, peer) && !self.is_merged(partition))
+    }
+
+    /// Whether `partition` is assumed to have no further effect. One that hides an online copy has.
+    fn is_merged(&self, partition: &Partition) -> bool {
+        let is_hidden = |peer_id: &PeerId| {
+            let peer = self.timeline.get_peer(peer_id);
+            partition.separates(self.reader, peer) && peer.is_online_during(self.interval)
+        };
+        self.assumes_merge
+            && partition.has_healed_by(self.interval.end)
+            && !self.iter_copies(self.interval).any(is_hidden)
     }
 
     /// Whether a partition separates the reader from the peer, or has healed so recently that they
@@ -409,15 +434,12 @@ impl AbsenceClaim<'_> {
                 && rollback.end < self.interval.end
                 && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
         });
+        let mass_loss = self.get_seen_loss(start, far_machine_count, remaining_machine_count);
         Miss {
             has_due_ancestor: start > spread_at
                 && !is_forgotten
                 && !self.is_loss_accepted(self.save.time),
-            mass_losses: Vec::from_iter(self.get_seen_loss(
-                start,
-                far_machine_count,
-                remaining_machine_count,
-            )),
+            mass_losses: Vec::from_iter(mass_loss.filter(|_| !self.is_merged(partition))),
             ..Miss::default()
         }
     }

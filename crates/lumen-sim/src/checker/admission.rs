@@ -36,8 +36,9 @@ pub(super) fn get_admission_bounds(
         && peer.is_online_throughout(recent)
         && !timeline.is_partitioned_during(recent)
         && timeline.has_introducer(peer, recent)
-        && timeline.count_machines(|_, other| other.is_online_throughout(recent))
-            > MIN_MACHINES_PER_OUTLIER * outlier_count;
+        && timeline.count_machines(|_, other| {
+            other.is_online_throughout(recent) && !peer.is_disconnected_from(other, interval)
+        }) > MIN_MACHINES_PER_OUTLIER * outlier_count;
     let (lowest_offset_us, highest_offset_us) = timeline
         .clock_offsets
         .values()

@@ -46,7 +46,7 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
             && timeline.has_introducer(peer, Interval::from_instant(interval.start));
         let is_in_ring = |id: &PeerId| {
             neighbor_ids.contains(id)
-                || can_find_others && !timeline.are_disconnected(peer_id, id, interval)
+                || can_find_others && !peer.is_disconnected_from(timeline.get_peer(id), interval)
         };
         let due_id = (missing_ids.iter())
             .find(|id| is_record_obtainable(timeline, peer, id, interval, is_in_ring));

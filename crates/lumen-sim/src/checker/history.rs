@@ -174,9 +174,11 @@ pub enum Observation {
         machine: MachineName,
         is_behind_nat: bool,
     },
-    /// The online peers form these groups, between which there is no neighbor and no surviving
-    /// address. Empty if they form one. Sample it every 5 s. Optional.
-    GroupsChanged { groups: Vec<BTreeSet<PeerId>> },
+    /// Each ring from which no chain of surviving addresses leads to some online peers, with those
+    /// peers. Sample it every 5 s. Optional.
+    ReachabilityChanged {
+        unreachable_ids: Vec<(BTreeSet<PeerId>, BTreeSet<PeerId>)>,
+    },
 }
 
 /// The records for which a response to a listing accounts.

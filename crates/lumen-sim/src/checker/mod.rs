@@ -32,7 +32,7 @@ pub use judged_peers::{JudgedPeers, PeerCounts};
 use lumen_core::{PeerId, Timestamp};
 use serde::Serialize;
 use timeline::Timeline;
-pub(crate) use timeline::{GROUP_SAMPLING_INTERVAL, INDEX_SAMPLING_INTERVAL, RING_MERGE_TIME};
+pub(crate) use timeline::{CONTACT_SAMPLING_INTERVAL, INDEX_SAMPLING_INTERVAL, RING_MERGE_TIME};
 pub use unavailability::MissCounts;
 pub(crate) use unavailability::{MIN_PERSISTENCE_TIME, RECOVERY_DEADLINE};
 

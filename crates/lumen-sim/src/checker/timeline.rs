@@ -19,8 +19,8 @@ pub(super) const MAX_SAMPLING_DELAY: Duration = Duration::from_secs(2);
 
 /// The time between two samples of an index.
 pub(crate) const INDEX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
-/// The time between two samples of the groups.
-pub(crate) const GROUP_SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between two samples of the addresses that peers know.
+pub(crate) const CONTACT_SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How long peers behind NAT take to register with a public peer that has become a member.
 const REGISTRATION_TIME: Duration = Duration::from_secs(15);
@@ -96,6 +96,9 @@ impl<T> Series<T> {
 #[derive(Default)]
 pub(super) struct PeerTimeline<'a> {
     pub machine: &'a str,
+    id: Option<PeerId>,
+    /// The online peers to which its ring has no address.
+    unreachable_ids: Series<Option<&'a BTreeSet<PeerId>>>,
     online: Series<bool>,
     impaired: Series<bool>,
     pub slow_link: Series<bool>,
@@ -167,6 +170,17 @@ impl PeerTimeline<'_> {
             && (self.get_states(address, interval)).all(|state| state.is_some())
     }
 
+    /// Whether no address leads from the peer's ring to `other` during `interval`, or none did so
+    /// recently that their rings need not have merged.
+    pub fn is_disconnected_from(&self, other: &Self, interval: Interval) -> bool {
+        let interval =
+            (interval.extend_backward(RING_MERGE_TIME)).extend_forward(CONTACT_SAMPLING_INTERVAL);
+        let mut samples = self.unreachable_ids.get_values(interval).flatten();
+        other
+            .id
+            .is_some_and(|id| samples.any(|ids| ids.contains(&id)))
+    }
+
     pub fn has_record_at_end(&self, id: &RecordId) -> bool {
         self.inventories
             .last()
@@ -201,6 +215,10 @@ pub(super) struct Partition<'a> {
 }
 
 impl Partition<'_> {
+    pub fn has_healed_by(&self, time: Timestamp) -> bool {
+        self.interval.end <= time.saturating_add(RING_MERGE_TIME)
+    }
+
     pub fn separates(&self, first: &PeerTimeline, second: &PeerTimeline) -> bool {
         self.machines.contains(first.machine) != self.machines.contains(second.machine)
     }
@@ -249,7 +267,6 @@ pub(super) struct Timeline<'a> {
     /// Whether each machine is behind NAT.
     nat_states: BTreeMap<&'a str, Series<bool>>,
     rings: Series<&'a [BTreeSet<PeerId>]>,
-    groups: Series<&'a [BTreeSet<PeerId>]>,
     partitions: Vec<Partition<'a>>,
     unknown_peer: PeerTimeline<'a>,
     /// The peers whose slice ever overlapped each address bucket.
@@ -357,23 +374,6 @@ impl<'a> Timeline<'a> {
         (self.get_partitions(interval)).any(|partition| partition.separates(first, second))
     }
 
-    /// Whether no address connects the groups of the two peers during `interval`, or none did so
-    /// recently that their rings need not have merged.
-    pub fn are_disconnected(
-        &self,
-        first_id: &PeerId,
-        second_id: &PeerId,
-        interval: Interval,
-    ) -> bool {
-        let interval =
-            (interval.extend_backward(RING_MERGE_TIME)).extend_forward(GROUP_SAMPLING_INTERVAL);
-        self.groups.get_values(interval).any(|groups| {
-            let find_group = |peer_id| groups.iter().position(|group| group.contains(peer_id));
-            (find_group(first_id).zip(find_group(second_id)))
-                .is_some_and(|(first_index, second_index)| first_index != second_index)
-        })
-    }
-
     /// Whether a public member is online on the side of `peer`, without which peers behind NAT cannot
     /// contact each other.
     pub fn has_introducer(&self, peer: &PeerTimeline, interval: Interval) -> bool {
@@ -428,7 +428,7 @@ impl<'a> Timeline<'a> {
         self.get_partitions(interval).any(|partition| {
             partition.separates(first, second)
                 && partition.interval.start <= interval.start
-                && partition.interval.end > interval.end.saturating_add(RING_MERGE_TIME)
+                && !partition.has_healed_by(interval.end)
         })
     }
 
@@ -484,7 +484,7 @@ impl<'a> Timeline<'a> {
             Observation::PeerOnline { peer_id, machine } => {
                 self.clock_offsets.entry(machine).or_default();
                 let peer = self.get_peer_mut(peer_id);
-                peer.machine = machine;
+                (peer.id, peer.machine) = (Some(*peer_id), machine);
                 peer.online.set_value(time, true);
             }
             Observation::TicketUsed {
@@ -569,7 +569,14 @@ impl<'a> Timeline<'a> {
                 machine,
                 is_behind_nat,
             } => (self.nat_states.entry(machine).or_default()).set_value(time, *is_behind_nat),
-            Observation::GroupsChanged { groups } => self.groups.set_value(time, groups),
+            Observation::ReachabilityChanged { unreachable_ids } => {
+                for (peer_id, peer) in &mut self.peers {
+                    let entry = unreachable_ids
+                        .iter()
+                        .find(|(ring, _)| ring.contains(peer_id));
+                    (peer.unreachable_ids).set_value(time, entry.map(|(_, ids)| ids));
+                }
+            }
             Observation::LossAccepted { .. } => self.acceptance_times.push(time),
             Observation::RunTruncated => self.is_truncated = true,
             Observation::Write {

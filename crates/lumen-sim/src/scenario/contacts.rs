@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::checker::{
-    GROUP_SAMPLING_INTERVAL as SAMPLING_INTERVAL, Observation, REQUIRED_MACHINE_COUNT,
+    CONTACT_SAMPLING_INTERVAL as SAMPLING_INTERVAL, Observation, REQUIRED_MACHINE_COUNT,
     RING_MERGE_TIME,
 };
 use crate::{HostKind, MachineIndex, SimulatedPeer};
@@ -33,8 +33,8 @@ pub(super) struct ContactGraph {
     /// For each peer, when each address was last in its ticket or its neighborhood.
     seen_at: BTreeMap<PeerId, BTreeMap<Contact, Instant>>,
     stable_neighborhoods: BTreeMap<PeerId, StableNeighborhood>,
-    /// The last [`Observation::GroupsChanged`].
-    recorded_groups: Vec<BTreeSet<PeerId>>,
+    /// The last [`Observation::ReachabilityChanged`].
+    unreachable_ids: Vec<(BTreeSet<PeerId>, BTreeSet<PeerId>)>,
 }
 
 /// The last neighborhood that one process of a peer had for a whole [`SAMPLING_INTERVAL`].
@@ -126,7 +126,7 @@ fn has_had_disk_fault(cluster: &Cluster<'_>, subject_id: PeerId) -> bool {
 pub(super) async fn sample_contacts_periodically(cluster: &Cluster<'_>) {
     loop {
         sample_contacts(cluster);
-        record_groups(cluster);
+        record_reachability(cluster);
         sleep(SAMPLING_INTERVAL).await;
     }
 }
@@ -146,30 +146,33 @@ pub(super) fn collect_peer_ids(peers: &[SimulatedPeer]) -> BTreeSet<PeerId> {
     peers.iter().map(SimulatedPeer::peer_id).collect()
 }
 
-/// The groups of online peers between which there is no neighbor, and no address that has survived
-/// or should have been stored.
-fn find_disconnected_groups(cluster: &Cluster<'_>) -> Vec<Vec<SimulatedPeer>> {
-    let has_address = |ring: &Vec<SimulatedPeer>, other: &Vec<SimulatedPeer>| {
-        let graph = cluster.contact_graph.borrow();
-        (ring.iter()).any(|peer| other.iter().any(|contact| graph.has_edge(peer, contact)))
-            || should_have_address(cluster, ring, other)
-    };
-    let components = find_components(find_rings(cluster), has_address);
-    components.iter().map(|rings| rings.concat()).collect()
+/// Whether `ring` has an address of `other` that has survived, or should have stored one.
+fn has_address(cluster: &Cluster<'_>, ring: &[SimulatedPeer], other: &[SimulatedPeer]) -> bool {
+    let graph = cluster.contact_graph.borrow();
+    (ring.iter()).any(|peer| other.iter().any(|contact| graph.has_edge(peer, contact)))
+        || should_have_address(cluster, ring, other)
 }
 
-/// Records a change of [`find_disconnected_groups`], which has no meaning during a partition.
-fn record_groups(cluster: &Cluster<'_>) {
-    let mut groups = Vec::new();
-    if cluster.simulation.network().list_partitions().is_empty()
-        && let components = find_disconnected_groups(cluster)
-        && components.len() > 1
-    {
-        groups.extend(components.iter().map(|group| collect_peer_ids(group)));
-    }
-    let recorded_groups = &mut cluster.contact_graph.borrow_mut().recorded_groups;
-    if std::mem::replace(recorded_groups, groups.clone()) != groups {
-        (cluster.simulation).record_observation(Observation::GroupsChanged { groups });
+/// Records a change of the peers that each ring cannot find, except during a partition.
+fn record_reachability(cluster: &Cluster<'_>) {
+    let rings = match cluster.simulation.network().list_partitions().is_empty() {
+        true => find_rings(cluster),
+        false => Vec::new(),
+    };
+    let find_unreachable_ids = |(index, ring): (usize, &Vec<SimulatedPeer>)| {
+        let mut others = Vec::from_iter(&rings);
+        let mut unvisited = vec![others.remove(index)];
+        while let Some(reached) = unvisited.pop() {
+            unvisited.extend(others.extract_if(.., |other| has_address(cluster, reached, other)));
+        }
+        let ids = BTreeSet::from_iter(others.into_iter().flat_map(|ring| collect_peer_ids(ring)));
+        (!ids.is_empty()).then(|| (collect_peer_ids(ring), ids))
+    };
+    let unreachable_ids = Vec::from_iter(rings.iter().enumerate().filter_map(find_unreachable_ids));
+    let recorded_ids = &mut cluster.contact_graph.borrow_mut().unreachable_ids;
+    if std::mem::replace(recorded_ids, unreachable_ids.clone()) != unreachable_ids {
+        (cluster.simulation)
+            .record_observation(Observation::ReachabilityChanged { unreachable_ids });
     }
 }
 
@@ -261,16 +264,18 @@ pub(super) fn record_unreachable_ring(cluster: &Cluster<'_>, author: &SimulatedP
     if !is_sampled || !author.is_online() {
         return;
     }
-    let (own_groups, other_groups): (Vec<_>, Vec<_>) = (find_disconnected_groups(cluster)
-        .into_iter())
-    .partition(|group| group.iter().any(|peer| peer.peer_id() == peer_id));
+    let groups = find_components(find_rings(cluster), |ring, other| {
+        has_address(cluster, ring, other)
+    });
+    let (own_groups, other_groups): (Vec<_>, Vec<_>) = (groups.iter().map(|rings| rings.concat()))
+        .partition(|group| group.iter().any(|peer| peer.peer_id() == peer_id));
     let (group, others) = (own_groups.concat(), other_groups.concat());
     let members = group.iter().filter(|peer| has_slice(peer));
     let machine_count =
         BTreeSet::from_iter(members.chain([author]).map(SimulatedPeer::machine)).len();
     let is_cut_off = !group.iter().any(has_slice)
         || (machine_count < REQUIRED_MACHINE_COUNT && others.iter().any(has_slice));
-    if is_cut_off && !should_have_address(cluster, &group, &others) {
+    if is_cut_off {
         (cluster.simulation).record_observation(Observation::RingUnreachable { peer_id });
     }
 }
@@ -300,7 +305,7 @@ async fn ensure_public_peer(cluster: &Cluster<'_>) {
 pub(super) async fn reconnect_groups(cluster: &Cluster<'_>) {
     ensure_public_peer(cluster).await;
     sample_contacts(cluster);
-    record_groups(cluster);
+    record_reachability(cluster);
     let mut components = find_groups(cluster);
     components
         .iter_mut()

@@ -3,7 +3,7 @@
 use lumen_core::Timestamp;
 use lumen_sim::checker::{Observation, Property, WriteOutcome};
 
-use super::history::{History, SAVE_SECONDS, create_record, get_peer_id};
+use super::history::{History, PEER_COUNT, SAVE_SECONDS, create_record, get_peer_id};
 
 #[test]
 fn admission_limit_is_exact_without_clock_offsets() {
@@ -48,4 +48,20 @@ fn accepted_forgery_fails() {
     History::new()
         .add_write(&forged, WriteOutcome::Pending)
         .assert_violations(&[Property::Integrity]);
+}
+
+#[test]
+fn wrong_own_clock_counts_only_for_a_peer_without_any_address() {
+    let is_refusal_wrong = |isolated_index| {
+        let (machine, offset_us) = ("0".into(), -3_600_000_000);
+        let others = Vec::from_iter((0..PEER_COUNT).filter(|index| *index != isolated_index));
+        let refusal = WriteOutcome::Refused("future_timestamp".into());
+        History::new()
+            .add_event(1, Observation::ClockSet { machine, offset_us })
+            .add_unreachable_peers(1, &[isolated_index], &others)
+            .add_write(create_record(SAVE_SECONDS - 1).bytes(), refusal)
+            .has_violation(Property::Admission)
+    };
+    assert!(!is_refusal_wrong(0));
+    assert!(is_refusal_wrong(1));
 }

@@ -75,15 +75,9 @@ fn later_copies_count_if_they_are_a_quorum_or_10_minutes_old() {
 #[test]
 fn group_without_an_address_is_no_source_until_2_minutes_after_it_gets_one() {
     let create_history = |other_group: &[u8], age_seconds| {
-        let groups = [other_group, &[8, 9]]
-            .map(|indexes| indexes.iter().copied().map(get_peer_id).collect())
-            .into();
         let history = History::new()
-            .add_event(SAVE_SECONDS - 100, Observation::GroupsChanged { groups })
-            .add_event(
-                SAVE_SECONDS,
-                Observation::GroupsChanged { groups: Vec::new() },
-            );
+            .add_unreachable_peers(SAVE_SECONDS - 100, &[8, 9], other_group)
+            .add_unreachable_peers(SAVE_SECONDS, &[8, 9], &[]);
         add_empty_catch_up(history, age_seconds)
     };
     create_history(&[1, 2, 3], 119).assert_violations(&[]);

@@ -161,6 +161,16 @@ impl History {
         self.add_event(seconds, Observation::RingsChanged { rings })
     }
 
+    /// No address leads from the peers in `ring` to those in `indexes`.
+    pub fn add_unreachable_peers(self, seconds: i64, ring: &[u8], indexes: &[u8]) -> Self {
+        let collect_ids = |indexes: &[u8]| indexes.iter().copied().map(get_peer_id).collect();
+        let unreachable_ids = vec![(collect_ids(ring), collect_ids(indexes))];
+        self.add_event(
+            seconds,
+            Observation::ReachabilityChanged { unreachable_ids },
+        )
+    }
+
     pub fn add_inventory(
         self,
         seconds_after_load: i64,

@@ -210,3 +210,31 @@ fn one_old_image_does_not_excuse_holders_that_had_10_minutes_before_a_partition(
         );
     assert!(is_miss_wrong(history));
 }
+
+#[test]
+fn healed_partition_without_an_online_copy_beyond_it_is_no_loss() {
+    let create_history = |heal_seconds| {
+        let machines = ["9".into()].into();
+        create_history()
+            .add_event(SAVE_SECONDS + 100, Observation::Partitioned { machines })
+            .add_event(SAVE_SECONDS + heal_seconds, Observation::Healed)
+    };
+    assert!(!is_miss_wrong(create_history(1890)));
+    assert!(is_miss_wrong(create_history(1910)));
+}
+
+#[test]
+fn holder_that_has_handed_the_record_off_is_no_evidence() {
+    let history = (History::new().add_copies(SAVE_SECONDS, &[0, 1, 2, 3, 9]))
+        .stop_peers(SAVE_SECONDS + 100, &[4, 5, 6, 7, 8])
+        .stop_peers(SAVE_SECONDS + 610, SAVING_PEERS);
+    let (peer_id, removed_ids) = (get_peer_id(9), vec![history.record.id().prefix()]);
+    let handoff = Observation::IndexChanged {
+        peer_id,
+        added_ids: Vec::new(),
+        removed_ids,
+    };
+    let history = (history.add_event(SAVE_SECONDS + 605, handoff))
+        .add_event(SAVE_SECONDS + 700, Observation::LossAccepted { peer_id });
+    assert!(!is_miss_wrong(history));
+}
