@@ -1,54 +1,142 @@
 //! The choice of the payload fields that a result shows.
 
+use std::borrow::Cow;
+
+use serde::Serialize;
 use serde_json::value::RawValue;
 
-use crate::field::Field;
-use crate::{Members, QueryError, encode_object, get_cell_text};
+use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS};
+use crate::{Members, QueryError, encode_object, get_cell_text, parse_finite_number};
 
 /// The most columns that can be chosen.
 pub const MAX_COLUMN_COUNT: usize = 256;
+/// Up to this magnitude, an `f64` represents every integer.
+const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// The type of a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnType {
+    /// `true` or `false`.
+    Boolean,
+    /// A signed 64-bit integer.
+    Integer,
+    /// A 64-bit floating-point number.
+    Number,
+    /// Any text.
+    Text,
+}
+
+/// A value of a [`ColumnType`].
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+#[expect(missing_docs, reason = "the variants are those of `ColumnType`")]
+pub enum Cell<'a> {
+    Boolean(bool),
+    Integer(i64),
+    Number(f64),
+    Text(Cow<'a, str>),
+}
+
+impl ColumnType {
+    fn from_name(name: &str) -> Option<Self> {
+        match name {
+            "boolean" => Some(Self::Boolean),
+            "integer" => Some(Self::Integer),
+            "number" => Some(Self::Number),
+            "text" => Some(Self::Text),
+            _ => None,
+        }
+    }
+
+    /// `None` if `text` is empty or has no value of this type.
+    pub fn parse_cell(self, text: Cow<'_, str>) -> Option<Cell<'_>> {
+        match self {
+            Self::Boolean => (text.trim().to_ascii_lowercase().parse().ok()).map(Cell::Boolean),
+            Self::Integer => (text.trim().parse().ok())
+                .or_else(|| {
+                    let number = parse_finite_number(&text)?;
+                    (number.fract() == 0.0 && number.abs() < MAX_EXACT_INTEGER)
+                        .then_some(number as i64)
+                })
+                .map(Cell::Integer),
+            Self::Number => parse_finite_number(&text).map(Cell::Number),
+            Self::Text => (!text.is_empty()).then_some(Cell::Text(text)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Column {
+    name: String,
+    field: Field,
+    declared_type: Option<ColumnType>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum ProjectedValue<'a> {
+    Unchanged(&'a RawValue),
+    Converted(Cell<'a>),
+}
+
+impl Column {
+    fn parse(text: &str) -> Result<Self, QueryError> {
+        let (text, declared_type) = (text.rsplit_once(':'))
+            .and_then(|(field, name)| Some((field, Some(ColumnType::from_name(name.trim())?))))
+            .unwrap_or((text, None));
+        let is_coordinate = [LATITUDE_ALIAS, LONGITUDE_ALIAS].contains(&text.trim());
+        Ok(Self {
+            name: Field::get_column_name(text).into(),
+            field: Field::parse(text)?,
+            declared_type: declared_type.or(is_coordinate.then_some(ColumnType::Number)),
+        })
+    }
+
+    fn project_value<'a>(&self, members: &Members<'a>) -> Option<ProjectedValue<'a>> {
+        self.field.find_value(members, &|value| {
+            let text = get_cell_text(value);
+            match self.declared_type {
+                _ if text.trim().is_empty() => None,
+                Some(column_type) => column_type.parse_cell(text).map(ProjectedValue::Converted),
+                None => Some(ProjectedValue::Unchanged(value)),
+            }
+        })
+    }
+}
 
 /// Chosen fields, each with the name of its column.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Columns(Vec<(String, Field)>);
+pub struct Columns(Vec<Column>);
 
 impl Columns {
-    /// Parses one field per column, as filters name them. `None` if `fields` is empty.
-    pub fn parse(fields: &[String]) -> Result<Option<Self>, QueryError> {
+    /// Parses comma-separated lists of `FIELD` or `FIELD:TYPE`, where filters take the same `FIELD`.
+    /// `None` without any list.
+    pub fn parse(lists: &[String]) -> Result<Option<Self>, QueryError> {
         let build_error = |cause| QueryError(format!("invalid columns: {cause}"));
-        if fields.len() > MAX_COLUMN_COUNT {
-            return Err(build_error(format!(
-                "there are {}, but the limit is {MAX_COLUMN_COUNT}",
-                fields.len()
-            )));
-        }
-        let mut columns: Vec<(String, Field)> = Vec::new();
-        for text in fields {
-            let field = Field::parse(text).map_err(|error| build_error(error.0))?;
-            let name = Field::get_column_name(text);
-            if columns.iter().any(|(other, _)| other == name) {
-                return Err(build_error(format!("{name:?} occurs twice")));
+        let mut columns: Vec<Column> = Vec::new();
+        for text in lists.iter().flat_map(|list| list.split(',')) {
+            let column = Column::parse(text).map_err(|error| build_error(error.0))?;
+            if columns.iter().any(|other| other.name == column.name) {
+                return Err(build_error(format!("{:?} occurs twice", column.name)));
             }
-            columns.push((name.into(), field));
+            if columns.len() == MAX_COLUMN_COUNT {
+                return Err(build_error(format!("the limit is {MAX_COLUMN_COUNT}")));
+            }
+            columns.push(column);
         }
         Ok((!columns.is_empty()).then_some(Self(columns)))
     }
 
-    /// The names of the columns, in their order.
-    pub fn iter_names(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().map(|(name, _)| name.as_str())
+    /// The name of each column, with its type if that is declared.
+    pub fn iter_declarations(&self) -> impl Iterator<Item = (&str, Option<ColumnType>)> {
+        (self.0.iter()).map(|column| (column.name.as_str(), column.declared_type))
     }
 
-    /// For each column, the first value of its field that is not blank.
-    pub fn select_values<'a>(&self, payload: &'a [u8]) -> Vec<Option<&'a RawValue>> {
-        let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
-        let has_text = |value: &RawValue| !get_cell_text(value).trim().is_empty();
-        let find_value = |(_, field): &(_, Field)| field.find_value(&members, &has_text);
-        self.0.iter().map(find_value).collect()
-    }
-
-    /// A JSON object with one member per column, which is null if `payload` has no value for it.
+    /// A JSON object with one member per column: the first value of its field that is not blank and
+    /// has the declared type, or else null.
     pub fn project_payload(&self, payload: &[u8]) -> Vec<u8> {
-        encode_object(self.iter_names().zip(self.select_values(payload)))
+        let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
+        let columns = self.0.iter();
+        encode_object(columns.map(|column| (column.name.as_str(), column.project_value(&members))))
     }
 }

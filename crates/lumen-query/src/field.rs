@@ -70,23 +70,23 @@ impl Field {
         Ok(())
     }
 
-    /// The first value that satisfies `predicate`, in the order of the paths.
-    pub fn find_value<'a>(
+    /// The first result of `map_value` for a value of the field, in the order of the paths.
+    pub fn find_value<'a, T>(
         &self,
         members: &Members<'a>,
-        predicate: &impl Fn(&RawValue) -> bool,
-    ) -> Option<&'a RawValue> {
+        map_value: &impl Fn(&'a RawValue) -> Option<T>,
+    ) -> Option<T> {
         self.0
             .iter()
-            .find_map(|path| find_in_members(members, path, predicate))
+            .find_map(|path| find_in_members(members, path, map_value))
     }
 }
 
-fn find_in_members<'a>(
+fn find_in_members<'a, T>(
     members: &Members<'a>,
     path: &str,
-    predicate: &impl Fn(&RawValue) -> bool,
-) -> Option<&'a RawValue> {
+    map_value: &impl Fn(&'a RawValue) -> Option<T>,
+) -> Option<T> {
     // Of members such as `n` and `N`, only the one with the exact name counts.
     let has_exact_name = members.0.iter().any(|(name, _)| name == path);
     members.0.iter().find_map(|(name, value)| {
@@ -94,32 +94,32 @@ fn find_in_members<'a>(
             true => (name == path).then_some(""),
             false => strip_name(path, name),
         };
-        find_in_value(value, remainder?, predicate)
+        find_in_value(value, remainder?, map_value)
     })
 }
 
 /// `remainder` is empty, or a period and a path.
-fn find_in_value<'a>(
+fn find_in_value<'a, T>(
     value: &'a RawValue,
     remainder: &str,
-    predicate: &impl Fn(&RawValue) -> bool,
-) -> Option<&'a RawValue> {
+    map_value: &impl Fn(&'a RawValue) -> Option<T>,
+) -> Option<T> {
     if remainder.is_empty() {
-        return predicate(value).then_some(value);
+        return map_value(value);
     }
     let path = remainder.strip_prefix('.')?;
     if value.get().starts_with('{') {
         let members = Members::from_payload(value.get().as_bytes())?;
-        return find_in_members(&members, path, predicate);
+        return find_in_members(&members, path, map_value);
     }
     let elements = parse_array(value)?;
     let (first_name, next_remainder) = path.split_at(path.find('.').unwrap_or(path.len()));
     match first_name.parse::<usize>() {
-        Ok(index) => find_in_value(elements.get(index)?, next_remainder, predicate),
+        Ok(index) => find_in_value(elements.get(index)?, next_remainder, map_value),
         Err(_) => elements
             .into_iter()
             .filter(|element| element.get().starts_with('{'))
-            .find_map(|element| find_in_value(element, remainder, predicate)),
+            .find_map(|element| find_in_value(element, remainder, map_value)),
     }
 }
 

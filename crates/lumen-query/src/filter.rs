@@ -130,8 +130,8 @@ impl Filter {
     pub fn matches_payload(&self, payload: &[u8]) -> bool {
         Members::from_payload(payload).is_some_and(|members| {
             self.0.iter().all(|condition| {
-                let predicate = |value: &RawValue| condition.matches_value(value);
-                condition.field.find_value(&members, &predicate).is_some()
+                let map_value = |value| condition.matches_value(value).then_some(());
+                condition.field.find_value(&members, &map_value).is_some()
             })
         })
     }

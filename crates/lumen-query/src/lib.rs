@@ -17,12 +17,14 @@
 mod columns;
 mod field;
 mod filter;
+mod inference;
 mod members;
 mod number;
 mod options;
 
-pub use columns::{Columns, MAX_COLUMN_COUNT};
+pub use columns::{Cell, ColumnType, Columns, MAX_COLUMN_COUNT};
 pub use filter::{Filter, MAX_FILTER_PATH_COUNT, MAX_FILTER_TEXT_BYTES, MAX_FILTER_VALUE_COUNT};
+pub use inference::TypeInference;
 pub use members::{Members, encode_object, get_cell_text};
 pub use number::{parse_finite_number, parse_number};
 pub use options::FilterOptions;

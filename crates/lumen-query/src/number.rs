@@ -33,11 +33,11 @@ pub fn parse_finite_number(text: &str) -> Option<f64> {
 }
 
 /// `None` for a number that may be an identifier, which equals only its own spelling: one with a
-/// leading zero or a letter, as in `007` and `1E5`, or with more digits than `f64` distinguishes.
+/// leading zero or only digits and a letter, as in `007` and `1E5`, or with more digits than `f64` distinguishes.
 pub(crate) fn parse_quantity(text: &str) -> Option<f64> {
     let number = parse_finite_number(text)?;
     let is_identifier = matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..])
-        || text.contains(['e', 'E'])
+        || (text.contains(['e', 'E']) && text.chars().all(char::is_alphanumeric))
         || number.abs() >= 10_f64.powi(MAX_EXACT_DIGIT_COUNT as i32);
     (!is_identifier).then_some(number)
 }

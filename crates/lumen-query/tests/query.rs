@@ -1,6 +1,6 @@
 //! Filters and columns on payloads as `lumen import` publishes them.
 
-use lumen_query::{Columns, Filter, FilterOptions, QueryError};
+use lumen_query::{ColumnType, Columns, Filter, FilterOptions, QueryError, TypeInference};
 
 /// Each option is its name, a space and its text.
 fn build_filter(options: &[&str]) -> Result<Filter, QueryError> {
@@ -212,4 +212,43 @@ fn columns_take_the_first_value_that_is_not_blank() {
     );
     assert!(Columns::parse(&["@species".into(), "species".into()]).is_err());
     assert!(Columns::parse(&["".into()]).is_err());
+}
+
+#[test]
+fn declared_types_convert_values() {
+    let list = "@latitude,n:integer,m:integer,id:text,dwc:ok:boolean".into();
+    let columns = Columns::parse(&[list]).unwrap().unwrap();
+    let payload =
+        br#"{"latitude":"NA","lat":"50,75","n":"2,000000","m":2.6,"id":7,"dwc:ok":"TRUE"}"#;
+    assert_eq!(
+        String::from_utf8(columns.project_payload(payload)).unwrap(),
+        r#"{"latitude":50.75,"n":2,"m":null,"id":"7","dwc:ok":true}"#
+    );
+}
+
+#[test]
+fn inferred_type_loses_no_value() {
+    for (texts, expected) in [
+        (&["1", "", " -2", "NA"][..], ColumnType::Integer),
+        (&["9007199254740993", "1"], ColumnType::Integer),
+        (&["1", "2.5", "1e-05"], ColumnType::Number),
+        (&["1,000000", "-15,72"], ColumnType::Number),
+        (&["1,250", "2,5"], ColumnType::Number),
+        (&["0,125"], ColumnType::Number),
+        (&["true", "FALSE"], ColumnType::Boolean),
+        (&["1,250", "17"], ColumnType::Text),
+        (&["9007199254740993", "1.5"], ColumnType::Text),
+        (&["99999999999999999999"], ColumnType::Text),
+        (&["1", "007"], ColumnType::Text),
+        (&["1", "true"], ColumnType::Text),
+        (&["1", ">10"], ColumnType::Text),
+        (&["1E5"], ColumnType::Text),
+        (&["192.168.100.200"], ColumnType::Text),
+        (&["NA"], ColumnType::Text),
+    ] {
+        let mut inference = TypeInference::default();
+        texts.iter().for_each(|text| inference.add_text(text));
+        assert_eq!(inference.get_type(), Some(expected), "{texts:?}");
+    }
+    assert_eq!(TypeInference::default().get_type(), None);
 }

@@ -1,17 +1,22 @@
 //! Lists the ring in ID order, with concurrent requests for consecutive ranges.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lumen_core::{Address, IdPrefix, RING_LENGTH, Record};
+use lumen_peer::reads::MAX_KNOWN_ID_COUNT;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::{ListParameters, MAX_PAGE_RECORDS, RecordPage, WriteListParameters};
 use crate::client::{Client, ClientError, retry_while_overloaded};
 
 const CONCURRENT_REQUEST_COUNT: usize = 12;
-const INITIAL_RANGE_LENGTH: u64 = 1 << 22;
+/// Bounds the pages that wait in memory behind a range that was split.
+const MAX_STARTED_REQUEST_COUNT: usize = 3 * CONCURRENT_REQUEST_COUNT;
+/// A walk starts with this length, because each range costs a comparison of its holders.
+const MAX_RANGE_LENGTH: u64 = RING_LENGTH.div_ceil(CONCURRENT_REQUEST_COUNT as u64);
 const MAX_RANGE_GROWTH_FACTOR: u64 = 64;
 /// Below the size at which the peer ends a page, so that most ranges need one request.
 const TARGET_PAGE_BYTES: u64 = 800 << 10;
@@ -19,9 +24,37 @@ const TARGET_PAGE_BYTES: u64 = 800 << 10;
 const MAX_RETRY_DURATION: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-struct PageRequest {
+type IdSource = Box<dyn Iterator<Item = io::Result<IdPrefix>> + Send>;
+
+/// The IDs from `cursor` to the last one with `last_address`.
+#[derive(Clone)]
+struct IdRange {
     cursor: IdPrefix,
     last_address: Address,
+    /// Ascending, and a superset of the range's IDs that the listing omits.
+    known_ids: Arc<[IdPrefix]>,
+}
+
+impl IdRange {
+    fn select_ids<'a>(&self, ids: &'a [IdPrefix]) -> &'a [IdPrefix] {
+        let ids = &ids[ids.partition_point(|id| *id < self.cursor)..];
+        &ids[..ids.partition_point(|id| id.address() <= self.last_address)]
+    }
+
+    /// Keeps at most `length` addresses, and returns the others.
+    fn split_off(&mut self, length: u64) -> Option<Self> {
+        let last_address = (self.cursor.address()).saturating_add((length - 1) as Address);
+        let cursor = get_cursor_after(last_address).filter(|_| last_address < self.last_address)?;
+        let remainder = Self {
+            cursor,
+            ..self.clone()
+        };
+        self.last_address = last_address;
+        Some(remainder)
+    }
+}
+
+struct PageRequest {
     started_at: Instant,
     response: AbortOnDropHandle<Result<RecordPage<Record>, ClientError>>,
 }
@@ -30,7 +63,7 @@ struct PageRequest {
 #[derive(Clone)]
 pub(crate) enum Listing {
     /// Those of the network that match the filters, from their `cursor` on.
-    Network(ListParameters),
+    Network(Box<ListParameters>),
     /// Those written through the peer.
     Writes {
         /// Restricts the listing to the unsaved records.
@@ -44,23 +77,26 @@ impl Listing {
     async fn request_page(
         &self,
         client: &Client,
-        cursor: IdPrefix,
-        last_address: Address,
+        range: &IdRange,
     ) -> Result<RecordPage<Record>, ClientError> {
+        let (cursor, last_address) = (Some(range.cursor), Some(range.last_address));
         match *self {
             Self::Network(ref filters) => {
                 let parameters = ListParameters {
-                    cursor: Some(cursor),
-                    last_address: Some(last_address),
+                    cursor,
+                    last_address,
                     limit: Some(MAX_PAGE_RECORDS),
-                    ..*filters
+                    ..*filters.clone()
                 };
-                client.list_records(&parameters).await
+                match range.select_ids(&range.known_ids) {
+                    [] => client.list_records(&parameters).await,
+                    known_ids => client.list_new_records(&parameters, known_ids).await,
+                }
             }
             Self::Writes { pending, ids: None } => {
                 let parameters = WriteListParameters {
-                    cursor: Some(cursor),
-                    last_address: Some(last_address),
+                    cursor,
+                    last_address,
                     pending,
                 };
                 client.list_writes(&parameters).await
@@ -68,11 +104,7 @@ impl Listing {
             Self::Writes {
                 pending,
                 ids: Some(ref ids),
-            } => {
-                let ids = &ids[ids.partition_point(|id| *id < cursor)..];
-                let ids = &ids[..ids.partition_point(|id| id.address() <= last_address)];
-                client.look_up_writes(ids, pending).await
-            }
+            } => client.look_up_writes(range.select_ids(ids), pending).await,
         }
     }
 }
@@ -81,10 +113,12 @@ impl Listing {
 pub(crate) struct RingWalk {
     client: Client,
     listing: Listing,
-    /// In ID order.
-    requests: VecDeque<PageRequest>,
-    /// The lowest ID beyond all requests; `None` at the end of the ring.
+    /// Consecutive ranges in ID order, each with its request once that has started.
+    ranges: VecDeque<(IdRange, Option<PageRequest>)>,
+    /// The lowest ID beyond all ranges; `None` at the end of the ring.
     unrequested_cursor: Option<IdPrefix>,
+    /// The known IDs that are in no range yet.
+    known_ids: std::iter::Peekable<IdSource>,
     /// Adapts to the density of the records.
     range_length: u64,
     retry_duration: Duration,
@@ -100,62 +134,107 @@ impl RingWalk {
             client: client.clone(),
             unrequested_cursor: cursor.or(Some(IdPrefix([0; 16]))),
             listing,
-            requests: VecDeque::new(),
-            range_length: INITIAL_RANGE_LENGTH,
+            ranges: VecDeque::new(),
+            known_ids: (Box::new(std::iter::empty()) as IdSource).peekable(),
+            range_length: MAX_RANGE_LENGTH,
             retry_duration: Duration::ZERO,
         }
     }
 
+    /// Makes a listing of the network omit the records with the ascending `ids`.
+    pub fn skip_known_ids(
+        &mut self,
+        ids: impl Iterator<Item = io::Result<IdPrefix>> + Send + 'static,
+    ) {
+        self.known_ids = (Box::new(ids) as IdSource).peekable();
+    }
+
     /// Returns the next page, whose `next_cursor` is `None` only at the end of the ring.
     pub async fn read_page(&mut self) -> anyhow::Result<Option<RecordPage<Record>>> {
-        while self.requests.len() < CONCURRENT_REQUEST_COUNT
-            && let Some(cursor) = self.unrequested_cursor
-        {
-            let last_address = cursor
-                .address()
-                .saturating_add((self.range_length - 1) as Address);
-            self.requests
-                .push_back(self.start_request(cursor, last_address));
-            self.unrequested_cursor = get_cursor_after(last_address);
-        }
-        let Some(request) = self.requests.pop_front() else {
+        self.start_requests()?;
+        let Some((range, Some(request))) = self.ranges.pop_front() else {
             return Ok(None);
         };
-        let (first_address, last_address) = (request.cursor.address(), request.last_address);
-        let mut page = self.receive_page(request).await?;
-        self.range_length = estimate_range_length(&page, first_address, last_address);
+        let mut page = self.receive_page(&range, request).await?;
+        self.range_length =
+            estimate_range_length(&page, range.cursor.address(), range.last_address);
         match page.next_cursor {
-            Some(cursor) => self
-                .requests
-                .push_front(self.start_request(cursor, last_address)),
-            None => page.next_cursor = get_cursor_after(last_address),
+            Some(cursor) => self.ranges.push_front((IdRange { cursor, ..range }, None)),
+            None => page.next_cursor = get_cursor_after(range.last_address),
         }
         Ok(Some(page))
     }
 
+    /// Starts the requests for the first ranges, and always for the very first.
+    fn start_requests(&mut self) -> io::Result<()> {
+        for index in 0..CONCURRENT_REQUEST_COUNT {
+            if index == self.ranges.len() {
+                let Some(cursor) = self.unrequested_cursor else {
+                    break;
+                };
+                let range = self.read_range(cursor)?;
+                self.unrequested_cursor = get_cursor_after(range.last_address);
+                self.ranges.push_back((range, None));
+            }
+            let started_ranges = self.ranges.iter().filter(|(_, request)| request.is_some());
+            let is_full = started_ranges.count() >= MAX_STARTED_REQUEST_COUNT;
+            if self.ranges[index].1.is_some() {
+                continue;
+            } else if is_full && index > 0 {
+                break;
+            }
+            if let Some(remainder) = self.ranges[index].0.split_off(self.range_length) {
+                self.ranges.insert(index + 1, (remainder, None));
+            }
+            self.ranges[index].1 = Some(self.start_request(self.ranges[index].0.clone()));
+        }
+        Ok(())
+    }
+
+    /// The next range, which ends early if its known IDs would exceed one request.
+    fn read_range(&mut self, cursor: IdPrefix) -> io::Result<IdRange> {
+        let mut last_address =
+            (cursor.address()).saturating_add((self.range_length - 1) as Address);
+        let mut known_ids = Vec::new();
+        while let Some(id) = (self.known_ids)
+            .next_if(|id| !id.as_ref().is_ok_and(|id| id.address() > last_address))
+            .transpose()?
+        {
+            known_ids.extend((id.to_u128() >= cursor.to_u128()).then_some(id));
+            // The remaining capacity is for further IDs with the same address.
+            if known_ids.len() == MAX_KNOWN_ID_COUNT - MAX_KNOWN_ID_COUNT / 64 {
+                last_address = id.address();
+            }
+        }
+        Ok(IdRange {
+            cursor,
+            last_address,
+            known_ids: known_ids.into(),
+        })
+    }
+
     async fn receive_page(
         &mut self,
+        range: &IdRange,
         mut request: PageRequest,
     ) -> anyhow::Result<RecordPage<Record>> {
         let mut page = (&mut request.response).await??;
         while !page.uncovered_ranges.is_empty() && self.retry_duration < MAX_RETRY_DURATION {
             let failed_at = Instant::now();
             tokio::time::sleep_until((request.started_at + RETRY_INTERVAL).into()).await;
-            request = self.start_request(request.cursor, request.last_address);
+            request = self.start_request(range.clone());
             page = (&mut request.response).await??;
             self.retry_duration += failed_at.elapsed();
         }
         Ok(page)
     }
 
-    fn start_request(&self, cursor: IdPrefix, last_address: Address) -> PageRequest {
+    fn start_request(&self, range: IdRange) -> PageRequest {
         let (client, listing) = (self.client.clone(), self.listing.clone());
         let task = tokio::spawn(async move {
-            retry_while_overloaded(|| listing.request_page(&client, cursor, last_address)).await
+            retry_while_overloaded(|| listing.request_page(&client, &range)).await
         });
         PageRequest {
-            cursor,
-            last_address,
             started_at: Instant::now(),
             response: AbortOnDropHandle::new(task),
         }
@@ -189,5 +268,5 @@ fn estimate_range_length(
                 / page_bytes.max(TARGET_PAGE_BYTES / MAX_RANGE_GROWTH_FACTOR)
         }
     };
-    length.clamp(1, RING_LENGTH / CONCURRENT_REQUEST_COUNT as u64)
+    length.clamp(1, MAX_RANGE_LENGTH)
 }

@@ -1,6 +1,7 @@
 // Polls the peer while the tab is visible, and passes the results to the panels.
 
 import { sendRequest, sleep, startSession } from "./api.js";
+import { initializeAuthorRecords } from "./author-records.js";
 import { initializeCoverage, updateCoverage } from "./coverage.js";
 import { getElement, markCommands, setChildren } from "./dom.js";
 import { formatLocalTime } from "./format.js";
@@ -63,6 +64,7 @@ async function pollPeer() {
   return POLL_INTERVAL_MS;
 }
 
+initializeAuthorRecords();
 initializeCoverage();
 initializeLookup();
 initializeOwnRecords();

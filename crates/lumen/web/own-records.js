@@ -28,22 +28,28 @@ export function updateOwnRecords(status) {
   snapshot.update(JSON.stringify([ownRecordCount, status.pending_write_count, limitIndex]));
 }
 
-function renderRecords({ records }) {
+/** Has one column per payload field. A listing of the network gives no `status`. */
+export function createRecordTable(label, records) {
+  const hasStatus = records.some((record) => record.status);
   const shortenText = (text) => (text.length > MAX_CELL_LENGTH ? `${text.slice(0, MAX_CELL_LENGTH)}…` : text);
   const payloads = records.map(({ payload_text: text }) => new Map(parseFields(text) ?? [["Payload", text ?? "(binary)"]]));
   const names = [...new Set(payloads.flatMap((fields) => [...fields.keys()]))].slice(0, MAX_COLUMN_COUNT);
   const rows = records.map((record, index) => [
     createButton({ class: "link", title: record.id }, `${record.id.slice(0, 8)}…`, () => showRecord(record.id)),
-    createElement("span", { class: `state ${record.status}` }, record.status),
+    ...(hasStatus ? [createElement("span", { class: `state ${record.status}` }, record.status)] : []),
     ...names.map((name) => shortenText(payloads[index].get(name) ?? "")),
     formatTimestamp(record.timestamp_us),
   ]);
+  return records.length > 0 ? createTable(label, ["ID", ...(hasStatus ? ["Status"] : []), ...names, "Timestamp"], rows) : [];
+}
+
+function renderRecords({ records }) {
   const previousScroller = getElement("own-records").firstChild;
   const [scrollLeft, scrollTop] = [previousScroller?.scrollLeft, previousScroller?.scrollTop];
-  setChildren("own-records", rows.length > 0 ? createTable("Your recent records", ["ID", "Status", ...names, "Timestamp"], rows) : []);
+  setChildren("own-records", createRecordTable("Your recent records", records));
   getElement("own-records").firstChild?.scrollTo(scrollLeft, scrollTop);
-  setText("own-records-detail", rows.length > 0
-    ? `The latest ${formatCount(rows.length)} of ${formatQuantity(Math.max(ownRecordCount, rows.length), "record")} written through this peer, pending ones first. Choose an ID for the whole record.`
+  setText("own-records-detail", records.length > 0
+    ? `The latest ${formatCount(records.length)} of ${formatQuantity(Math.max(ownRecordCount, records.length), "record")} written through this peer, pending ones first. Choose an ID for the whole record.`
     : "Nothing was written through this peer yet. Import a file above.");
-  getElement("more-records").hidden = rows.length < RECORD_LIMITS[limitIndex] || rows.length >= Math.min(ownRecordCount, RECORD_LIMITS.at(-1));
+  getElement("more-records").hidden = records.length < RECORD_LIMITS[limitIndex] || records.length >= Math.min(ownRecordCount, RECORD_LIMITS.at(-1));
 }

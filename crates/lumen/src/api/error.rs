@@ -6,6 +6,7 @@ use axum::response::{IntoResponse, Response};
 use lumen_peer::reads::ReadError;
 use lumen_peer::replication::SyncError;
 use lumen_peer::writes::WriteError;
+use lumen_query::QueryError;
 use lumen_store::StoreError;
 
 use super::{ErrorDetail, ErrorResponse};
@@ -83,6 +84,12 @@ impl From<ReadError> for ApiError {
             ReadError::Unavailable => Self::Unavailable(error.to_string()),
             ReadError::Overloaded => Self::Overloaded,
         }
+    }
+}
+
+impl From<QueryError> for ApiError {
+    fn from(error: QueryError) -> Self {
+        Self::InvalidRequest(error.to_string())
     }
 }
 

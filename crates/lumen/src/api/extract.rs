@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Uri, header};
+use axum::http::{HeaderMap, header};
 use bytes::Bytes;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use lumen_core::RecordId;
@@ -24,16 +24,18 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let pairs = parts.uri.query().unwrap_or_default().split('&');
-        let pairs: Vec<_> = pairs
-            .filter(|pair| !matches!(pair.split_once('='), Some((_, ""))))
-            .collect();
-        let uri = Uri::try_from(format!("/?{}", pairs.join("&")))
-            .map_err(|error| ApiError::InvalidRequest(error.to_string()))?;
-        axum::extract::Query::try_from_uri(&uri)
-            .map(|query| Self(query.0))
-            .map_err(|rejection| ApiError::InvalidRequest(rejection.body_text()))
+        parse_parameters(parts.uri.query().unwrap_or_default().split('&')).map(Self)
     }
+}
+
+/// Parses the `name=value` pairs of a query. A list takes every pair with its name.
+pub(super) fn parse_parameters<'a, T: DeserializeOwned>(
+    pairs: impl Iterator<Item = &'a str>,
+) -> Result<T, ApiError> {
+    let pairs = pairs.filter(|pair| !matches!(pair.split_once('='), Some((_, ""))));
+    let query = Vec::from_iter(pairs).join("&");
+    serde_path_to_error::deserialize(serde_html_form::Deserializer::from_bytes(query.as_bytes()))
+        .map_err(|error| ApiError::InvalidRequest(format!("invalid query parameter: {error}")))
 }
 
 /// The `{id}` segment of the path.

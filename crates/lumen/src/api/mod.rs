@@ -7,6 +7,7 @@ mod error;
 mod extract;
 mod import_form;
 mod imports;
+mod listing;
 mod local_ids;
 mod metrics;
 mod own_records;
@@ -79,7 +80,8 @@ struct ApiDescription;
 
 fn build_described_routes() -> OpenApiRouter<Arc<ApiState>> {
     OpenApiRouter::with_openapi(ApiDescription::openapi())
-        .routes(routes!(writes::write_payload, reads::list_records))
+        .routes(routes!(writes::write_payload))
+        .routes(routes!(listing::list_new_records))
         .routes(routes!(writes::write_batch))
         .routes(routes!(own_records::list_writes))
         .routes(routes!(own_records::list_write_ids))
@@ -105,6 +107,7 @@ fn build_page_routes() -> OpenApiRouter<Arc<ApiState>> {
     OpenApiRouter::new()
         .routes(routes!(writes::get_write_result))
         .routes(routes!(reads::read_record))
+        .routes(routes!(listing::list_records))
         .routes(routes!(control::get_status))
         .routes(routes!(control::list_peers))
         .routes(routes!(control::measure_coverage))

@@ -18,9 +18,13 @@ pub const MAX_BATCH_BODY_BYTES: usize = 16 << 20;
 pub const MAX_PAGE_RECORDS: usize = 10_000;
 /// The media type of a record stream.
 pub const RECORD_STREAM_MEDIA_TYPE: &str = "application/vnd.lumen.record-stream";
-/// The header with the cursor of the next page, when a page is a record stream.
+/// The media type of a Parquet file.
+pub const PARQUET_MEDIA_TYPE: &str = "application/vnd.apache.parquet";
+/// As `author`, stands for the peer's own author key.
+pub(crate) const OWN_AUTHOR: &str = "me";
+/// The header with the cursor of the next page, when a page is binary.
 pub const NEXT_CURSOR_HEADER: &str = "lumen-next-cursor";
-/// The header with the uncovered ranges as a JSON array, when a page is a record stream.
+/// The header with the uncovered ranges as a JSON array, when a page is binary.
 pub const UNCOVERED_RANGES_HEADER: &str = "lumen-uncovered-ranges";
 /// The header with the ID of an import that has been recorded.
 pub(crate) const IMPORT_ID_HEADER: &str = "lumen-import-id";
@@ -126,9 +130,27 @@ pub struct ListParameters {
     pub since_us: Option<i64>,
     /// The latest timestamp, exclusive.
     pub until_us: Option<i64>,
-    /// The public key of the only author to list.
+    /// The public key of the only author to list, or `me` for this peer's.
     #[param(value_type = Option<String>)]
     pub author: Option<PublicKey>,
+    /// Scientific names or genera, any of which a payload must have.
+    #[serde(default)]
+    #[param(required = false)]
+    pub species: Vec<String>,
+    /// `WEST,SOUTH,EAST,NORTH` in decimal degrees.
+    pub area: Option<String>,
+    /// `FIELD=VALUE`. The values of one field are alternatives.
+    #[serde(default, rename = "where")]
+    #[param(required = false)]
+    pub equalities: Vec<String>,
+    /// `FIELD=MIN..MAX`, inclusive. One bound may be omitted.
+    #[serde(default, rename = "range")]
+    #[param(required = false)]
+    pub ranges: Vec<String>,
+    /// Comma-separated `FIELD` or `FIELD:TYPE`: the only fields to return, as JSON or Parquet.
+    #[serde(default)]
+    #[param(required = false)]
+    pub columns: Vec<String>,
     /// The previous page's `next_cursor`: the first 16 bytes of the lowest ID to list.
     #[param(value_type = Option<String>)]
     pub cursor: Option<IdPrefix>,

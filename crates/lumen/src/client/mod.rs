@@ -169,6 +169,22 @@ impl Client {
         parse_record_page(&self.request_page("/v1/records", parameters).await?)
     }
 
+    /// Like [`Client::list_records`], but omits the records with `known_ids`, of which there may be
+    /// [`MAX_KNOWN_ID_COUNT`](lumen_peer::reads::MAX_KNOWN_ID_COUNT).
+    pub async fn list_new_records(
+        &self,
+        parameters: &ListParameters,
+        known_ids: &[IdPrefix],
+    ) -> Result<RecordPage<Record>, ClientError> {
+        let request = self
+            .build_request(Method::POST, &append_query("/v1/new-records", parameters))
+            .header(header::ACCEPT, RECORD_STREAM_MEDIA_TYPE);
+        let body = Vec::from_iter(known_ids.iter().map(|id| id.0)).into_flattened();
+        parse_record_page(&require_success(
+            self.send_request(request, body.into()).await?,
+        )?)
+    }
+
     /// Reads one page of the records that were written through this peer.
     pub async fn list_writes(
         &self,
@@ -381,6 +397,6 @@ pub async fn retry_while_overloaded<T, F: Future<Output = Result<T, ClientError>
 }
 
 fn append_query(path: &str, parameters: &impl serde::Serialize) -> String {
-    let query = serde_urlencoded::to_string(parameters).expect("every parameter is a scalar");
+    let query = serde_html_form::to_string(parameters).expect("no parameter is nested");
     format!("{path}?{query}")
 }

@@ -4,11 +4,29 @@ use std::path::PathBuf;
 
 use clap::ValueEnum;
 use lumen_core::{PublicKey, RING_LENGTH};
+use lumen_query::FilterOptions;
 
 use super::format::{create_progress_bar, format_range};
 use super::input::parse_time;
 use super::{Context, Outcome};
-use crate::export::{ExportFormat, ExportQuery, export_to_file, export_to_stream};
+use crate::api::OWN_AUTHOR;
+use crate::export::{ExportFormat, ExportQuery, ExportSelection, export_to_file, export_to_stream};
+
+#[derive(Clone, Copy)]
+enum Author {
+    Own,
+    Key(PublicKey),
+}
+
+fn parse_author(text: &str) -> Result<Author, String> {
+    match text {
+        OWN_AUTHOR => Ok(Author::Own),
+        _ => text
+            .parse()
+            .map(Author::Key)
+            .map_err(|error| format!("{error}, or `{OWN_AUTHOR}`")),
+    }
+}
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -18,9 +36,27 @@ pub(super) struct Arguments {
     /// The latest timestamp, exclusive
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<jiff::Timestamp>,
-    /// The public key of the only author to export
-    #[arg(long, value_name = "KEY")]
-    author: Option<PublicKey>,
+    /// The public key of the only author to export, or `me` for this peer's
+    #[arg(long, value_name = "KEY", value_parser = parse_author)]
+    author: Option<Author>,
+    /// A scientific name or genus, also when an authority follows it; repeat for several
+    #[arg(long, value_name = "NAME")]
+    species: Vec<String>,
+    /// A box in decimal degrees; with WEST above EAST it crosses the antimeridian
+    #[arg(long, value_name = "WEST,SOUTH,EAST,NORTH", allow_hyphen_values = true)]
+    area: Option<String>,
+    /// A value of a payload field; repeat for further fields, or for alternatives in one field
+    #[arg(long = "where", value_name = "FIELD=VALUE")]
+    equalities: Vec<String>,
+    /// An inclusive numeric range of a payload field; one bound may be omitted
+    #[arg(long = "range", value_name = "FIELD=MIN..MAX")]
+    ranges: Vec<String>,
+    /// The fields to write, as in @species,@latitude,@longitude,year:integer [default: all]
+    #[arg(long, value_name = "FIELD[:TYPE],...")]
+    columns: Vec<String>,
+    /// Omit the records that earlier exports with this file wrote, and add the new ones to it
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
     /// The output format [default: the extension of --output, otherwise jsonl]
     #[arg(long)]
     format: Option<ExportFormat>,
@@ -42,27 +78,46 @@ pub(super) async fn run_command(
     let output = arguments.output.filter(|path| path != "-");
     let parse_extension =
         || ExportFormat::from_str(output.as_ref()?.extension()?.to_str()?, true).ok();
-    let query = ExportQuery {
-        since_us: arguments.since.map(|time| time.as_microsecond()),
-        until_us: arguments.until.map(|time| time.as_microsecond()),
-        author: arguments.author,
+    let mut query = ExportQuery {
+        selection: ExportSelection {
+            since_us: arguments.since.map(|time| time.as_microsecond()),
+            until_us: arguments.until.map(|time| time.as_microsecond()),
+            author: None,
+            filter: FilterOptions {
+                species: arguments.species,
+                area: arguments.area,
+                equalities: arguments.equalities,
+                ranges: arguments.ranges,
+            },
+        },
+        columns: arguments.columns,
+        cursor_path: arguments.cursor,
         format: arguments
             .format
             .or_else(parse_extension)
             .unwrap_or(ExportFormat::Jsonl),
     };
+    let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
+    anyhow::ensure!(
+        !(is_terminal && output.is_none() && query.format == ExportFormat::Parquet),
+        "Parquet is binary: pass --output FILE, or redirect stdout"
+    );
     let client = context.create_client()?;
+    query.selection.author = match arguments.author {
+        Some(Author::Own) => Some(client.get_status().await?.author),
+        Some(Author::Key(key)) => Some(key),
+        None => None,
+    };
     let report = match &output {
         Some(path) => {
-            export_to_file(&client, query, path, &create_progress_bar(RING_LENGTH)).await?
+            export_to_file(&client, &query, path, &create_progress_bar(RING_LENGTH)).await?
         }
         None => {
-            let stdout = std::io::stdout();
-            let progress = match std::io::IsTerminal::is_terminal(&stdout) {
+            let progress = match is_terminal {
                 true => indicatif::ProgressBar::hidden(),
                 false => create_progress_bar(RING_LENGTH),
             };
-            export_to_stream(&client, query, stdout, &progress).await?
+            export_to_stream(&client, &query, std::io::stdout(), &progress).await?
         }
     };
     match &output {
@@ -80,6 +135,9 @@ pub(super) async fn run_command(
             "incomplete: the range {} is uncovered. Too few of its holders answered, or they suspect a partition, so records may be missing.",
             format_range(range)
         );
+    }
+    if query.cursor_path.is_some() && !report.uncovered_ranges.is_empty() {
+        eprintln!("Keep the output. The next export with this cursor writes the missing records.");
     }
     Ok(if report.uncovered_ranges.is_empty() {
         Outcome::Success

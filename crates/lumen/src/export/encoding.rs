@@ -1,7 +1,11 @@
 //! The JSON Lines form of records.
 
+use std::borrow::Cow;
+
+use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lumen_core::{PublicKey, Record, RecordId};
+use lumen_core::{IdPrefix, PublicKey, Record, RecordId};
+use lumen_query::Columns;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
@@ -21,8 +25,20 @@ struct JsonLine<'a> {
     payload_base64: Option<String>,
 }
 
-pub(super) fn write_json_line(output: &mut Vec<u8>, record: &Record) -> serde_json::Result<()> {
-    let (text, payload_base64) = encode_opaque_payload(record);
+/// The chosen `columns` of the payload, or else all of it.
+pub(super) fn project_payload<'a>(record: &'a Record, columns: Option<&Columns>) -> Cow<'a, [u8]> {
+    columns.map_or(record.payload().into(), |columns| {
+        columns.project_payload(record.payload()).into()
+    })
+}
+
+pub(crate) fn write_json_line(
+    output: &mut Vec<u8>,
+    record: &Record,
+    columns: Option<&Columns>,
+) -> serde_json::Result<()> {
+    let content = project_payload(record, columns);
+    let (text, payload_base64) = encode_opaque_payload(&content);
     let payload = text
         .and_then(|text| serde_json::from_str::<&RawValue>(text).ok())
         .filter(|json| json.get().starts_with('{'));
@@ -48,12 +64,21 @@ pub(super) fn write_json_line(output: &mut Vec<u8>, record: &Record) -> serde_js
     Ok(())
 }
 
+/// Reads the ID of a line that [`write_json_line`] wrote.
+pub(super) fn parse_line_id(line: &str) -> anyhow::Result<IdPrefix> {
+    let digits = line
+        .strip_prefix("{\"id\":\"")
+        .and_then(|text| text.get(..2 * size_of::<IdPrefix>()));
+    Ok(digits
+        .context("a line does not start with an ID")?
+        .parse()?)
+}
+
 /// The payload as text if it is UTF-8, and otherwise in Base64.
-pub(super) fn encode_opaque_payload(record: &Record) -> (Option<&str>, Option<String>) {
-    let text = str::from_utf8(record.payload()).ok();
+pub(super) fn encode_opaque_payload(payload: &[u8]) -> (Option<&str>, Option<String>) {
+    let text = str::from_utf8(payload).ok();
     (
         text,
-        text.is_none()
-            .then(|| BASE64_STANDARD.encode(record.payload())),
+        text.is_none().then(|| BASE64_STANDARD.encode(payload)),
     )
 }

@@ -9,8 +9,8 @@ use anyhow::{Context, ensure};
 use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 
-use super::table::CsvColumns;
-use super::{ExportQuery, ExportReport};
+use super::table::Table;
+use super::{ExportQuery, ExportReport, read_from_start};
 
 const CHECKPOINT_VERSION: u32 = 1;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,10 +38,10 @@ impl PartialFile {
     /// Returns the file, and the cursor and report with which an interrupted export resumes.
     pub fn open(
         output_path: &Path,
-        query: ExportQuery,
+        query: &ExportQuery,
     ) -> anyhow::Result<(Self, Option<IdPrefix>, ExportReport)> {
         let output_path = std::path::absolute(output_path)?;
-        check_output_is_absent(&output_path)?;
+        check_output_is_absent(&output_path, query)?;
         let partial_path = output_path.with_added_extension("partial");
         let checkpoint_path = output_path.with_added_extension("checkpoint");
         let file = File::options()
@@ -74,7 +74,7 @@ impl PartialFile {
         }
         let partial_file = Self {
             file,
-            query,
+            query: query.clone(),
             output_path,
             partial_path,
             checkpoint_path,
@@ -105,7 +105,7 @@ impl PartialFile {
         let byte_count = self.file.metadata()?.len();
         let checkpoint = Checkpoint {
             version: CHECKPOINT_VERSION,
-            query: self.query,
+            query: self.query.clone(),
             cursor,
             byte_count,
             record_count,
@@ -117,17 +117,17 @@ impl PartialFile {
         Ok(())
     }
 
-    /// Creates the durable output file, as CSV if `columns` are given, and removes the other two.
-    pub fn finish_output(self, columns: Option<CsvColumns>) -> anyhow::Result<()> {
-        if let Some(columns) = columns {
+    /// Creates the durable output file, as a `table` if one is given, and removes the other two.
+    pub fn finish_output(self, table: Option<&Table>) -> anyhow::Result<()> {
+        if let Some(table) = table {
             write_atomically(&self.output_path, |output| {
-                columns.write_table(&self.file, output)?;
-                check_output_is_absent(&self.output_path)
+                table.write_rows(read_from_start(&self.file)?, output)?;
+                check_output_is_absent(&self.output_path, &self.query)
             })?;
             std::fs::remove_file(&self.partial_path)?;
         } else {
             self.file.sync_all()?;
-            check_output_is_absent(&self.output_path)?;
+            check_output_is_absent(&self.output_path, &self.query)?;
             std::fs::rename(&self.partial_path, &self.output_path)?;
         }
         if self.checkpoint_path.try_exists()? {
@@ -138,10 +138,16 @@ impl PartialFile {
 }
 
 /// Also runs before the final rename, because another program can create the file during the export.
-fn check_output_is_absent(output_path: &Path) -> anyhow::Result<()> {
+fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Result<()> {
+    let remedy = match query.cursor_path {
+        Some(_) => {
+            "choose another --output. Keep the file, because --cursor exports no record twice"
+        }
+        None => "delete it, or choose another --output",
+    };
     ensure!(
         !output_path.try_exists()?,
-        "{} exists: delete it, or choose another --output",
+        "{} exists: {remedy}",
         output_path.display()
     );
     Ok(())
@@ -149,7 +155,7 @@ fn check_output_is_absent(output_path: &Path) -> anyhow::Result<()> {
 
 fn read_checkpoint(
     path: &Path,
-    query: ExportQuery,
+    query: &ExportQuery,
     partial_bytes: u64,
 ) -> anyhow::Result<Option<Checkpoint>> {
     let checkpoint: Checkpoint = match std::fs::read(path) {
@@ -162,8 +168,8 @@ fn read_checkpoint(
         checkpoint.version
     );
     ensure!(
-        checkpoint.query == query,
-        "it was started with another --since, --until, --author or --format"
+        checkpoint.query == *query,
+        "it was started with another --since, --until, --author, filter, --columns, --cursor or --format"
     );
     ensure!(
         checkpoint.byte_count <= partial_bytes,
@@ -187,7 +193,7 @@ fn write_atomically(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::export::ExportFormat;
+    use crate::export::{ExportFormat, ExportSelection};
 
     #[test]
     fn file_that_appears_during_the_export_is_not_replaced() -> anyhow::Result<()> {
@@ -195,17 +201,31 @@ mod tests {
             let directory = tempfile::tempdir()?;
             let path = directory.path().join("output");
             let query = ExportQuery {
-                since_us: None,
-                until_us: None,
-                author: None,
+                selection: Default::default(),
+                columns: Vec::new(),
+                cursor_path: None,
                 format,
             };
-            let (file, ..) = PartialFile::open(&path, query)?;
+            let (file, ..) = PartialFile::open(&path, &query)?;
             std::fs::write(&path, "notes")?;
-            let columns = (format == ExportFormat::Csv).then(CsvColumns::default);
-            assert!(file.finish_output(columns).is_err());
+            let table = Table::new(format, None);
+            assert!(file.finish_output(table.as_ref()).is_err());
             assert_eq!(std::fs::read_to_string(&path)?, "notes");
         }
+        Ok(())
+    }
+
+    #[test]
+    fn checkpoint_of_the_first_release_is_resumed() -> anyhow::Result<()> {
+        let checkpoint: Checkpoint = serde_json::from_str(
+            r#"{"version":1,"query":{"since_us":5,"until_us":null,"author":null,"format":"csv"},
+            "cursor":"00000000000000000000000000000001","byte_count":2,"record_count":3}"#,
+        )?;
+        let expected = ExportSelection {
+            since_us: Some(5),
+            ..Default::default()
+        };
+        assert_eq!(checkpoint.query.selection, expected);
         Ok(())
     }
 }

@@ -81,6 +81,23 @@ def test_own_records_are_listed_as_fields(page, quorum):
     expect(page.locator(".payload-fields dd")).to_have_text(["12345678901234567890.10", MARKUP])
 
 
+def test_search_finds_the_records_of_the_author_key(page, quorum):
+    run_lumen(quorum[1], "put", input=b"of another author")
+    record_id = run_lumen(quorum[0], "put", input=MARKUP.encode())
+    key = run_lumen(quorum[0], "key", "export")
+    run_cluster_command(quorum[2], "stop")
+    run_lumen(quorum[2], "key", "import", input=key.encode())
+    run_cluster_command(quorum[2], "start")
+    open_page(page, quorum[2])
+    page.get_by_role("button", name="Search").click()
+    expect(page.locator("#author-records")).to_contain_text("Found 1 record at")
+    cells = page.locator("#author-records td:nth-child(-n+2)")
+    expect(cells).to_have_text([record_id[:8] + "…", MARKUP])
+    run_lumen(quorum[2], "pause")
+    page.get_by_role("button", name="Search").click()
+    expect(page.locator("#author-records")).to_contain_text("records may be missing")
+
+
 def test_restart_on_the_same_port_advises_a_new_link_beside_each_control(page, tmp_path):
     with start_cluster(tmp_path / "cluster", 1) as [directory]:
         open_page(page, directory)

@@ -31,7 +31,7 @@ pub fn import_content(
     get_json(&mut build_import(cluster, index, content, arguments))["new_count"].take()
 }
 
-fn export_lines(cluster: &TestCluster, index: usize, arguments: &[&str]) -> Vec<Value> {
+pub fn export_lines(cluster: &TestCluster, index: usize, arguments: &[&str]) -> Vec<Value> {
     let stdout = get_stdout(cluster.build_command(index, &["export"]).args(arguments));
     stdout
         .lines()
@@ -44,7 +44,7 @@ pub fn export_backup(cluster: &TestCluster, index: usize) -> Vec<u8> {
     command.assert().success().get_output().stdout.clone()
 }
 
-fn spawn_command(cluster: &TestCluster, arguments: &[&str], path: &Path) -> Result<Child> {
+pub fn spawn_command(cluster: &TestCluster, arguments: &[&str], path: &Path) -> Result<Child> {
     let mut command = std::process::Command::new(BINARY);
     command
         .arg("--data-dir")

@@ -160,7 +160,7 @@ async fn invalid_paths_and_parameters_get_json_errors() -> Result<()> {
         ("/v1/records/abc", "400 invalid_request"),
         ("/v1/writes/%ff", "400 invalid_request"),
         ("/v1/records?limit=0", "400 invalid_request"),
-        ("/v1/records?author=me", "400 invalid_request"),
+        ("/v1/records?author=you", "400 invalid_request"),
         ("/v2/status", "404 not_found"),
         (&unknown_write, "404 not_found"),
     ];

@@ -14,6 +14,7 @@ mod import_scope;
 mod invalid_input;
 mod metrics;
 mod promises;
+mod queries;
 mod recovery;
 mod restart_settings;
 mod run;

@@ -127,10 +127,10 @@ impl Comparator<'_> {
         digester: &mut RowDigester,
     ) -> anyhow::Result<bool> {
         start_phase(self.progress, "Searching the network", RING_LENGTH);
-        let listing = Listing::Network(ListParameters {
+        let listing = Listing::Network(Box::new(ListParameters {
             author: Some(self.author),
             ..ListParameters::default()
-        });
+        }));
         let mut remote_rows = self.list_rows(listing, digester).await?;
         block_in_place(|| {
             rows.par_sort_unstable();

@@ -1,0 +1,179 @@
+//! Handlers that list the network's records.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::RawQuery;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use lumen_core::{Address, IdPrefix, Timestamp, append_to_record_stream};
+use lumen_peer::reads::{self, ListQuery, MAX_KNOWN_ID_COUNT};
+use lumen_query::{Columns, FilterOptions};
+use serde_json::value::RawValue;
+
+use super::error::ApiError;
+use super::extract::{accepts_media_type, parse_parameters, read_body};
+use super::reads::{encode_binary_page, encode_record_stream};
+use super::{
+    ApiState, DecodedRecord, ErrorResponse, ListParameters, MAX_PAGE_RECORDS, OWN_AUTHOR,
+    PARQUET_MEDIA_TYPE, RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState, decode_id_prefixes,
+};
+use crate::export::{ExportFormat, Table, write_json_line};
+
+const DEFAULT_PAGE_RECORDS: usize = 1000;
+
+/// List one page of the network's records, in ID order.
+#[utoipa::path(
+    get, path = "/v1/records", params(ListParameters),
+    responses(
+        (status = 200, description = "The page",
+            content((RecordPage<DecodedRecord> = "application/json"),
+                ("application/vnd.lumen.record-stream"), ("application/vnd.apache.parquet"))),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn list_records(
+    state: SharedState,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let (query, columns) = parse_query(&state, query)?;
+    read_page(&state, query, columns, &headers).await
+}
+
+/// List one page of the network's records, without those that the client already has.
+#[utoipa::path(
+    post, path = "/v1/new-records", params(ListParameters),
+    request_body(description = "The first 16 bytes of up to 262,144 IDs", content(("application/octet-stream"))),
+    responses(
+        (status = 200, description = "The page",
+            content((RecordPage<DecodedRecord> = "application/json"),
+                ("application/vnd.lumen.record-stream"), ("application/vnd.apache.parquet"))),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn list_new_records(
+    state: SharedState,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let (mut query, columns) = parse_query(&state, query)?;
+    let max_bytes = MAX_KNOWN_ID_COUNT * size_of::<IdPrefix>();
+    let (body, _reservation) = read_body(&state, body, max_bytes).await?;
+    let (first_id, last_address) = (query.cursor, query.last_address);
+    let decode_ids = move || {
+        let mut ids = decode_id_prefixes(&body).map_err(ApiError::InvalidRequest)?;
+        ids.retain(|id| id.to_u128() >= first_id.to_u128() && id.address() <= last_address);
+        ids.sort_unstable_by_key(|id| id.to_u128());
+        ids.dedup();
+        Ok::<_, ApiError>(ids)
+    };
+    query.known_ids = state.executor.run_compute_job(decode_ids).await?;
+    read_page(&state, query, columns, &headers).await
+}
+
+fn parse_query(
+    state: &ApiState,
+    query: Option<String>,
+) -> Result<(ListQuery, Option<Columns>), ApiError> {
+    let own_author_pair =
+        std::cell::LazyCell::new(|| format!("author={}", state.peer.get_status().author));
+    let pairs = query.as_deref().unwrap_or_default().split('&');
+    let parameters: ListParameters =
+        parse_parameters(pairs.map(|pair| match pair.split_once('=') {
+            Some(("author", OWN_AUTHOR)) => own_author_pair.as_str(),
+            _ => pair,
+        }))?;
+    let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_RECORDS);
+    if !(1..=MAX_PAGE_RECORDS).contains(&limit) {
+        return Err(ApiError::InvalidRequest(format!(
+            "limit is {limit}, but must be 1 to {MAX_PAGE_RECORDS}"
+        )));
+    }
+    let options = FilterOptions {
+        species: parameters.species,
+        area: parameters.area,
+        equalities: parameters.equalities,
+        ranges: parameters.ranges,
+    };
+    let query = ListQuery {
+        since: parameters.since_us.map(Timestamp),
+        until: parameters.until_us.map(Timestamp),
+        author: parameters.author,
+        filter: options.build_filter()?,
+        known_ids: Vec::new(),
+        cursor: parameters.cursor.unwrap_or(IdPrefix([0; 16])),
+        last_address: parameters.last_address.unwrap_or(Address::MAX),
+        max_record_count: limit,
+    };
+    Ok((query, Columns::parse(&parameters.columns)?))
+}
+
+async fn read_page(
+    state: &ApiState,
+    query: ListQuery,
+    columns: Option<Columns>,
+    headers: &HeaderMap,
+) -> Result<Response, ApiError> {
+    let encode_page = if accepts_media_type(headers, PARQUET_MEDIA_TYPE) {
+        encode_parquet_page
+    } else if !accepts_media_type(headers, RECORD_STREAM_MEDIA_TYPE) {
+        encode_json_page
+    } else if columns.is_none() {
+        encode_stream_page
+    } else {
+        let message = "columns do not apply to a record stream, because a signature covers the whole payload; accept JSON or Parquet";
+        return Err(ApiError::InvalidRequest(message.into()));
+    };
+    let page = state.peer.list_records(query).await?;
+    let job = move || encode_page(page, columns);
+    Ok(state.executor.run_compute_job(job).await)
+}
+
+fn encode_json_page(page: reads::RecordPage, columns: Option<Columns>) -> Response {
+    fn build_response(
+        records: impl Iterator<Item: serde::Serialize>,
+        page: &reads::RecordPage,
+    ) -> Response {
+        Json(RecordPage {
+            records: records.collect(),
+            uncovered_ranges: page.uncovered_ranges.clone(),
+            next_cursor: page.next_cursor,
+        })
+        .into_response()
+    }
+    let records = page.records.iter().map(|record| &**record);
+    let encode_row = |record| -> serde_json::Result<Box<RawValue>> {
+        let mut line = Vec::new();
+        write_json_line(&mut line, record, columns.as_ref())?;
+        serde_json::from_slice(&line)
+    };
+    match columns {
+        Some(_) => build_response(
+            records.map(|record| encode_row(record).expect("a row is JSON")),
+            &page,
+        ),
+        None => build_response(records.map(DecodedRecord::from), &page),
+    }
+}
+
+fn encode_stream_page(page: reads::RecordPage, _: Option<Columns>) -> Response {
+    let records = page.records.iter().map(|record| &**record);
+    encode_record_stream(records, &page.uncovered_ranges, page.next_cursor)
+}
+
+fn encode_parquet_page(page: reads::RecordPage, columns: Option<Columns>) -> Response {
+    let mut table = Table::new(ExportFormat::Parquet, columns).expect("Parquet is a table");
+    let (mut stream, mut body) = (Vec::new(), Vec::new());
+    for record in &page.records {
+        table.add_record(record);
+        append_to_record_stream(&mut stream, record.bytes());
+    }
+    (table.write_rows(&stream[..], &mut body)).expect("valid records are written to memory");
+    encode_binary_page(
+        PARQUET_MEDIA_TYPE,
+        body,
+        &page.uncovered_ranges,
+        page.next_cursor,
+    )
+}

@@ -1,0 +1,99 @@
+//! Writes a table as CSV.
+
+use std::borrow::Cow;
+use std::io::{BufRead, Write};
+
+use bytes::Bytes;
+use rayon::prelude::*;
+
+use super::table::{JOB_BYTES, Table};
+
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+const JOBS_PER_BATCH: usize = 16;
+
+/// This thread reads and writes while others encode.
+pub(super) fn write_table(
+    table: &Table,
+    mut records: impl BufRead,
+    output: &mut impl Write,
+) -> anyhow::Result<()> {
+    let mut header = create_writer();
+    header.write_record(table.build_header(escape_formula).keys())?;
+    let mut contents = vec![Ok(header.into_inner()?)];
+    let mut jobs = table.read_jobs(&mut records, JOBS_PER_BATCH)?;
+    while !contents.is_empty() {
+        let finished_contents = std::mem::take(&mut contents);
+        jobs = rayon::in_place_scope(|scope| {
+            let encode_job = |entries| encode_rows(table, entries);
+            let contents = &mut contents;
+            scope.spawn(move |_| *contents = jobs.into_par_iter().map(encode_job).collect());
+            for content in finished_contents {
+                output.write_all(&content?)?;
+            }
+            table.read_jobs(&mut records, JOBS_PER_BATCH)
+        })?;
+    }
+    Ok(())
+}
+
+fn create_writer() -> csv::Writer<Vec<u8>> {
+    // Quotes keep a cell whole in a spreadsheet that also splits at semicolons or tabs.
+    csv::WriterBuilder::new()
+        .quote_style(csv::QuoteStyle::Always)
+        .from_writer(Vec::with_capacity(JOB_BYTES))
+}
+
+fn encode_rows(table: &Table, entries: Vec<Bytes>) -> anyhow::Result<Vec<u8>> {
+    let format_timestamp = |timestamp_us: i64| {
+        jiff::Timestamp::from_microsecond(timestamp_us)
+            .map_or_else(|_| timestamp_us.to_string(), |time| time.to_string())
+    };
+    let mut writer = create_writer();
+    for entry in entries {
+        table.visit_row(entry, format_timestamp, |row| {
+            let row = Vec::from_iter(row.into_iter().map(escape_formula));
+            writer.write_record(row.iter().map(|cell| cell.as_bytes()))
+        })??;
+    }
+    Ok(writer.into_inner()?)
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate. Signed numbers and a sign
+/// alone are not formulas, and stay unchanged.
+fn escape_formula(text: Cow<'_, str>) -> Cow<'_, str> {
+    let visible_text = text
+        .trim_start_matches(|character: char| character.is_whitespace() || character.is_control());
+    let is_signed_number = || {
+        visible_text
+            .strip_prefix(['+', '-'])
+            .is_some_and(|magnitude| {
+                magnitude.is_empty()
+                    || visible_text
+                        .replace(',', ".")
+                        .parse()
+                        .is_ok_and(f64::is_finite)
+            })
+    };
+    if visible_text.starts_with(FORMULA_PREFIXES) && !is_signed_number() {
+        format!("'{text}").into()
+    } else {
+        text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_formulas_are_escaped() {
+        for formula in [
+            "=1+1", "+A1", "-2+3", "@SUM(A1)", "\t=1", " \r\n=1", "\0=1", "-inf", "--1", "＝1",
+        ] {
+            assert_eq!(escape_formula(formula.into()), format!("'{formula}"));
+        }
+        for text in ["-15,72184", "+3.5", "-1e-3", "-", "+", "a=b", ""] {
+            assert_eq!(escape_formula(text.into()), text);
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The cursor of an incremental export: the IDs of the records that earlier runs have written.
+//!
+//! It has no time and no holder, so clock skew, handoff and uncovered ranges cannot make it skip a
+//! record. `docs/import-export.md` has the format, which the Python client shares.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use lumen_core::IdPrefix;
+
+use super::ExportSelection;
+
+const FORMAT_NAME: &str = "lumen-cursor ";
+const FORMAT_VERSION: &str = "1";
+const ID_BYTES: u64 = size_of::<IdPrefix>() as u64;
+const CHECKSUM_BYTES: u64 = blake3::OUT_LEN as u64;
+const MAX_HEADER_BYTES: u64 = 1 << 20;
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A locked cursor. Its file changes only in [`Self::commit_update`].
+pub(super) struct CursorFile {
+    path: PathBuf,
+    selection: ExportSelection,
+    /// The offset and number of the IDs; `None` before the first run.
+    id_extent: Option<(u64, u64)>,
+    /// Becomes the next cursor, and holds the lock.
+    update_file: File,
+    update_path: PathBuf,
+}
+
+impl CursorFile {
+    /// Verifies the cursor at `path`, if it exists, and that the next one can be created.
+    pub fn open(path: &Path, selection: &ExportSelection) -> anyhow::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let update_path = path.with_added_extension("next");
+        let update_file = (File::options().append(true).create(true).open(&update_path))
+            .with_context(|| format!("cannot create {}", update_path.display()))?;
+        (update_file.try_lock())
+            .with_context(|| format!("another export is using the cursor {}", path.display()))?;
+        let mut cursor = Self {
+            path,
+            selection: selection.clone(),
+            id_extent: None,
+            update_file,
+            update_path,
+        };
+        cursor.id_extent = match File::open(&cursor.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error.into()),
+            Ok(file) => verify_file(file, selection).map(Some),
+        }
+        .with_context(|| format!("cannot use {} as --cursor", cursor.path.display()))?;
+        Ok(cursor)
+    }
+
+    /// The IDs, in ascending order.
+    pub fn read_ids(&self) -> io::Result<impl Iterator<Item = io::Result<IdPrefix>> + use<>> {
+        let open_reader = |(offset, id_count)| {
+            let mut reader = BufReader::with_capacity(BUFFER_BYTES, File::open(&self.path)?);
+            reader.seek(SeekFrom::Start(offset))?;
+            io::Result::Ok((0..id_count).map(move |_| {
+                let mut id = IdPrefix([0; _]);
+                reader.read_exact(&mut id.0).map(|()| id)
+            }))
+        };
+        Ok(self
+            .id_extent
+            .map(open_reader)
+            .transpose()?
+            .into_iter()
+            .flatten())
+    }
+
+    /// Makes the next cursor durable beside this one: its IDs and the ascending `new_ids`.
+    pub fn prepare_update(
+        &self,
+        new_ids: impl Iterator<Item = anyhow::Result<IdPrefix>>,
+    ) -> anyhow::Result<()> {
+        self.update_file.set_len(0)?;
+        let output = HashingWriter(&self.update_file, blake3::Hasher::new());
+        let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
+        let selection = serde_json::to_string(&self.selection)?;
+        writeln!(output, "{FORMAT_NAME}{FORMAT_VERSION}\n{selection}")?;
+        let mut old_ids = self.read_ids()?.peekable();
+        for new_id in new_ids {
+            let new_id = new_id?;
+            let precedes_new_id = |id: &io::Result<IdPrefix>| {
+                !id.as_ref().is_ok_and(|id| id.to_u128() > new_id.to_u128())
+            };
+            while let Some(old_id) = old_ids.next_if(precedes_new_id).transpose()? {
+                if old_id != new_id {
+                    output.write_all(&old_id.0)?;
+                }
+            }
+            output.write_all(&new_id.0)?;
+        }
+        old_ids.try_for_each(|id| output.write_all(&id?.0))?;
+        output.flush()?;
+        let HashingWriter(file, hasher) = output.get_mut();
+        file.write_all(hasher.finalize().as_bytes())?;
+        Ok(file.sync_all()?)
+    }
+
+    /// Replaces the cursor by the prepared one. The records of its new IDs must be durable.
+    pub fn commit_update(self) -> anyhow::Result<()> {
+        std::fs::rename(&self.update_path, &self.path)?;
+        Ok(File::open(self.path.with_file_name(""))?.sync_all()?)
+    }
+}
+
+impl Drop for CursorFile {
+    fn drop(&mut self) {
+        // After a commit, the path is absent or belongs to the next export.
+        if self
+            .update_file
+            .metadata()
+            .is_ok_and(|metadata| metadata.len() == 0)
+        {
+            std::fs::remove_file(&self.update_path).ok();
+        }
+    }
+}
+
+struct HashingWriter<'a>(&'a File, blake3::Hasher);
+
+impl Write for HashingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let byte_count = self.0.write(bytes)?;
+        self.1.update(&bytes[..byte_count]);
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+/// Returns the offset and number of the IDs.
+fn verify_file(file: File, selection: &ExportSelection) -> anyhow::Result<(u64, u64)> {
+    let content_bytes = file.metadata()?.len().saturating_sub(CHECKSUM_BYTES);
+    let mut reader = BufReader::with_capacity(BUFFER_BYTES, file);
+    let mut lines = [Vec::new(), Vec::new()];
+    for line in &mut lines {
+        (&mut reader)
+            .take(MAX_HEADER_BYTES)
+            .read_until(b'\n', line)?;
+    }
+    let version = (lines[0].strip_prefix(FORMAT_NAME.as_bytes()))
+        .context("it is not a cursor. For a first run, name a file that does not exist")?;
+    ensure!(
+        version.trim_ascii() == FORMAT_VERSION.as_bytes(),
+        "it has an unknown version. Upgrade lumen"
+    );
+    let offset = reader.stream_position()?;
+    reader.rewind()?;
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader((&mut reader).take(content_bytes))?;
+    let mut checksum = Vec::new();
+    reader.read_to_end(&mut checksum)?;
+    ensure!(
+        hasher.finalize() == checksum[..] && offset <= content_bytes,
+        "it is damaged. Restore it from a backup, or delete it to export all records again"
+    );
+    let stored_selection: ExportSelection = serde_json::from_slice(&lines[1])?;
+    ensure!(
+        stored_selection == *selection,
+        "it belongs to an export with {}. Repeat those options, or name a new cursor",
+        stored_selection.describe_options()
+    );
+    Ok((offset, (content_bytes - offset) / ID_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn update_cursor(path: &Path, numbers: &[u128], commits: bool) -> anyhow::Result<Vec<u128>> {
+        let selection = ExportSelection::default();
+        let cursor = CursorFile::open(path, &selection)?;
+        assert!(CursorFile::open(path, &selection).is_err());
+        cursor.prepare_update(numbers.iter().copied().map(IdPrefix::from_u128).map(Ok))?;
+        match commits {
+            true => cursor.commit_update()?,
+            false => drop(cursor),
+        }
+        let ids = CursorFile::open(path, &selection)?.read_ids()?;
+        Ok(ids.map(|id| id.unwrap().to_u128()).collect())
+    }
+
+    #[test]
+    fn only_a_committed_update_adds_its_ids() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("cursor");
+        assert_eq!(update_cursor(&path, &[2, 4, 9], true)?, [2, 4, 9]);
+        assert_eq!(update_cursor(&path, &[7], false)?, [2, 4, 9]);
+        assert_eq!(update_cursor(&path, &[1, 4, 5], true)?, [1, 2, 4, 5, 9]);
+        assert_eq!(std::fs::read_dir(&directory)?.count(), 1);
+        Ok(())
+    }
+
+    #[test]
+    fn any_damage_is_refused_and_leaves_the_file_unchanged() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("cursor");
+        update_cursor(&path, &[1, 2], true)?;
+        let content = std::fs::read(&path)?;
+        for index in 0..content.len() {
+            let mut changed = content.clone();
+            changed[index] ^= 1;
+            for damaged in [&changed, &content[..index]] {
+                std::fs::write(&path, damaged)?;
+                assert!(update_cursor(&path, &[3], true).is_err());
+                assert_eq!(std::fs::read(&path)?, damaged);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! What to export, and in which form.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use lumen_core::{IdPrefix, PublicKey};
+use lumen_query::{Columns, FilterOptions};
+use serde::{Deserialize, Serialize};
+
+use crate::api::ListParameters;
+use crate::client::Client;
+use crate::ring_walk::{Listing, RingWalk};
+
+/// The format of an export.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum ExportFormat {
+    /// One JSON object per record
+    Jsonl,
+    /// A table with one column per payload field
+    Csv,
+    /// The same table with typed columns
+    Parquet,
+    /// The signed records: an exact backup that `import` restores
+    Records,
+}
+
+/// The records to export. A cursor file stores this as JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportSelection {
+    /// The earliest timestamp, inclusive.
+    pub since_us: Option<i64>,
+    /// The latest timestamp, exclusive.
+    pub until_us: Option<i64>,
+    /// The only author to export.
+    pub author: Option<PublicKey>,
+    /// The conditions on the payload.
+    #[serde(default)]
+    pub filter: FilterOptions,
+}
+
+impl ExportSelection {
+    pub(super) fn start_walk(&self, client: &Client, first_id: Option<IdPrefix>) -> RingWalk {
+        let filter = self.filter.clone();
+        let parameters = ListParameters {
+            since_us: self.since_us,
+            until_us: self.until_us,
+            author: self.author,
+            species: filter.species,
+            area: filter.area,
+            equalities: filter.equalities,
+            ranges: filter.ranges,
+            cursor: first_id,
+            ..ListParameters::default()
+        };
+        RingWalk::new(client, Listing::Network(Box::new(parameters)))
+    }
+
+    /// The options of `lumen export` that make this selection.
+    pub(super) fn describe_options(&self) -> String {
+        let format_time = |time_us: i64| {
+            jiff::Timestamp::from_microsecond(time_us)
+                .map_or(time_us.to_string(), |time| time.to_string())
+        };
+        let options = [
+            ("since", Vec::from_iter(self.since_us.map(format_time))),
+            ("until", Vec::from_iter(self.until_us.map(format_time))),
+            (
+                "author",
+                Vec::from_iter(self.author.map(|key| key.to_string())),
+            ),
+            ("species", self.filter.species.clone()),
+            ("area", Vec::from_iter(self.filter.area.clone())),
+            ("where", self.filter.equalities.clone()),
+            ("range", self.filter.ranges.clone()),
+        ];
+        let texts = Vec::from_iter(options.iter().flat_map(|(name, values)| {
+            values
+                .iter()
+                .map(move |value| format!("--{name} {value:?}"))
+        }));
+        match texts.is_empty() {
+            true => "no filter".into(),
+            false => texts.join(" "),
+        }
+    }
+}
+
+/// What to export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportQuery {
+    /// The records.
+    #[serde(flatten)]
+    pub selection: ExportSelection,
+    /// Comma-separated lists of the fields to write; none for the whole payload.
+    #[serde(default)]
+    pub columns: Vec<String>,
+    /// The file that lists the records of earlier runs, which this one omits.
+    pub cursor_path: Option<PathBuf>,
+    /// The format of the output.
+    pub format: ExportFormat,
+}
+
+impl ExportQuery {
+    /// Also validates the filter, so that no invalid option creates a file.
+    pub(super) fn parse_columns(&self) -> anyhow::Result<Option<Columns>> {
+        self.selection.filter.build_filter()?;
+        ensure!(
+            self.columns.is_empty() || self.format != ExportFormat::Records,
+            "--columns does not apply to the format records, because a signature covers the whole payload"
+        );
+        Ok(Columns::parse(&self.columns)?)
+    }
+
+    /// Refuses a cursor that would replace the output or one of its temporary files.
+    pub(super) fn check_cursor_path(&self, output_path: &Path) -> anyhow::Result<()> {
+        let Some(cursor_path) = &self.cursor_path else {
+            return Ok(());
+        };
+        let resolve_path = |path: &Path| {
+            let path = std::path::absolute(path).ok()?;
+            Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+        };
+        let [cursor_paths, output_paths] = [
+            (&**cursor_path, &["", "next"][..]),
+            (output_path, &["", "partial", "checkpoint", "lumen-tmp"]),
+        ]
+        .map(|(path, extensions)| {
+            let paths = extensions
+                .iter()
+                .map(|extension| path.with_added_extension(extension));
+            Vec::from_iter(paths.filter_map(|path| resolve_path(&path)))
+        });
+        ensure!(
+            !cursor_paths.iter().any(|path| output_paths.contains(path)),
+            "--cursor and --output must be different files"
+        );
+        Ok(())
+    }
+}

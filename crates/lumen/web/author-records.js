@@ -1,0 +1,37 @@
+// The network's records with this peer's author key. The search asks holders all around the ring, so it runs only on request.
+
+import { sendRequest } from "./api.js";
+import { createElement, createErrorNotice, createNotice, getElement, setChildren } from "./dom.js";
+import { formatCount, formatLocalTime, formatQuantity } from "./format.js";
+import { createRecordTable } from "./own-records.js";
+
+const MAX_RECORD_COUNT = 1000;
+
+export function initializeAuthorRecords() {
+  const button = getElement("find-author-records");
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    await searchRecords().catch((error) => setChildren("author-records", createErrorNotice(error)));
+    button.disabled = false;
+  });
+}
+
+async function searchRecords() {
+  const createDetail = (text) => createElement("p", { class: "muted" }, text);
+  const records = [];
+  let [cursor, isIncomplete] = ["0".repeat(32), false];
+  while (cursor && records.length < MAX_RECORD_COUNT) {
+    const percentage = Math.floor((100 * parseInt(cursor.slice(0, 8), 16)) / 2 ** 32);
+    setChildren("author-records", createDetail(`Searching: ${percentage}% of the network.`));
+    const page = await sendRequest(`/v1/records?author=me&limit=${MAX_RECORD_COUNT - records.length}&cursor=${cursor}`);
+    records.push(...page.records);
+    isIncomplete ||= page.uncovered_ranges.length > 0;
+    cursor = page.next_cursor;
+  }
+  records.sort((left, right) => right.timestamp_us - left.timestamp_us);
+  const detail = cursor
+    ? `The search stopped at ${formatCount(records.length)} records. For all of them, run lumen export --author me.`
+    : `Found ${formatQuantity(records.length, "record")} at ${formatLocalTime(Date.now())}.`;
+  const warning = isIncomplete ? createNotice("error", "Part of the network did not answer, so records may be missing. Search again later.") : [];
+  setChildren("author-records", createDetail(detail), warning, createRecordTable("Your records in the network", records));
+}
