@@ -6,18 +6,25 @@ import itertools
 import json
 import re
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import httpx
 
-from .errors import AddressRange, IncompleteListingError, LumenError
+from .cursor import Cursor, IdList
+from .errors import LumenError
 from .record import Record, decode_record_stream, encode_record_stream
+from .ring_walk import walk_ring
+from .selection import Filter, Parameters, Selection, list_texts
+
+if TYPE_CHECKING:
+    import pyarrow
 
 BATCH_BYTES = 2 << 20
-PAGE_RECORD_COUNT = 1000
+RECORD_STREAM_MEDIA_TYPE = "application/vnd.lumen.record-stream"
+PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
 # The timeout of a request, in addition to the time that the peer waits for a save.
 REQUEST_TIMEOUT_S = 60.0
 MAX_OVERLOAD_RETRY_COUNT = 60
@@ -48,10 +55,7 @@ class Client:
     def __init__(self, address: str, token: str) -> None:
         self._http = httpx.Client(
             base_url=f"http://{address}",
-            headers={
-                "Authorization": f"Bearer {token}",
-                "Accept": "application/vnd.lumen.record-stream",
-            },
+            headers={"Authorization": f"Bearer {token}"},
             # A proxy from the environment would receive the token.
             trust_env=False,
         )
@@ -115,34 +119,80 @@ class Client:
         return record
 
     def list_records(
-        self, *, since_us: int | None = None, until_us: int | None = None, author: str | None = None
+        self,
+        *,
+        since_us: int | None = None,
+        until_us: int | None = None,
+        author: str | None = None,
+        filter: Filter | None = None,
+        cursor: Cursor | None = None,
     ) -> Iterator[Record]:
         """Yields the network's records with timestamps in `[since_us, until_us)`, in ID order.
 
+        `author` is a public key or `"me"`. The records in `cursor` are omitted, and each new one is
+        added to it when the caller asks for the next.
+
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """
+        selection = self._build_selection(since_us, until_us, author, filter)
+        for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE):
+            for record in decode_record_stream(page):
+                yield record
+                if cursor is not None:
+                    cursor.add_id(record.id)
+
+    def read_table(
+        self,
+        columns: str | Sequence[str] | None = None,
+        *,
+        since_us: int | None = None,
+        until_us: int | None = None,
+        author: str | None = None,
+        filter: Filter | None = None,
+        cursor: Cursor | None = None,
+    ) -> "pyarrow.Table":
+        """Returns the records of `list_records` as the table of a Parquet export. Needs `pyarrow`.
+
+        A column is `FIELD` or `FIELD:TYPE`. Only the peer verifies the signatures.
+
+        Raises `IncompleteListingError` if any range was uncovered, and adds nothing to `cursor`.
+        """
+        from .table import join_pages
+
+        selection = self._build_selection(since_us, until_us, author, filter)
+        names = None if columns is None else list_texts("columns", columns)
+        table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, names))
+        if cursor is not None:
+            for record_id in table["record_id"].to_pylist():
+                cursor.add_id(record_id)
+        return table
+
+    def _build_selection(
+        self, since_us: int | None, until_us: int | None, author: str | None, filter: Filter | None
+    ) -> Selection:
         # The API takes an empty parameter as absent, which would list more than was requested.
+        if author == "me":
+            author = self.get_status()["author"]
         if author is not None:
             _check_hex_digits("author", author)
-        if "" in (str(since_us), str(until_us)):
-            raise LumenError("invalid_request", "since_us and until_us must be integers or None")
-        parameters = {
-            "since_us": since_us,
-            "until_us": until_us,
-            "author": author,
-            "limit": PAGE_RECORD_COUNT,
-        }
-        uncovered_ranges: list[AddressRange] = []
-        while True:
-            response = self._send_request("GET", "/v1/records", parameters)
-            yield from decode_record_stream(response.content)
-            for fields in json.loads(response.headers["lumen-uncovered-ranges"]):
-                uncovered_ranges.append(AddressRange(fields["start"], fields["length"]))
-            parameters["cursor"] = response.headers.get("lumen-next-cursor")
-            if parameters["cursor"] is None:
-                break
-        if uncovered_ranges:
-            raise IncompleteListingError(uncovered_ranges)
+        return Selection(since_us, until_us, author, filter or Filter())
+
+    def _list_pages(
+        self,
+        selection: Selection,
+        cursor: Cursor | None,
+        media_type: str,
+        columns: list[str] | None = None,
+    ) -> Iterator[bytes]:
+        query = {**selection.build_parameters(), "columns": columns}
+
+        def request_page(position: Parameters, known_ids: bytes) -> httpx.Response:
+            method, path = ("POST", "/v1/new-records") if known_ids else ("GET", "/v1/records")
+            parameters = {**query, **position}
+            return self._send_request(method, path, parameters, known_ids, media_type=media_type)
+
+        known_ids = IdList(b"") if cursor is None else cursor.start_listing(selection)
+        return walk_ring(request_page, known_ids)
 
     def _get_by_id(self, path: str, record_id: str) -> httpx.Response | None:
         _check_hex_digits("record_id", record_id)
@@ -157,15 +207,21 @@ class Client:
         self,
         method: str,
         path: str,
-        parameters: Mapping[str, int | str | None] | None = None,
+        parameters: Parameters | None = None,
         body: bytes | None = None,
         timeout_s: float = REQUEST_TIMEOUT_S,
+        media_type: str = RECORD_STREAM_MEDIA_TYPE,
     ) -> httpx.Response:
         query = {name: value for name, value in (parameters or {}).items() if value is not None}
         for retry_count in itertools.count():
             try:
                 response = self._http.request(
-                    method, path, params=query, content=body, timeout=timeout_s
+                    method,
+                    path,
+                    params=query,
+                    content=body,
+                    headers={"Accept": media_type},
+                    timeout=timeout_s,
                 )
             except httpx.RequestError as error:
                 raise LumenError("connection_failed", f"{method} {path}: {error}") from error
