@@ -10,6 +10,7 @@ mod machine;
 mod network;
 mod plan;
 mod process_usage;
+mod queries;
 mod requests;
 mod roofline;
 mod statistics;
@@ -38,6 +39,10 @@ enum Command {
     Pair(catch_up::pair::Arguments),
     /// Time import and export on a local cluster and check every row
     ImportExport(import_export::Arguments),
+    /// Check and measure exports by author, by filter and with a cursor on the network of `machine`
+    Queries(queries::Arguments),
+    /// Serve the traffic and file reads of one machine's peers to `queries`
+    Counters(queries::counters::Arguments),
     /// Measure the cost and latency of single writes and reads, also under overload
     Requests(requests::Arguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
@@ -54,6 +59,8 @@ fn main() -> anyhow::Result<()> {
         Command::CatchUp(arguments) => catch_up::run_command(arguments),
         Command::Pair(arguments) => catch_up::pair::run_command(arguments),
         Command::ImportExport(arguments) => import_export::run_command(arguments),
+        Command::Queries(arguments) => queries::run_command(arguments),
+        Command::Counters(arguments) => queries::counters::run_command(arguments),
         Command::Requests(arguments) => requests::run_command(arguments),
         Command::Roofline(arguments) => roofline::run_command(arguments),
     }

@@ -99,7 +99,7 @@ impl Archive {
         catalog
     }
 
-    fn iter_batches(&self) -> impl Iterator<Item = Range<u64>> {
+    pub fn iter_batches(&self) -> impl Iterator<Item = Range<u64>> {
         let starts = (0..self.record_count).step_by(BATCH_RECORD_COUNT as usize);
         starts.map(|start| start..self.record_count.min(start + BATCH_RECORD_COUNT))
     }
