@@ -27,7 +27,8 @@ pub struct Process {
     pub(crate) executor: Arc<SimulatedExecutor>,
     endpoints: Arc<Mutex<Vec<Arc<Endpoint>>>>,
     rng_seed: [u8; 32],
-    pub(crate) started_at: Instant,
+    /// When the process was created.
+    pub started_at: Instant,
 }
 
 impl Process {

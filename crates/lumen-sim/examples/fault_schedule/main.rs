@@ -1,5 +1,7 @@
 //! Prints reads and datagrams for every 10 s of a simulated network under a schedule of faults.
 
+mod sync_report;
+
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
@@ -10,9 +12,10 @@ use lumen_core::{ChunkState, RecordId};
 use lumen_peer::reads::ReadError;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::{
-    Direction, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, WRITE_TIMEOUT,
-    run_simulation,
+    Direction, HostKind, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES,
+    WRITE_TIMEOUT, run_simulation,
 };
+use lumen_store::Origin;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
@@ -29,6 +32,8 @@ enum Fault {
     PowerLoss,
     /// Starts the stopped peers of all other machines.
     Start,
+    /// Stores COUNT new records on their online holders.
+    AddRecords,
 }
 
 #[derive(Parser)]
@@ -49,6 +54,15 @@ struct Options {
     /// Datagrams per second, sent plus received, that a machine handles.
     #[arg(long)]
     capacity: Option<f64>,
+    /// Put the machines behind the routers of a home network.
+    #[arg(long)]
+    home_network: bool,
+    /// The records that the network has before the first step.
+    #[arg(long, default_value_t = 0)]
+    records: usize,
+    /// Print the costs of catch-up and repair instead of the reads.
+    #[arg(long)]
+    sync_report: bool,
     #[arg(long, default_value_t = 300)]
     seconds: u64,
     /// SECONDS:FAULT:COUNT, which applies to the first COUNT machines, as in `20:partition:8`.
@@ -71,6 +85,8 @@ struct Run {
     options: Options,
     simulation: Simulation,
     saved_ids: RefCell<Vec<RecordId>>,
+    /// The saved and the other writes since the previous row.
+    write_counts: RefCell<[usize; 2]>,
     absent_latencies: Latencies,
     saved_latencies: Latencies,
     /// The machines below this index have no power.
@@ -83,6 +99,9 @@ fn main() {
         simulation
             .network()
             .set_default_link_profile(LinkProfile::HOME);
+        for machine in (0..options.machines).filter(|_| options.home_network) {
+            (simulation.network()).set_host_kind(machine, HostKind::from_index(machine));
+        }
         for index in 0..options.peers {
             simulation.add_peer(index % options.machines).await;
             sleep(Duration::from_millis(200).min(Duration::from_secs(20) / (index as u32 + 1)))
@@ -90,6 +109,7 @@ fn main() {
         }
         simulation.wait_until_complete().await;
         sleep(Duration::from_secs(120)).await;
+        add_archive(&simulation, options.records);
         if let Some(capacity) = options.capacity {
             for machine in 0..options.machines {
                 simulation.network().set_machine_capacity(machine, capacity);
@@ -99,6 +119,7 @@ fn main() {
             options,
             simulation,
             saved_ids: RefCell::default(),
+            write_counts: RefCell::default(),
             absent_latencies: RefCell::default(),
             saved_latencies: RefCell::default(),
             stopped_machine_count: 0.into(),
@@ -116,10 +137,27 @@ fn main() {
         };
         tokio::select! {
             biased;
-            () = run.print_rows() => {}
+            () = sync_report::print_sync_rows(run), if options.sync_report => {}
+            () = run.print_rows(), if !options.sync_report => {}
             _ = workload => {}
         }
     });
+}
+
+/// Stores `record_count` records on all of their online holders.
+fn add_archive(simulation: &Simulation, record_count: usize) {
+    let records = simulation.create_records(record_count, 300);
+    for peer in simulation
+        .get_online_peers()
+        .iter()
+        .map(SimulatedPeer::peer)
+    {
+        let slice = peer.get_status().slice;
+        let covered = records.iter().filter(|it| slice.contains(it.address()));
+        (peer.store())
+            .append_records(&Vec::from_iter(covered.cloned()), Origin::Replica)
+            .expect("the records fit the quota");
+    }
 }
 
 impl Run {
@@ -139,11 +177,10 @@ impl Run {
     async fn write_record(&self, peer: SimulatedPeer) {
         let records = vec![self.simulation.create_records(1, 300)[0].bytes().clone()];
         let write = peer.call_peer(async |peer| peer.write_records(records, WRITE_TIMEOUT).await);
-        if let Some(Ok(results)) = write.await
-            && results[0].status == WriteStatus::Saved
-        {
-            self.saved_ids.borrow_mut().push(results[0].id);
-        }
+        let results = write.await.and_then(Result::ok).unwrap_or_default();
+        let saved = results.iter().find(|it| it.status == WriteStatus::Saved);
+        self.write_counts.borrow_mut()[usize::from(saved.is_none())] += 1;
+        self.saved_ids.borrow_mut().extend(saved.map(|it| it.id));
     }
 
     /// Half of the reads ask for an absent record.
@@ -186,6 +223,7 @@ impl Run {
         match fault {
             Fault::Partition => network.partition_machines(machines, Direction::Both),
             Fault::OneWay => network.partition_machines(machines, Direction::Outgoing),
+            Fault::AddRecords => add_archive(simulation, machine_count),
             Fault::Heal => network.heal_partitions(),
             Fault::PowerLoss => {
                 self.stopped_machine_count.set(machine_count);
