@@ -179,7 +179,7 @@ impl Membership {
             version: wall_time.0.max(0).unsigned_abs() / 1000,
             max_slice_length: 0,
             wire_revision: lumen_net::WIRE_REVISION,
-            is_full: false,
+            allowance_bytes: None,
             slice: Slice::default(),
         };
         let mut state = State::new(
@@ -333,11 +333,11 @@ impl Membership {
         });
     }
 
-    /// Publishes a new own record if `is_full` changed.
-    pub fn set_full(&self, is_full: bool) {
+    /// Publishes a new own record if `allowance_bytes` changed.
+    pub fn set_allowance(&self, allowance_bytes: Option<u64>) {
         self.update_state(|state| {
-            if state.own.signed.record.is_full != is_full {
-                state.update_own_record(|record| record.is_full = is_full);
+            if state.own.signed.record.allowance_bytes != allowance_bytes {
+                state.update_own_record(|record| record.allowance_bytes = allowance_bytes);
             }
         });
     }

@@ -31,8 +31,8 @@ pub struct PeerRecord {
     pub slice: Slice,
     /// The peer's [`lumen_net::WIRE_REVISION`], which tells what it supports.
     pub wire_revision: u16,
-    /// The peer has no room for new records, so it is sent no writes.
-    pub is_full: bool,
+    /// `Some` once the peer is nearly full: the bytes that it still takes from any one author.
+    pub allowance_bytes: Option<u64>,
 }
 
 impl PeerRecord {
@@ -44,6 +44,11 @@ impl PeerRecord {
     /// The peer's position on the ring.
     pub fn position(&self) -> Address {
         self.address.peer_id.position()
+    }
+
+    /// Whether the peer has no room for new records, and so is sent no writes.
+    pub fn is_full(&self) -> bool {
+        self.allowance_bytes == Some(0)
     }
 
     /// Whether every field is within its bound.

@@ -26,7 +26,7 @@ fn create_record(index: usize, version: u64) -> PeerRecord {
         version,
         max_slice_length: 0,
         wire_revision: 0,
-        is_full: false,
+        allowance_bytes: None,
         slice: Slice::default(),
     }
 }

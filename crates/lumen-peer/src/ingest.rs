@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
-use lumen_store::{Origin, StoreError};
+use lumen_store::{Origin, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -33,6 +33,8 @@ pub(crate) enum IngestSource {
     Client,
     /// A write or push from another peer, and a recent arrival.
     Push,
+    /// A `Push` that may take the store's headroom.
+    PushWithinAllowance,
     /// A sync round or a handoff.
     Sync,
 }
@@ -191,16 +193,17 @@ impl Ingest {
             self.arrivals
                 .add_arrivals(new_ids.collect(), self.environment.clock.get_time());
         }
-        let origin = match source {
-            IngestSource::Client => Origin::Own,
-            IngestSource::Push | IngestSource::Sync => Origin::Replica,
+        let append = move |store: &Store, records: &[VerifiedRecord]| match source {
+            IngestSource::Client => store.append_records(records, Origin::Own),
+            IngestSource::PushWithinAllowance => store.append_records(records, Origin::Replica),
+            IngestSource::Push | IngestSource::Sync => store.append_bulk_replicas(records),
         };
         let addresses = Vec::from_iter(records.iter().map(|record| record.address()));
         let result = self
             .disk
-            .run_write(self, move |store| store.append_records(&records, origin))
+            .run_write(self, move |store| append(store, &records))
             .await;
-        if result.is_err() && origin == Origin::Replica {
+        if result.is_err() && source != IngestSource::Client {
             self.slice.report_unstored_records(addresses);
         }
         result

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use crate::services::Services;
 use crate::slice::SliceManager;
+use crate::writes::get_allowance_bytes;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause before each background scrub pass, which keeps the first one out of catch-up.
@@ -29,7 +30,7 @@ pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
             tracing::warn!(%error, "store maintenance failed");
         }
         is_failing = result.is_err();
-        services.membership.set_full(services.store.is_full());
+        (services.membership).set_allowance(get_allowance_bytes(&services.store));
     }
 }
 

@@ -33,7 +33,8 @@ impl Store {
                 && self.get_directory_bytes(&catalog) > capacity_bytes / 4 * 3
             || self.get_available_bytes(&catalog)
                 < self.options.quota_bytes / LOW_SPACE_GARBAGE_DIVISOR
-                    + self.get_author_share_bytes();
+                    + self.get_author_share_bytes()
+                    + self.get_headroom_bytes();
         let is_due = |&(file_number, file): &(u32, &FileState)| {
             let is_newest = file_number == catalog.files.get_replay_start();
             let threshold_bytes = match (is_space_low, is_newest) {

@@ -14,6 +14,7 @@ mod error;
 mod file_system;
 mod frame;
 mod group_commit;
+mod headroom;
 mod id_locks;
 mod id_map;
 mod indexing;

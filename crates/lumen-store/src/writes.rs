@@ -21,7 +21,9 @@ const MAX_REPLICA_LIST_BYTES: usize = 48 << 10;
 type AppendResult = Result<Vec<bool>, StoreError>;
 /// The result of a request, and its durable replicas, which its thread must index.
 type AppendResponse = (AppendResult, Vec<IndexEntry>);
-pub(crate) type AppendQueue = GroupCommit<Vec<RequestEntry>, AppendResponse>;
+/// The entries of a request, and the room that must remain after its replicas.
+type AppendRequest = (Vec<RequestEntry>, u64);
+pub(crate) type AppendQueue = GroupCommit<AppendRequest, AppendResponse>;
 
 /// An entry of an append, with what its thread found out before it queued for the writer.
 pub(crate) enum RequestEntry {
@@ -64,6 +66,22 @@ impl Store {
         records: &[VerifiedRecord],
         origin: Origin,
     ) -> Result<Vec<bool>, StoreError> {
+        self.append_with_min_room(records, origin, 0)
+    }
+
+    /// Like [`Self::append_records`] for replicas, but takes at most one large record's bytes of
+    /// the headroom. So one more record fits while [`Self::get_bulk_room_bytes`] is not 0.
+    pub fn append_bulk_replicas(&self, records: &[VerifiedRecord]) -> AppendResult {
+        let min_room_bytes = (self.get_headroom_bytes()).saturating_sub(MAX_RECORD_COST_BYTES);
+        self.append_with_min_room(records, Origin::Replica, min_room_bytes)
+    }
+
+    fn append_with_min_room(
+        &self,
+        records: &[VerifiedRecord],
+        origin: Origin,
+        min_room_bytes: u64,
+    ) -> AppendResult {
         // Own records and small appends do not wait for a snapshot.
         let is_bulk = origin == Origin::Replica && records.len() >= MIN_BULK_RECORD_COUNT;
         if is_bulk {
@@ -84,7 +102,7 @@ impl Store {
                 },
             }
         });
-        let result = self.append_entries(entries.collect());
+        let result = self.append_entries((entries.collect(), min_room_bytes));
         drop(id_guard);
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}
@@ -152,7 +170,7 @@ impl Store {
                 .map(RequestEntry::Unresolved)
                 .collect()
         };
-        self.retry_with_reserve(|| self.append_entries(create_request()).map(drop))
+        self.retry_with_reserve(|| self.append_entries((create_request(), 0)).map(drop))
     }
 
     /// Blocks. Durably deletes replicas, never own records. Returns the number deleted. The quota
@@ -210,25 +228,25 @@ impl Store {
             .collect()
     }
 
-    fn append_entries(&self, entries: Vec<RequestEntry>) -> AppendResult {
+    fn append_entries(&self, request: AppendRequest) -> AppendResult {
         let (result, replicas) = self
             .append_queue
-            .submit_request(entries, |requests| self.commit_group(requests));
+            .submit_request(request, |requests| self.commit_group(requests));
         self.index_replicas(replicas);
         result
     }
 
-    fn commit_group(&self, requests: Vec<Vec<RequestEntry>>) -> Vec<AppendResponse> {
+    fn commit_group(&self, requests: Vec<AppendRequest>) -> Vec<AppendResponse> {
         let mut writer = self.writer.lock();
         let record_bytes = requests
             .iter()
-            .flatten()
+            .flat_map(|(entries, _)| entries)
             .map(RequestEntry::get_record_bytes)
             .sum();
         let has_reserve = record_bytes > 0 && self.update_reserve(record_bytes);
         let catalog = self.catalog.read();
         let mut group = Group {
-            entries: Vec::with_capacity(requests.iter().map(Vec::len).sum()),
+            entries: Vec::with_capacity(requests.iter().map(|(entries, _)| entries.len()).sum()),
             replica_counts: Vec::new(),
             author_share_bytes: self.get_author_share_bytes(),
             available_bytes: if has_reserve {
@@ -282,7 +300,11 @@ struct Group {
 
 impl Group {
     /// Adds the entries of `request` other than duplicate records, or none if they exceed the quota.
-    fn add_request(&mut self, request: Vec<RequestEntry>, catalog: &Catalog) -> AppendResult {
+    fn add_request(
+        &mut self,
+        (request, min_room_bytes): AppendRequest,
+        catalog: &Catalog,
+    ) -> AppendResult {
         let first_index = self.entries.len();
         let mut request_cost_bytes = 0;
         let mut new_flags = vec![false; request.len()];
@@ -315,8 +337,10 @@ impl Group {
             self.entries.push(entry);
         }
         let has_replica = self.entries[first_index..].iter().any(LogEntry::is_replica);
-        let remaining_bytes = (self.available_bytes.checked_sub(request_cost_bytes))
-            .filter(|&remaining_bytes| !has_replica || remaining_bytes >= self.author_share_bytes);
+        let remaining_bytes =
+            (self.available_bytes.checked_sub(request_cost_bytes)).filter(|&remaining_bytes| {
+                !has_replica || remaining_bytes >= self.author_share_bytes + min_room_bytes
+            });
         if remaining_bytes.is_none() {
             self.entries.truncate(first_index);
         }

@@ -34,7 +34,7 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
                 uncovered,
                 outcome.remote_chunks.iter().map(|chunk| chunk.range),
             );
-        } else if repair.store.get_room_bytes() < MAX_RECORD_BYTES as u64 {
+        } else if repair.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64 {
             // A round with another holder would only find the same records that do not fit.
             uncovered.clear();
         }

@@ -94,6 +94,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
     let own_position = own_record.position();
     targets.sort_by_cached_key(|peer| {
         (
+            peer.allowance_bytes.is_some(),
             !connected.contains(&peer.peer_id()),
             // Without push, a fixed order would repeat a choice of holders that refuse.
             is_push_enabled.then(|| get_ring_distance(own_position, peer.position())),
@@ -208,7 +209,7 @@ mod tests {
                 version: 1,
                 max_slice_length: 1 << 32,
                 wire_revision: 0,
-                is_full: false,
+                allowance_bytes: None,
                 slice: Slice::with_state(AddressRange::FULL, ChunkState::Complete),
             })
         };

@@ -6,6 +6,7 @@
 //! `tally` counts.
 
 mod admission;
+mod allowances;
 mod attempt;
 mod client;
 mod collection;
@@ -37,6 +38,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use self::admission::Admission;
+use self::allowances::Allowances;
+pub(crate) use self::allowances::get_allowance_bytes;
 use self::late_coordinators::LateCoordinators;
 use self::obstacles::Obstacles;
 use self::push_buffer::PushBuffer;
@@ -123,6 +126,7 @@ pub(crate) struct Writes {
     /// Signals that the outbox may hold records that are neither queued nor in flight.
     retry_needed: Notify,
     push_buffer: PushBuffer,
+    allowances: Mutex<Allowances>,
     /// Uncompressed records from other peers, until they are stored.
     incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
     /// Compressed records for other holders, until they are acknowledged.
@@ -152,6 +156,7 @@ impl Writes {
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
             push_buffer: PushBuffer::default(),
+            allowances: Mutex::default(),
             incoming_budget: ByteBudget::default(),
             forwarding_budget: ByteBudget::default(),
         }

@@ -8,10 +8,8 @@ use futures::channel::mpsc;
 use futures::future::join3;
 use lumen_core::{ChunkState, IdPrefix, Record, VerifiedRecord};
 use lumen_net::{MAX_BATCH_BYTES, NetError, Stream, decode_batch};
-use lumen_store::{Origin, get_record_cost};
 use tokio::time::{Instant, timeout};
 
-use super::Writes;
 use super::collection::collect_acknowledgements;
 use super::forwarding::{forward_batch, select_forwards};
 use super::message::{
@@ -19,7 +17,8 @@ use super::message::{
     Nonce, RequestHeader, Response, Targets,
 };
 use super::timing::ATTEMPT_TIMEOUT;
-use crate::ingest::{IngestSource, verify_records};
+use super::{Writes, get_allowance_bytes};
+use crate::ingest::verify_records;
 
 /// Serves one request of the write service.
 pub(crate) async fn handle_stream(writes: &Arc<Writes>, stream: Stream) -> Result<(), NetError> {
@@ -158,29 +157,14 @@ async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usi
     let range = writes.slice.get_slice().range();
     let covered =
         (records.into_iter().enumerate()).filter(|(_, record)| range.contains(record.address()));
-    // An append stores all records or none, so those beyond the room must not fail the others.
-    let (room_bytes, mut required_bytes) = (writes.store.get_room_bytes(), 0);
-    let (fitting, excess): (Vec<_>, Vec<_>) = covered.partition(|(_, record)| {
-        if writes.store.contains_record(&record.id().prefix()) {
-            return true;
-        }
-        required_bytes += get_record_cost(record.bytes(), Origin::Replica);
-        required_bytes <= room_bytes
-    });
     let mut stored_indices = Vec::new();
-    for part in [fitting, excess]
-        .into_iter()
-        .filter(|part| !part.is_empty())
-    {
+    let parts = (writes.allowances.lock()).split_records(&writes.store, covered);
+    for (part, source) in parts.into_iter().filter(|(part, _)| !part.is_empty()) {
         let (indices, records): (Vec<_>, _) = part
             .into_iter()
             .map(|(index, record)| (index, Ok(record)))
             .unzip();
-        match writes
-            .ingest
-            .admit_records(records, IngestSource::Push)
-            .await
-        {
+        match writes.ingest.admit_records(records, source).await {
             Ok(results) => {
                 let pairs = indices.into_iter().zip(results);
                 stored_indices
@@ -188,7 +172,7 @@ async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usi
             }
             Err(error) => {
                 tracing::debug!(%error, "pushed records were not stored");
-                writes.membership.set_full(writes.store.is_full());
+                (writes.membership).set_allowance(get_allowance_bytes(&writes.store));
             }
         }
     }

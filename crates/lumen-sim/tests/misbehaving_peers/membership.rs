@@ -47,7 +47,7 @@ fn forged_peer_records_neither_add_nor_replace_nor_remove_a_neighbor() {
                 version: u64::MAX,
                 max_slice_length: RING_LENGTH,
                 wire_revision: 0,
-                is_full: false,
+                allowance_bytes: None,
                 slice: create_complete_slice(),
             };
             let content = Encoded::new(SignedContent {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{ChunkState, VerifiedRecord};
-use lumen_peer::PeerConfig;
 use lumen_peer::reads::ReadError;
-use lumen_sim::{SimulatedPeer, run_simulation};
+use lumen_peer::{Peer, PeerConfig};
+use lumen_sim::{SimulatedPeer, WRITE_TIMEOUT, run_simulation};
 use lumen_store::Origin;
 use tokio::time::sleep;
 
@@ -19,19 +19,26 @@ fn set_quota(config: &mut PeerConfig) {
     config.store.quota_bytes = QUOTA_BYTES;
 }
 
+/// Gives replicas the room that [`QUOTA_BYTES`] would without a headroom.
+fn set_quota_with_headroom(config: &mut PeerConfig) {
+    config.store.quota_bytes = QUOTA_BYTES * 29 / 21;
+}
+
 fn sum_transfer_bytes(peers: &[SimulatedPeer]) -> u64 {
     let statuses = peers.iter().map(|peer| peer.peer().get_status());
     statuses.map(|status| status.sync.transfer_bytes).sum()
 }
 
-/// Appends to `peer` the `records` of its slice until one does not fit.
-fn fill_store(peer: &SimulatedPeer, records: &[VerifiedRecord]) {
+/// Appends to `peer` the `records` of its slice until one does not fit, or `min_room_bytes` remain.
+fn fill_store(peer: &SimulatedPeer, records: &[VerifiedRecord], min_room_bytes: u64) {
     let (store, slice) = (peer.peer().store().clone(), peer.peer().get_status().slice);
     let covered = records
         .iter()
         .filter(|record| slice.contains(record.address()));
     for record in covered {
-        if (store.append_records(std::slice::from_ref(record), Origin::Replica)).is_err() {
+        if store.get_room_bytes() < min_room_bytes
+            || (store.append_records(std::slice::from_ref(record), Origin::Replica)).is_err()
+        {
             return;
         }
     }
@@ -41,10 +48,14 @@ fn fill_store(peer: &SimulatedPeer, records: &[VerifiedRecord]) {
 fn handoff_frees_space_when_every_holder_is_full_and_lacks_a_record() {
     for seed in 0..3 {
         run_simulation(seed, async |simulation| {
-            let peers = simulation.add_configured_peers(20, set_quota).await;
+            let peers = simulation
+                .add_configured_peers(20, set_quota_with_headroom)
+                .await;
             sleep(Duration::from_secs(60)).await;
             let records = simulation.create_records(900, PAYLOAD_BYTES);
-            peers.iter().for_each(|peer| fill_store(peer, &records));
+            for peer in &peers {
+                fill_store(peer, &records, peer.peer().store().get_headroom_bytes());
+            }
             let has_record =
                 |record: &&VerifiedRecord| peers.iter().any(|peer| peer.has_record(record.id()));
             let stored = Vec::from_iter(records.iter().filter(has_record).cloned());
@@ -52,7 +63,7 @@ fn handoff_frees_space_when_every_holder_is_full_and_lacks_a_record() {
             let is_repaired = || {
                 peers.iter().all(|peer| {
                     peer.count_missing_records(&stored) == 0
-                        && peer.peer().store().get_room_bytes() > QUOTA_BYTES / 50
+                        && peer.peer().store().get_bulk_room_bytes() > QUOTA_BYTES / 50
                 })
             };
             let duration = simulation
@@ -74,10 +85,40 @@ fn peer_whose_quota_is_filled_with_replicas_saves_its_own_writes() {
             .await
             .remove(0);
         simulation.add_peers(3).await;
-        fill_store(&author, &simulation.create_records(1000, PAYLOAD_BYTES));
+        fill_store(&author, &simulation.create_records(1000, PAYLOAD_BYTES), 0);
         assert!(author.peer().store().is_full());
         (author.save_records(&simulation.create_records(5, PAYLOAD_BYTES))).await;
     });
+}
+
+/// The slices that a burst of 3 quotas leaves cannot all be shortened to fit, so some holders stay full.
+#[test]
+fn members_save_writes_after_one_author_has_filled_the_network() {
+    for seed in 0..2 {
+        run_simulation(seed, async |simulation| {
+            let members = simulation.add_configured_peers(20, set_quota).await;
+            let author = simulation.add_peers(1).await.remove(0);
+            let records = simulation.create_records(1500, PAYLOAD_BYTES);
+            for batch in records.chunks(300) {
+                let batch = Vec::from_iter(batch.iter().map(|record| record.bytes().clone()));
+                let write = async move |peer: Peer| peer.write_records(batch, WRITE_TIMEOUT).await;
+                author.call_peer(write).await.unwrap().unwrap();
+            }
+            sleep(Duration::from_secs(120)).await;
+            let status = author.peer().get_status();
+            assert!((1..750).contains(&status.pending_write_count), "{status:?}");
+            assert_eq!(status.problems[0].code, "holders_full");
+
+            // The author is still online and retrying.
+            let initial_bytes = author.peer().get_status().bytes_sent;
+            for member in members.iter().cycle().take(100) {
+                (member.save_records(&simulation.create_records(1, PAYLOAD_BYTES))).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+            let sent_bytes = author.peer().get_status().bytes_sent - initial_bytes;
+            assert!(sent_bytes < QUOTA_BYTES, "sent_bytes is {sent_bytes}");
+        });
+    }
 }
 
 /// With 4 machines, no peer can withdraw a range.
@@ -92,7 +133,7 @@ fn no_record_is_sent_to_a_peer_without_room() {
         // Both sides of a round count its bytes.
         assert!(initial_bytes < 2 * 4 * QUOTA_BYTES, "{initial_bytes}");
         for peer in &peers[..3] {
-            assert!(peer.peer().store().get_room_bytes() < 2 * PAYLOAD_BYTES as u64);
+            assert!(peer.peer().store().get_bulk_room_bytes() < 2 * PAYLOAD_BYTES as u64);
         }
         // A restart adds catch-up, which otherwise sends records without offers.
         peers[0].start().await;

@@ -63,7 +63,7 @@ impl Default for SharedResources {
 
 /// Whether the store may lack the room for the batches that a round without offers has in flight.
 pub(super) fn is_low_on_space(replication: &Replication) -> bool {
-    replication.store.get_room_bytes() < MAX_INGEST_BYTES as u64
+    replication.store.get_bulk_room_bytes() < MAX_INGEST_BYTES as u64
 }
 
 /// Takes the snapshot on which a round runs.
