@@ -69,13 +69,19 @@ impl Task {
         }
     }
 
-    /// The pause for each [`MAX_PROBE_RECORD_COUNT`] offered IDs. In a large ring, a full audit takes
-    /// hours, so most peers are running one.
-    fn get_pause(self) -> Duration {
-        match self {
-            Self::FullAudit => MAX_INTERVAL,
-            _ => MIN_INTERVAL,
-        }
+    /// The time from the start of a job that repaired nothing to the start of the next one.
+    ///
+    /// Readers ask only holders, so an author's only copy is missed until its audit. The pauses of an
+    /// audit therefore add up to 400 s at most, in a ring of any size, unless its IDs need longer.
+    fn compute_pause(self, offered_count: usize, passed_length: u64) -> Duration {
+        let probe_count = offered_count as f64 / MAX_PROBE_RECORD_COUNT as f64;
+        let audit_share = (10 * MAX_INTERVAL).mul_f64(passed_length as f64 / RING_LENGTH as f64);
+        let max_pause = audit_share.max(MIN_INTERVAL.mul_f64(probe_count));
+        MAX_INTERVAL.min(match self {
+            Self::FullAudit => max_pause.min(MAX_INTERVAL.mul_f64(probe_count.ceil())),
+            Self::RecentAudit => max_pause.min(MIN_INTERVAL.mul_f64(probe_count.ceil())),
+            _ => MIN_INTERVAL.mul_f64(probe_count.ceil()),
+        })
     }
 
     /// Whether a job of this task may start beside `running_jobs`. Gossip would repeat the rounds of
@@ -110,6 +116,7 @@ pub(super) struct Job {
     /// The whole slice for a merge or gossip. Otherwise it does not cross address 0.
     pub range: AddressRange,
     entry: Entry,
+    started_at: Instant,
 }
 
 impl Job {
@@ -194,7 +201,11 @@ impl RepairQueue {
             return;
         };
         let Job {
-            task, range, entry, ..
+            task,
+            range,
+            entry,
+            started_at,
+            ..
         } = self.running_jobs.remove(index);
         let passed_length = range.length() - progress.remaining_length;
         let passed_range = AddressRange::new(range.start(), passed_length);
@@ -211,10 +222,9 @@ impl RepairQueue {
             self.schedule_range(task, passed_range, entry);
         }
         if !progress.has_repaired {
-            let probe_count = progress.offered_count.div_ceil(MAX_PROBE_RECORD_COUNT);
-            let pause = MAX_INTERVAL.min(task.get_pause() * probe_count as u32);
+            let pause = task.compute_pause(progress.offered_count, passed_length);
             let paused_until = &mut self.paused_until[task as usize];
-            *paused_until = (*paused_until).max(now + pause);
+            *paused_until = (*paused_until).max(started_at + pause);
         }
     }
 
@@ -239,6 +249,7 @@ impl RepairQueue {
             task,
             range,
             entry,
+            started_at: now,
         };
         self.running_jobs.push(job);
         Some(job)

@@ -116,6 +116,29 @@ fn verification_is_paced_by_its_ids_and_repair_is_not() {
     }
 }
 
+/// 40,000 peers have about 1,500 sets of holders, and a look-up with its probe takes 4 round trips.
+#[test]
+fn audit_passes_a_ring_of_any_size_within_ten_minutes() {
+    for task in [Task::RecentAudit, Task::FullAudit] {
+        for job_count in [3, 30, 1500] {
+            let mut harness = Harness::new(SLICE);
+            let started_at = harness.now;
+            while harness.queue.has_work(task) {
+                let job = harness.wait_for_job(task);
+                harness.now += Duration::from_millis(320);
+                let progress = Progress {
+                    remaining_length: job.range.length().saturating_sub(RING_LENGTH / job_count),
+                    offered_count: 6500 / job_count as usize,
+                    ..IDLE
+                };
+                harness.finish_job(job, progress);
+            }
+            let duration = harness.now - started_at;
+            assert!(duration < Duration::from_mins(10), "{task:?}: {duration:?}");
+        }
+    }
+}
+
 #[test]
 fn jobs_start_by_priority_within_their_limits() {
     let mut harness = Harness::new(SLICE);
