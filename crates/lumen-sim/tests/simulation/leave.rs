@@ -8,6 +8,8 @@ use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
+use crate::catch_up::append_records;
+
 const TIMEOUT: Duration = Duration::from_secs(600);
 
 fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
@@ -69,6 +71,83 @@ fn leave_waits_for_the_fourth_copy_of_an_own_record_of_any_age() {
         assert_eq!(progress, LeaveProgress::default());
         assert_eq!(count_copies(&others, record), 4);
     });
+}
+
+/// One record is handed off and then lost, so the store has as many records as were handed off.
+#[test]
+fn damage_to_a_handed_off_record_does_not_excuse_another_one() {
+    run_simulation(5, async |simulation| {
+        let (author, others, _) = save_record_outside_slice(&simulation).await;
+        let (store, slice) = (
+            author.peer().store().clone(),
+            author.peer().get_status().slice,
+        );
+        let mut records = simulation.create_records(100, 100);
+        records.retain(|record| !slice.contains(record.address()));
+        (store.append_records(&records[..1], lumen_store::Origin::Own)).unwrap();
+        let receipt = (vec![records[0].id().prefix()], Vec::new());
+        (store.mark_saved(&[receipt], lumen_core::Timestamp(0))).unwrap();
+        // The holders still confirm the first record, which they have.
+        (others.iter()).for_each(|peer| peer.disk().set_capacity(Some(0)));
+
+        let damage_first_record = async {
+            sleep(Duration::from_secs(90)).await;
+            author.disk().flip_bits("records-0000000.log", 120, 1);
+            assert_eq!(
+                author
+                    .peer()
+                    .scrub_store()
+                    .await
+                    .unwrap()
+                    .damaged_record_count,
+                1
+            );
+            assert_eq!(author.peer().get_status().record_count, 1);
+        };
+        let handle = author.peer();
+        let leave = handle.leave_network(Duration::from_secs(120));
+        let (progress, ()) = tokio::join!(leave, damage_first_record);
+        assert_eq!(count_copies(&others, &records[0]), 0);
+        assert_eq!(progress.pending_handoff_count, 1);
+    });
+}
+
+/// A slow disk delays the deletion, and also the driver that would cancel it.
+#[test]
+fn confirmed_replica_is_not_deleted_once_the_slice_has_grown_over_it() {
+    let is_conclusive = |seed| {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5);
+            let peers = simulation.add_peers(16).await;
+            sleep(Duration::from_secs(120)).await;
+            let get_slice = |peer: &SimulatedPeer| peer.peer().get_status().slice;
+            let peer = (peers.iter().min_by_key(|it| get_slice(it).length())).unwrap();
+            let mut records = simulation.create_records(100, 100);
+            records.retain(|record| !get_slice(peer).contains(record.address()));
+            let record = &records[0];
+            let is_holder = |it: &&SimulatedPeer| get_slice(it).contains(record.address());
+            let stores = Vec::from_iter(peers.iter().filter(is_holder).chain([peer]).cloned());
+            append_records(&stores, &records[..1]);
+
+            // The handoff stores the slice state, and then the driver stores its checkpoint.
+            for (latency_seconds, seconds) in [(1000, 45), (10_000_000, 360)] {
+                (peer.process()).set_disk_latency(Duration::from_secs(latency_seconds));
+                sleep(Duration::from_secs(seconds)).await;
+            }
+            peer.process().set_disk_latency(Duration::ZERO);
+            let others = peers.iter().filter(|it| it.index() != peer.index());
+            others.skip(2).for_each(SimulatedPeer::kill);
+            let has_grown = || get_slice(peer).contains(record.address());
+            let growth_time = simulation.try_wait_until(TIMEOUT / 4, has_grown).await;
+            let had_record = growth_time.is_some() && peer.has_record(record.id());
+            for _ in 0..2000 {
+                sleep(Duration::from_secs(1)).await;
+                assert!(!had_record || peer.has_record(record.id()));
+            }
+            had_record
+        })
+    };
+    assert!((0..3).filter(|&seed| is_conclusive(seed)).count() > 0);
 }
 
 /// No disk fails: the author saves in a partitioned group, reconnects alone, and leaves.
