@@ -46,7 +46,7 @@ pub(crate) fn align_outward(range: AddressRange, chunk_length: u64) -> AddressRa
     AddressRange::new(start as Address, end - start)
 }
 
-/// The number of addresses that a quota can cover, after `reserved_bytes` for own records.
+/// The number of addresses that a quota can cover, after `reserved_bytes` for own records and the headroom.
 pub fn compute_max_slice_length(
     quota_bytes: u64,
     reserved_bytes: u64,
@@ -108,7 +108,7 @@ pub fn compute_required_length<Machine: Copy + Ord>(
     covered_from.unwrap_or(max_length)
 }
 
-/// The number of acknowledging machines below which an address is repaired, by as many of its
+/// The number of machines below which an address is repaired, by as many of its
 /// nearest predecessors.
 pub fn compute_repair_threshold(replication: u8) -> u8 {
     let min_threshold = replication.min(SUFFICIENT_MACHINE_COUNT as u8);
@@ -125,13 +125,18 @@ pub fn compute_repair_length(
     machine_counts
         .into_iter()
         .filter(|&(_, machine_count)| machine_count < threshold.into())
-        .map(|(range, _)| u64::from(range.start().wrapping_sub(position)) + range.length())
+        .map(|(range, _)| measure_length_through(position, range))
         .max()
-        .map_or(0, |length| length.min(RING_LENGTH))
+        .unwrap_or(0)
+}
+
+/// The length from `position` through the end of `range`.
+pub(crate) fn measure_length_through(position: Address, range: AddressRange) -> u64 {
+    (u64::from(range.start().wrapping_sub(position)) + range.length()).min(RING_LENGTH)
 }
 
 /// How long a slice at `position` may stay below its repair length, if each missing address has
-/// acknowledging holders on at least `machine_count` machines.
+/// holders on at least `machine_count` machines.
 pub fn compute_grace_period(
     position: Address,
     machine_count: usize,

@@ -8,12 +8,12 @@ mod lengths;
 mod sizer;
 mod snapshot;
 
-pub(crate) use lengths::align_outward;
 pub use lengths::{
     MIN_WRITABLE_MACHINE_COUNT, Successor, compute_chunk_length, compute_grace_period,
     compute_max_slice_length, compute_repair_length, compute_repair_threshold,
     compute_required_length, round_outward,
 };
+pub(crate) use lengths::{align_outward, measure_length_through};
 pub use sizer::{Sizer, SizingInput};
 pub use snapshot::{Snapshot, Target};
 

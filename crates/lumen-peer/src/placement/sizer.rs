@@ -7,6 +7,7 @@ use lumen_core::RING_LENGTH;
 use serde::{Deserialize, Serialize};
 
 use super::compute_chunk_length;
+use super::lengths::SHORT_GRACE_PERIOD;
 
 /// While a joining peer still learns its neighborhood, it takes any required length at once.
 const JOIN_PERIOD: Duration = Duration::from_secs(10);
@@ -51,12 +52,12 @@ pub struct Sizer {
     /// The greatest required length of each recent hour, newest first.
     hourly_maximums: VecDeque<u64>,
     shortfall_duration: Option<Duration>,
-    /// False in a value loaded from disk until its first update.
+    /// The age until which this process follows the required length.
     #[serde(skip)]
-    is_running: bool,
-    /// The age before which the slice does not grow by another step.
+    join_end_age: Duration,
+    /// The age before which the slice does not grow by another step. `None` before the first update.
     #[serde(skip)]
-    next_step_age: Duration,
+    next_step_age: Option<Duration>,
 }
 
 impl Sizer {
@@ -82,7 +83,13 @@ impl Sizer {
             grace_period,
             is_syncing,
         } = input;
-        let is_restart = !std::mem::replace(&mut self.is_running, true);
+        // Peers that return together at first see only some of the holders.
+        let next_step_age = *(self.next_step_age).get_or_insert(self.age + SHORT_GRACE_PERIOD);
+        // A peer that has left the network has length 0, and joins it anew.
+        if length == 0 {
+            self.join_end_age = self.age + elapsed + JOIN_PERIOD;
+            self.next_step_age = Some(self.age);
+        }
         let daily_maximum = self.record_required_length(elapsed, required_length);
         self.age += elapsed;
         if required_length <= length {
@@ -99,28 +106,24 @@ impl Sizer {
             };
             return length.min(retained_length).min(max_slice_length);
         }
-        // A peer that has left the network has length 0, and joins it anew.
-        if self.age <= JOIN_PERIOD || length == 0 {
+        if self.age < self.join_end_age {
             return required_length;
         }
         if repair_length <= length {
             self.shortfall_duration = None;
             return length;
         }
-        if is_restart {
-            // Departures during the downtime have outlasted the grace period. The factor bounds
-            // the growth of returning peers that at first see only each other.
-            return repair_length.min(2 * length);
-        }
         let shortfall_duration = self
             .shortfall_duration
             .map_or(Duration::ZERO, |duration| duration + elapsed);
         self.shortfall_duration = Some(shortfall_duration);
-        if shortfall_duration < grace_period || is_syncing || self.age < self.next_step_age {
+        if shortfall_duration < grace_period || is_syncing || self.age < next_step_age {
             return length;
         }
-        self.next_step_age = self.age + GROWTH_STEP_INTERVAL;
-        repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * compute_chunk_length(length))
+        self.next_step_age = Some(self.age + GROWTH_STEP_INTERVAL);
+        // A slice that a full disk has reduced to a few addresses would otherwise need 60 steps.
+        let chunk_length = compute_chunk_length(length.max(repair_length / 4));
+        repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)
     }
 
     /// Returns the greatest required length of the last 24 hours, once they are all recorded.
@@ -140,7 +143,6 @@ impl Sizer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::placement::lengths::SHORT_GRACE_PERIOD;
 
     fn create_input(elapsed_seconds: u64, length: u64, required_length: u64) -> SizingInput {
         SizingInput {
@@ -182,11 +184,17 @@ mod tests {
             sizer.compute_target_length(create_input(30, 1000, 1200)),
             1200
         );
-        sizer.is_running = false;
-        assert_eq!(
-            sizer.compute_target_length(create_input(0, 1200, 1300)),
-            1300
-        );
+    }
+
+    #[test]
+    fn restarted_slice_grows_only_after_the_short_grace_period() {
+        let create_input = |elapsed_seconds| SizingInput {
+            grace_period: Duration::ZERO,
+            ..create_input(elapsed_seconds, 1000, 1200)
+        };
+        let mut sizer = Sizer::default();
+        let lengths = [0, 29, 1].map(|seconds| sizer.compute_target_length(create_input(seconds)));
+        assert_eq!(lengths, [1000, 1000, 1200]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use super::{
     compute_required_length, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
-use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
+use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries};
 
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
@@ -32,6 +32,8 @@ pub struct Snapshot<'a> {
     pub slice: &'a Slice,
     /// The present length, before rounding.
     pub length: u64,
+    /// The length through the last address of the slice at which the store has ever been complete.
+    pub stored_length: u64,
     /// The result of [`compute_max_slice_length`](super::compute_max_slice_length).
     pub max_slice_length: u64,
 }
@@ -71,8 +73,10 @@ impl Snapshot<'_> {
         let repairable_range =
             AddressRange::new(position, self.compute_length(threshold, &NO_PEERS));
         let machine_counts = self.count_machines_outside_slice(repairable_range);
-        let repair_length =
-            compute_repair_length(position, machine_counts, threshold).max(quorum_length);
+        let repair_length = compute_repair_length(position, machine_counts, threshold)
+            .max(quorum_length)
+            .min(self.compute_own_machine_length());
+        required_length = required_length.max(quorum_length);
         let min_machine_count = self
             .count_machines_outside_slice(round_outward(position, repair_length))
             .map(|(_, machine_count)| machine_count)
@@ -80,7 +84,7 @@ impl Snapshot<'_> {
         let mut target_length = sizer.compute_target_length(SizingInput {
             elapsed,
             length,
-            required_length: required_length.max(quorum_length),
+            required_length,
             repair_length,
             max_slice_length,
             grace_period: compute_grace_period(
@@ -91,6 +95,8 @@ impl Snapshot<'_> {
             is_syncing: self.slice.get_lowest_state(self.slice.range())
                 == Some(ChunkState::Syncing),
         });
+        // The hysteresis saves fetching a range again, so it does not apply to one not yet fetched.
+        target_length = target_length.min(required_length.max(self.stored_length));
         // Holders that joined during a partition do not suspect it. Without this peer among them,
         // they would confirm the absence of the other side's records.
         if neighborhood.is_partition_suspected && neighborhood.merged_rings.is_empty() {
@@ -173,13 +179,31 @@ impl Snapshot<'_> {
 
     /// The required length for `machine_count` machines, without the peers of `excluded_ids`.
     fn compute_length(&self, machine_count: u8, excluded_ids: &BTreeSet<PeerId>) -> u64 {
-        let successors = (self.iter_other_peers())
-            .filter(|peer| !excluded_ids.contains(&peer.peer_id()))
-            .map(|peer| Successor {
-                distance: peer.position().wrapping_sub(self.position),
-                max_slice_length: peer.max_slice_length,
-                machine: &*peer.machine_id,
-            });
+        let peers =
+            (self.iter_other_peers()).filter(|peer| !excluded_ids.contains(&peer.peer_id()));
+        self.compute_length_among(peers, machine_count)
+    }
+
+    /// The length beyond which nearer peers on this machine can cover every address. A machine
+    /// counts as one replica, so growing further would add none.
+    fn compute_own_machine_length(&self) -> u64 {
+        let peers = self.neighborhood.neighbors.iter().filter(|peer| {
+            *peer.machine_id == *self.machine_id
+                && !self.get_credible_suspicions().contains(&peer.peer_id())
+        });
+        self.compute_length_among(peers.map(|peer| &**peer), 1)
+    }
+
+    fn compute_length_among<'a>(
+        &self,
+        peers: impl Iterator<Item = &'a PeerRecord>,
+        machine_count: u8,
+    ) -> u64 {
+        let successors = peers.map(|peer| Successor {
+            distance: peer.position().wrapping_sub(self.position),
+            max_slice_length: peer.max_slice_length,
+            machine: &*peer.machine_id,
+        });
         let max_length = self.max_slice_length.min(self.get_known_length());
         compute_required_length(successors, machine_count, max_length)
     }
@@ -204,7 +228,7 @@ impl Snapshot<'_> {
     }
 
     /// Splits `range` into parts, each with the number of machines on which an unsuspected neighbor
-    /// acknowledges writes within its `max_slice_length`.
+    /// is a holder within its `max_slice_length`. One that is `syncing` finishes sooner than a new one.
     fn count_machines(&self, range: AddressRange) -> Vec<(AddressRange, usize)> {
         let mut held_ranges = Vec::new();
         for peer in &self.neighborhood.neighbors {
@@ -212,9 +236,8 @@ impl Snapshot<'_> {
                 continue;
             }
             let max_range = get_max_range(peer.position(), peer.max_slice_length);
-            let parts = iter_acknowledging_ranges(peer.slice.chunks())
-                .flat_map(|held| held.intersect(max_range))
-                .filter(|held| held.overlaps(range));
+            let parts =
+                (peer.slice.range().intersect(max_range)).filter(|held| held.overlaps(range));
             held_ranges.extend(parts.map(|held| (held, &peer.machine_id)));
         }
         let count_machines = |part: AddressRange| {

@@ -77,16 +77,34 @@ impl Initiator<'_> {
                 }
                 Comparison::Different { count_difference } => count_difference,
             };
-            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE {
-                match self.run_until_deadline(None, Some(&meter)).await {
-                    Err(_) if meter.needs_connection() => self.monitor.wait_for_ingest().await,
-                    result => return result.map(|outcome| add_probe(outcome, Default::default())),
-                }
+            if count_difference <= MAX_SHORT_ROUND_COUNT_DIFFERENCE
+                && let Some(outcome) = self.run_in_datagrams(&meter).await?
+            {
+                return Ok(add_probe(outcome, Traffic::default()));
             }
             let outcome = self.run_until_deadline(None, None).await?;
             Ok(add_probe(outcome, meter.get_traffic()))
         };
         self.record_result(Box::pin(rounds).await)
+    }
+
+    /// Runs the round on a short stream. `None` if it does not fit there.
+    pub async fn run_short_round(&self) -> Result<Option<RoundOutcome>, SyncError> {
+        let result = (self.run_in_datagrams(&TrafficMeter::for_datagrams()).await).transpose();
+        result.map(|result| self.record_result(result)).transpose()
+    }
+
+    async fn run_in_datagrams(
+        &self,
+        meter: &TrafficMeter,
+    ) -> Result<Option<RoundOutcome>, SyncError> {
+        match self.run_until_deadline(None, Some(meter)).await {
+            Err(_) if meter.needs_connection() => {
+                self.monitor.wait_for_ingest().await;
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     /// Compares the root digests in one short request, the own without `omitted_ids`. `None` if they differ.

@@ -61,6 +61,9 @@ pub enum SyncError {
     /// The remote peer has records for addresses that this peer has withdrawn or is about to.
     #[error("the range of the round is being withdrawn")]
     RangeWithdrawn,
+    /// A record was left to a concurrent round, which failed to fetch it.
+    #[error("a concurrent round failed to fetch a record")]
+    RecordDeferred,
     /// The final digests differed, also in the salted fallback.
     #[error("the final digests differ")]
     DigestMismatch,

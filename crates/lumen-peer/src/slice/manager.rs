@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use super::advertisement::is_partial_promotion;
 use super::persistence::{PersistedState, Sizing};
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood};
 use crate::placement::{align_outward, compute_chunk_length, round_outward};
@@ -312,12 +313,16 @@ impl SliceManager {
     /// Advertises the slice and its maximum length.
     pub(super) fn publish_slice(&self, state: &SliceState) {
         let slice = state.completeness.build_slice();
-        let advertised_slice = match state.is_sized {
+        let mut advertised_slice = match state.is_sized {
             true => slice.clone(),
             false => state
                 .sizing
                 .to_initial_slice(self.identity.peer_key.peer_id()),
         };
+        let own_record = self.membership.get_own_record();
+        if is_partial_promotion(&own_record.slice, &advertised_slice) {
+            advertised_slice = own_record.slice.clone();
+        }
         (self.membership).advertise_slice(advertised_slice, state.max_slice_length);
         let reported_slice = state.completeness.build_reported_slice();
         for (sender, slice) in [(&self.slice, slice), (&self.reported_slice, reported_slice)] {

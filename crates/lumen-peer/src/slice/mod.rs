@@ -1,5 +1,6 @@
 //! This peer's slice: the drivers of `lumen_completeness` and of [`placement`](crate::placement).
 
+mod advertisement;
 mod announcer;
 mod handoff;
 mod manager;
@@ -24,6 +25,7 @@ pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     executor.spawn_detached(resizing::run_resizing_loop(slice.clone()));
     executor.spawn_detached(resizing::run_persistence_loop(slice.clone()));
     executor.spawn_detached(resizing::fetch_initial_density(slice.clone()));
+    executor.spawn_detached(advertisement::run_advertisement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_announcement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_verification_loop(slice.clone()));
 }

@@ -14,8 +14,8 @@ use super::SliceManager;
 use super::manager::SliceState;
 use super::protocol::request_density;
 use crate::membership::Neighborhood;
-use crate::placement::{Snapshot, compute_max_slice_length, round_outward};
-use lumen_core::ranges::iter_complete_ranges;
+use crate::placement::{Snapshot, compute_max_slice_length, measure_length_through, round_outward};
+use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 
 /// Coalesces bursts of changes, and repeats the sizing while the slice has yet to reach its length.
 /// A slice that is unsettled or catching up reacts 4 times as fast.
@@ -148,12 +148,13 @@ fn update_max_slice_length(slice: &SliceManager) {
     let statistics = slice.store.get_statistics();
     let own_bytes =
         statistics.own_record_bytes + statistics.own_record_count * OWN_RECORD_OVERHEAD_BYTES;
+    // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
     let max_slice_length = if state.is_leaving {
         0
     } else {
         compute_max_slice_length(
             slice.store.get_capacity_bytes(),
-            own_bytes,
+            own_bytes + slice.store.get_headroom_bytes() / 7 * 8,
             state.sizing.bytes_per_address,
         )
     };
@@ -172,8 +173,15 @@ fn update_max_slice_length(slice: &SliceManager) {
 /// Returns whether the slice is settled: neither waiting to grow nor to shrink.
 fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Duration) -> bool {
     let mut state = slice.lock_state();
+    let position = slice.identity.peer_key.peer_id().position();
+    let owned_range = AddressRange::new(position, state.sizing.length);
+    let stored_ranges = state.completeness.iter_stored_ranges(owned_range);
+    let stored_length = stored_ranges
+        .map(|range| measure_length_through(position, range))
+        .max();
     let snapshot = Snapshot {
-        position: slice.identity.peer_key.peer_id().position(),
+        position,
+        stored_length: stored_length.unwrap_or(0),
         machine_id: &slice.config.machine_id,
         replication: slice.membership.replication(),
         neighborhood,
@@ -184,9 +192,15 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     };
     let target = snapshot.compute_target(&mut state.sizing.sizer, elapsed);
     state.surplus_range = round_outward(snapshot.position, target.length).complement();
-    // Without a complete holder of the history, the successors would have no source.
+    // Otherwise the successors could lack a source of the history, or of the acknowledged writes.
     let has_other_sources = |range: AddressRange| {
-        state.completeness.iter_stored_ranges(range).all(|held| {
+        let acknowledging_ranges = iter_acknowledging_ranges(snapshot.slice.chunks())
+            .flat_map(|held| held.intersect(range));
+        let mut held_ranges = state
+            .completeness
+            .iter_stored_ranges(range)
+            .chain(acknowledging_ranges);
+        held_ranges.all(|held| {
             state.max_length_reduced_at.elapsed() >= MAX_LENGTH_PROPAGATION_DELAY
                 && snapshot.is_held_by_others(held)
         })

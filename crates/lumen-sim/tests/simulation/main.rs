@@ -12,6 +12,7 @@ mod leave;
 mod lifecycle;
 mod listings;
 mod load_test;
+mod mass_return;
 mod membership;
 mod mock_holders;
 mod outdated_stores;

@@ -15,7 +15,7 @@ use lumen_core::ranges::{get_incomplete_ranges, merge_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
 use lumen_net::NetError;
 use lumen_store::StoreError;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::sources::{Backoff, MAX_SOURCE_COUNT};
@@ -32,6 +32,9 @@ const LATE_MARGIN: Duration = Duration::from_millis(50);
 /// How long a round may deliver no new record. It doubles with each failure of the holder, so a
 /// round on a link of any speed finishes in the end.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// The concurrent rounds that do not fit a short stream. Without a complete source, every holder
+/// would otherwise offer the same missing records at once.
+const MAX_LARGE_ROUND_COUNT: usize = 4;
 
 /// The failures of consecutive passes.
 #[derive(Default)]
@@ -45,6 +48,7 @@ struct Pass<'a> {
     version: SliceVersion,
     round_trip_time: Duration,
     ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
+    large_round_permits: Semaphore,
 }
 
 impl Checks {
@@ -69,7 +73,7 @@ impl Checks {
             return Ok(());
         }
         // Every round would only find the same records that do not fit.
-        if replication.store.get_room_bytes() < MAX_RECORD_BYTES as u64
+        if replication.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
             && get_incomplete_ranges(&slice.get_slice()).is_empty()
         {
             return Err(StoreError::Full);
@@ -82,6 +86,7 @@ impl Checks {
             version,
             round_trip_time: get_median_round_trip_time(replication, &duties),
             ranges_without_quorum: watch::Sender::default(),
+            large_round_permits: Semaphore::new(MAX_LARGE_ROUND_COUNT),
         };
         let mut running = FuturesUnordered::new();
         let mut tried_ids = BTreeSet::new();
@@ -123,12 +128,12 @@ impl Checks {
     }
 }
 
-/// Zero without a connection to any holder.
+/// Without a connection to any holder, it assumes a forwarded path.
 fn get_median_round_trip_time(replication: &Replication, duties: &Duties) -> Duration {
     let get_time = |peer_id| replication.network.get_round_trip_time(peer_id);
     let mut times = Vec::from_iter(duties.checks.keys().filter_map(get_time));
     times.sort_unstable();
-    times.get(times.len() / 2).copied().unwrap_or_default()
+    (times.get(times.len() / 2).copied()).unwrap_or(6 * LATE_MARGIN)
 }
 
 impl Pass<'_> {
@@ -180,7 +185,7 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Fetches what `holder` stored before `cutoff`. It is dialed only if a probe shows a difference.
+    /// Fetches what `holder` stored before `cutoff`. It is dialed only for a large difference.
     async fn run_round(
         &self,
         holder: &PeerRecord,
@@ -203,10 +208,27 @@ impl Pass<'_> {
             (self.units.iter()).filter(|unit| unit.source.peer_id() != holder.peer_id());
         let uploaded_ids = other_units.flat_map(|unit| unit.uploaded_ids.iter().copied());
         let omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
-        if (!omitted_ids.is_empty() || !replication.network.is_connected(&holder.peer_id()))
+        let needs_dial = !replication.network.is_connected(&holder.peer_id());
+        // A holder that is catching up itself rarely agrees, and would send its holder set twice.
+        let is_complete = holder.slice.get_lowest_state(range) == Some(ChunkState::Complete);
+        if (!omitted_ids.is_empty() || needs_dial && is_complete)
             && let Some(outcome) = create_initiator().probe_agreement(omitted_ids).await?
         {
             return Ok(outcome);
+        }
+        let mut permit = None;
+        while (needs_dial || !is_complete) && replication.network.has_datagram_path(&holder.address)
+        {
+            if let Some(outcome) = Box::pin(create_initiator().run_short_round()).await? {
+                return Ok(outcome);
+            }
+            permit = permit.or_else(|| self.large_round_permits.try_acquire().ok());
+            if permit.is_some() {
+                break;
+            }
+            // The rounds that run meanwhile usually fetch the difference.
+            monitor.stop_waiting();
+            permit = self.large_round_permits.acquire().await.ok();
         }
         create_initiator().run_round(None).await
     }
@@ -251,7 +273,7 @@ impl Pass<'_> {
         let silence = async {
             // Only membership can tell that a holder is offline, so it starts to find out early.
             monitor
-                .wait_for_stall(2 * self.get_late_delay() + network.get_queuing_delay())
+                .wait_for_stall(2 * (self.get_late_delay() + network.get_queuing_delay()))
                 .await;
             self.replication.membership.report_unreachable(peer_id);
             monitor.wait_for_stall(progress_timeout).await;

@@ -127,7 +127,7 @@ fn decline_records(
     missing_ids: &mut BTreeSet<IdPrefix>,
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
-    let mut room_bytes = (replication.store.get_room_bytes()).saturating_sub(reserved_bytes);
+    let mut room_bytes = (replication.store.get_bulk_room_bytes()).saturating_sub(reserved_bytes);
     let mut declined = Bitmap::default();
     let mut addresses = Vec::new();
     for (index, (id, byte_count)) in offer.iter().enumerate() {
@@ -181,8 +181,7 @@ pub(in crate::replication) fn answer_probe(replication: &Replication, offer: &Of
 }
 
 /// Answers offers until `offers` closes, then waits until the records that were received, or left
-/// to other sessions, are durable. If one of the latter never arrives, the final digests differ.
-/// Returns why a record was declined, if one was.
+/// to other sessions, are durable. Returns why this side lacks an offered record, if it does.
 pub(super) async fn answer_offers(
     session: &Session,
     mut offers: mpsc::Receiver<Offer>,
@@ -244,7 +243,8 @@ pub(super) async fn answer_offers(
         let _ = timeout(CLAIM_TIMEOUT, owners.wait_for(are_released)).await;
         remove_stored_ids(session, &mut deferred_ids).await;
     }
-    decline_cause
+    // The salted fallback has no offers, so every such round would fetch the same records.
+    decline_cause.or((!deferred_ids.is_empty()).then_some(SyncError::RecordDeferred))
 }
 
 /// Moves the IDs that the store holds from `ids` into the session's final digest.

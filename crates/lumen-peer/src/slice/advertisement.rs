@@ -1,0 +1,60 @@
+//! When a change of the slice enters the own peer record.
+//!
+//! Every neighbor receives each new record from several links. A slow catch-up promotes dozens of
+//! ranges one by one, and after a mass restart those records would be most of all traffic.
+
+use std::sync::Arc;
+
+use lumen_core::Slice;
+use tokio::time::sleep;
+
+use super::SliceManager;
+use super::resizing::UPDATE_INTERVAL;
+
+/// Whether `current` only promotes some ranges of `advertised`. Neighbors that learn of it late rely
+/// on this peer less than they could, which is safe.
+pub(super) fn is_partial_promotion(advertised: &Slice, current: &Slice) -> bool {
+    let range = current.range();
+    advertised.range() == range
+        && advertised.get_lowest_state(range) == current.get_lowest_state(range)
+        && (advertised.chunks().iter())
+            .all(|chunk| current.get_lowest_state(chunk.range) >= Some(chunk.state))
+}
+
+/// Advertises the partial promotions together. The delay lets a usual catch-up finish first.
+pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
+    let mut changes = slice.watch_slice();
+    while changes.changed().await.is_ok() {
+        sleep(4 * UPDATE_INTERVAL + 8 * slice.network.get_queuing_delay()).await;
+        let state = slice.lock_state();
+        let current = changes.borrow_and_update().clone();
+        if state.is_sized {
+            (slice.membership).advertise_slice(current, state.max_slice_length);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::ChunkState::{Complete, Partial, Syncing};
+    use lumen_core::{AddressRange, Chunk, ChunkState};
+
+    use super::*;
+
+    fn create_slice(states: &[ChunkState]) -> Slice {
+        Slice::from_chunks((0..).zip(states).map(|(index, &state)| Chunk {
+            range: AddressRange::new(10 * index, 10),
+            state,
+        }))
+    }
+
+    #[test]
+    fn only_a_promotion_that_keeps_the_range_and_the_lowest_state_is_partial() {
+        let advertised = create_slice(&[Syncing, Syncing, Complete]);
+        let is_partial = |states: &[_]| is_partial_promotion(&advertised, &create_slice(states));
+        assert!(is_partial(&[Syncing, Complete, Complete]));
+        assert!(!is_partial(&[Partial, Complete, Complete]));
+        assert!(!is_partial(&[Syncing, Complete, Partial]));
+        assert!(!is_partial(&[Syncing, Complete]));
+    }
+}

@@ -1,0 +1,105 @@
+//! Peers that restart or are cut off together fetch only what they missed.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::{AddressRange, VerifiedRecord};
+use lumen_sim::{Direction, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, run_simulation};
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+
+fn list_slices(peers: &[SimulatedPeer]) -> Vec<AddressRange> {
+    Vec::from_iter(peers.iter().map(|peer| peer.peer().get_status().slice))
+}
+
+/// Stores each of `records` at its holders among `peers`.
+fn store_at_holders(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
+    for (peer, slice) in peers.iter().zip(list_slices(peers)) {
+        let covered = records.iter().filter(|it| slice.contains(it.address()));
+        append_records(
+            std::slice::from_ref(peer),
+            &Vec::from_iter(covered.cloned()),
+        );
+    }
+}
+
+fn count_sync_dials(simulation: &Simulation) -> u64 {
+    let classes = TRAFFIC_CLASS_NAMES.iter();
+    (classes.zip(simulation.network().get_message_counts()))
+        .find_map(|(name, counts)| (*name == "sync").then_some(counts.handshake_count))
+        .unwrap()
+}
+
+/// Returns 32 peers on `machine_count` machines, whose slices have stopped changing.
+async fn create_network(simulation: &Simulation, machine_count: usize) -> Vec<SimulatedPeer> {
+    simulation.set_replication(5);
+    for index in 0..32 {
+        simulation.add_peer(index % machine_count).await;
+        simulation.wait_until_complete().await;
+    }
+    sleep(Duration::from_secs(120)).await;
+    simulation.get_peers()
+}
+
+#[test]
+fn slices_do_not_grow_while_the_peers_of_an_outage_return_one_by_one() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 32).await;
+        store_at_holders(&peers, &simulation.create_records(1000, 100));
+        let slices = list_slices(&peers);
+        peers.iter().for_each(SimulatedPeer::kill);
+        for peer in &peers {
+            peer.start().await;
+            sleep(Duration::from_millis(500)).await;
+        }
+        simulation.wait_until_complete().await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(list_slices(&peers), slices);
+        for peer in &peers {
+            assert_eq!(peer.peer().get_status().sync.records_received, 0);
+        }
+    });
+}
+
+#[test]
+fn checks_of_holders_that_differ_by_few_records_need_no_dial() {
+    run_simulation(2, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        sleep(Duration::from_secs(30)).await;
+        let records = simulation.create_records(peers.len(), 100);
+        peers.iter().for_each(SimulatedPeer::suspend);
+        for (peer, record) in peers.chunks(1).zip(records.chunks(1)) {
+            append_records(peer, record);
+        }
+        let initial_count = count_sync_dials(&simulation);
+        join_all(peers.iter().map(SimulatedPeer::start)).await;
+        simulation.wait_until_complete().await;
+        assert!(
+            peers
+                .iter()
+                .all(|it| it.count_missing_records(&records) == 0)
+        );
+        // A peer that finishes early becomes a source, which the others dial.
+        let dial_count = count_sync_dials(&simulation) - initial_count;
+        assert!(dial_count < 12, "dial_count is {dial_count}");
+    });
+}
+
+#[test]
+fn peers_of_one_machine_do_not_grow_over_each_other_in_a_partition() {
+    run_simulation(3, async |simulation| {
+        let peers = create_network(&simulation, 8).await;
+        let slices = list_slices(&peers);
+        (simulation.network()).partition_machines(0..2, Direction::Both);
+        sleep(Duration::from_secs(120)).await;
+        for (peer, slice) in peers.iter().zip(slices) {
+            let position = peer.peer_id().position();
+            let distances = (simulation.get_machine_peers(peer.machine()).into_iter())
+                .map(|other| u64::from(other.peer_id().position().wrapping_sub(position)));
+            let next_distance = distances.filter(|&distance| distance > 0).min().unwrap();
+            let max_length = slice.length().max(next_distance) * 5 / 4;
+            assert!(peer.peer().get_status().slice.length() <= max_length);
+        }
+    });
+}
