@@ -3,6 +3,7 @@
 mod archive;
 mod catch_up;
 mod check;
+mod codec;
 mod fault_runner;
 mod history;
 mod import_export;
@@ -47,6 +48,8 @@ enum Command {
     Requests(requests::Arguments),
     /// Time a loop that only decompresses, hashes, verifies and appends records
     Roofline(roofline::Arguments),
+    /// Measure the bytes and the CPU time of a record in a batch
+    Codec(codec::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -62,6 +65,7 @@ fn main() -> anyhow::Result<()> {
         Command::Queries(arguments) => queries::run_command(arguments),
         Command::Counters(arguments) => queries::counters::run_command(arguments),
         Command::Requests(arguments) => requests::run_command(arguments),
+        Command::Codec(arguments) => codec::run_command(arguments),
         Command::Roofline(arguments) => roofline::run_command(arguments),
     }
 }

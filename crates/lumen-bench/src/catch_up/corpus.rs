@@ -68,7 +68,7 @@ impl Corpus {
     }
 
     /// The returning peer of `case` has the records below this index.
-    pub fn get_first_missing_index(&self, case: Case) -> u64 {
+    pub(super) fn get_first_missing_index(&self, case: Case) -> u64 {
         let record_count = self.arguments.record_count;
         let missing_count = match case {
             Case::Overnight => 500,

@@ -1,7 +1,7 @@
 //! The benchmark of the main job: a killed peer restarts and catches up on its slice, while the
 //! network takes writes and churns.
 
-mod corpus;
+pub mod corpus;
 mod fixture;
 mod live_writer;
 mod measurement;

@@ -1,7 +1,8 @@
 use bytes::Bytes;
-use lumen_core::{MAX_PAYLOAD_BYTES, MIN_RECORD_BYTES, PeerId, Record};
+use lumen_core::{MAX_PAYLOAD_BYTES, MIN_RECORD_BYTES, PeerId, PublicKey, Record};
 use lumen_net::{
-    Introducer, MAX_BATCH_BYTES, PeerAddress, Ticket, TicketError, decode_batch, encode_batch,
+    AuthorDecoder, AuthorEncoder, Introducer, MAX_BATCH_BYTES, PeerAddress, Ticket, TicketError,
+    decode_batch, encode_batch,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -25,10 +26,17 @@ fn create_record(author_byte: u8, timestamp: i64, payload: &[u8]) -> Record {
 
 fn generate_records() -> impl Strategy<Value = Vec<Record>> {
     let timestamp = prop_oneof![any::<i64>(), Just(i64::MIN), Just(i64::MAX), -2..2_i64];
-    let payload = prop_oneof![vec(any::<u8>(), 0..300), vec(0..3_u8, 0..900)];
+    let field = r#""[ab]": ?(-?[0-9]{1,4}|"[a-c\\"]{0,3}"|\[1,2\]|\{"c":[0-9]\}),"#;
+    let payload = prop_oneof![
+        1 => vec(any::<u8>(), 0..300),
+        1 => vec(0..3_u8, 0..900),
+        1 => r#"[":,{}\[\] \\a1]{0,60}"#.prop_map(String::into_bytes),
+        9 => proptest::string::bytes_regex(&format!(r"\{{({field}){{0,9}}\}}")).unwrap(),
+    ];
     let record = (0..6_u8, timestamp, payload)
-        .prop_map(|(author, timestamp, payload)| create_record(author, timestamp, &payload));
-    vec(record, 0..20)
+        .prop_map(|(author, timestamp, payload)| create_record(author, timestamp, &payload))
+        .boxed();
+    prop_oneof![vec(record.clone(), 0..20), vec(record, 60..90)]
 }
 
 fn assert_round_trip(records: &[Record]) {
@@ -51,8 +59,8 @@ proptest! {
     fn damaged_batch_is_refused_or_bounded(records in generate_records(), index: Index, byte: u8) {
         let mut batch = encode_batch(&records).to_vec();
         prop_assert!(decode_batch(&batch[..index.index(batch.len())]).is_err());
-        let header_length = batch.len().min(64);
-        batch[index.index(header_length)] = byte;
+        let position = index.index(batch.len());
+        batch[position] = byte;
         let decoded = decode_batch(&batch).unwrap_or_default();
         prop_assert!(decoded.iter().map(Bytes::len).sum::<usize>() <= MAX_BATCH_BYTES);
     }
@@ -75,20 +83,74 @@ fn batch_of_one_adds_at_most_five_bytes() {
     assert!(encode_batch([&record]).len() <= record.bytes().len() + 5);
 }
 
+/// Splits before the magic number of zstd.
+fn split_at_frame(batch: &[u8]) -> (&[u8], &[u8]) {
+    let is_magic = |bytes: &[u8]| bytes == [0x28, 0xb5, 0x2f, 0xfd];
+    batch.split_at(batch.windows(4).position(is_magic).unwrap())
+}
+
+#[test]
+fn damaged_columns_are_refused_or_bounded() {
+    let create_row = |index: i64| {
+        let payload = format!(r#"{{"id":{},"kind":"{}"}}"#, index * 37, index % 3);
+        create_record(1, index, payload.as_bytes())
+    };
+    let batch = encode_batch(&Vec::from_iter((0..70).map(create_row)));
+    let (prefix, frame) = split_at_frame(&batch);
+    let sections = zstd::decode_all(frame).unwrap();
+    for index in 0..sections.len() {
+        for byte in [0, 1, 2, 0x7f, 0xff] {
+            let mut damaged = sections.clone();
+            damaged[index] = byte;
+            let batch = [prefix, &zstd::bulk::compress(&damaged, 1).unwrap()].concat();
+            let decoded = decode_batch(&batch).unwrap_or_default();
+            assert!(decoded.iter().map(Bytes::len).sum::<usize>() <= MAX_BATCH_BYTES);
+        }
+    }
+}
+
+#[test]
+fn payloads_with_the_most_fields_or_keys_round_trip() {
+    let dense = format!("{{{}", r#""":,"#.repeat(200));
+    let record = create_record(1, 0, dense.as_bytes());
+    assert_round_trip(&vec![
+        record.clone();
+        MAX_BATCH_BYTES / record.bytes().len()
+    ]);
+    let create_row = |index| create_record(1, 0, format!(r#"{{"{index}":1,"a":[]}}"#).as_bytes());
+    assert_round_trip(&Vec::from_iter((0..1000).map(create_row)));
+}
+
+#[test]
+fn later_batches_refer_to_the_authors_of_earlier_ones() {
+    let create_key = |index: u32| PublicKey(blake3::hash(&index.to_le_bytes()).into());
+    let (mut encoder, mut decoder) = (AuthorEncoder::default(), AuthorDecoder::default());
+    // The table is full after the second batch.
+    for (indexes, new_key_count) in [
+        (0..9000, 9000),
+        (9000..18_000, 9000),
+        (0..9000, 0),
+        (17_000..18_000, 1000),
+    ] {
+        let authors = Vec::from_iter(indexes.map(create_key));
+        let column = encoder.encode_authors(&authors);
+        assert!(column.len().abs_diff(32 * new_key_count) <= 2 * authors.len());
+        assert_eq!(decoder.take_authors(&mut &column[..]).unwrap(), authors);
+    }
+}
+
 #[test]
 fn decompression_bomb_is_refused() {
     let payload = [0; 2000];
     let batch = encode_batch([&create_record(1, 0, &payload)]);
-    let columns = batch
-        .strip_suffix(&zstd::bulk::compress(&payload, 1).unwrap()[..])
-        .unwrap();
+    let (columns, _) = split_at_frame(&batch);
     let expanded = vec![0; 64 << 20];
     let with_content_size = zstd::bulk::compress(&expanded, 1).unwrap();
     let without_content_size = zstd::encode_all(&expanded[..], 1).unwrap();
     for bomb in [with_content_size, without_content_size] {
         let error = decode_batch(&[columns, &bomb].concat()).unwrap_err();
         assert!(
-            error.to_string().contains("invalid payload column"),
+            error.to_string().contains("do not expand to the declared"),
             "{error}"
         );
     }

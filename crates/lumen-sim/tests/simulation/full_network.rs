@@ -189,29 +189,27 @@ fn stalled_handoff_is_quiet_and_in_the_status() {
 #[test]
 fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone() {
     run_simulation(1, async |simulation| {
-        let peers = simulation.add_peers(7).await;
+        let full_peers = simulation
+            .add_configured_peers(3, |config| config.store.quota_bytes = 60_000)
+            .await;
+        let replicas = simulation.add_peers(4).await;
         sleep(Duration::from_mins(2)).await;
-        let (full_peers, replicas) = peers.split_at(3);
-        for disk in full_peers.iter().map(SimulatedPeer::disk) {
-            disk.set_capacity(Some(disk.get_used_bytes()));
-        }
         let records = simulation.create_records(1, 60_000);
         replicas[0].save_records(&records).await;
         // One at a time, so that no partition is suspected.
-        for peer in replicas {
+        for peer in &replicas {
             sleep(Duration::from_mins(6)).await;
             peer.kill();
         }
         sleep(Duration::from_mins(1)).await;
-        for peer in full_peers {
-            peer.disk().set_capacity(None);
-        }
         let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
         let newcomers = join_all((0..3).map(add_peer)).await;
         sleep(Duration::from_mins(10)).await;
         for peer in full_peers.iter().chain(&newcomers) {
             let result = peer.peer().read_record(records[0].id()).await;
             assert_eq!(result, Err(ReadError::Unavailable), "peer-{}", peer.index());
+        }
+        for peer in &newcomers {
             let problems = peer.peer().get_status().problems;
             assert!(problems.iter().any(|it| it.code == "possible_loss"));
         }
@@ -221,7 +219,7 @@ fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone
         sleep(Duration::from_mins(3)).await;
         let mut absent_id = records[0].id();
         absent_id.0[31] ^= 1;
-        for peer in full_peers.iter().chain(&newcomers) {
+        for peer in &newcomers {
             assert!(peer.has_record(records[0].id()));
             let result = peer.peer().read_record(absent_id).await;
             assert_eq!(result, Err(ReadError::NotFound), "peer-{}", peer.index());

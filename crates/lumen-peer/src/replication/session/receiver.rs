@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_core::{IdPrefix, RecordError, Timestamp, VerifiedRecord, verify_batch};
-use lumen_net::{FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES, decode_batch};
+use lumen_core::{IdPrefix, PublicKey, RecordError, Timestamp, VerifiedRecord, verify_batch};
+use lumen_net::{AuthorDecoder, FrameReceiver, MAX_BATCH_BYTES, MAX_FRAME_BYTES, decode_contents};
 use lumen_sync::Round;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -27,6 +27,7 @@ pub(super) async fn receive_frames(
 ) -> Result<(Summary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
     let mut remote_summary = None;
+    let mut author_decoder = AuthorDecoder::default();
     let (mut message_count, mut has_offers) = (0, false);
     let needs_selection =
         session.send_queue.lock().uses_offers() && session.purpose != Purpose::Handoff;
@@ -80,7 +81,7 @@ pub(super) async fn receive_frames(
                 session
                     .monitor
                     .add_received_batch(wait, batch.record_count, batch.remaining_count);
-                start_ingest(session, batch).await?;
+                start_ingest(session, batch, &mut author_decoder).await?;
             }
             (Frame::EndOfRecords, Some(_)) => {
                 if let Ok(false) = session.with_round(Round::is_discovery_finished).await {
@@ -102,10 +103,18 @@ pub(super) async fn receive_frames(
 }
 
 /// Waits for memory, then ingests `batch` in a task that outlives a canceled round.
-async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncError> {
+async fn start_ingest(
+    session: &Arc<Session>,
+    mut batch: Batch,
+    author_decoder: &mut AuthorDecoder,
+) -> Result<(), SyncError> {
     if batch.record_bytes as usize > MAX_BATCH_BYTES {
         return Err(SyncError::from_violation("a batch exceeds the size limit"));
     }
+    session.replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
+    let mut contents = &batch.encoded_records[..];
+    let authors = author_decoder.take_authors(&mut contents)?;
+    batch.encoded_records = batch.encoded_records.slice_ref(contents);
     let reserved_bytes = batch
         .record_bytes
         .max(batch.encoded_records.len() as u32)
@@ -121,7 +130,7 @@ async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
     let task_session = session.clone();
     session.replication.executor().spawn_detached(async move {
         let cost = compute_cost(batch.record_count, batch.record_bytes);
-        if let Err(error) = ingest_batch(&task_session, batch, permit).await {
+        if let Err(error) = ingest_batch(&task_session, authors, batch, permit).await {
             task_session.ingest_error.lock().get_or_insert(error);
         }
         task_session.reservation.lock().release_bytes(cost);
@@ -132,15 +141,15 @@ async fn start_ingest(session: &Arc<Session>, batch: Batch) -> Result<(), SyncEr
 
 async fn ingest_batch(
     session: &Arc<Session>,
+    authors: Vec<PublicKey>,
     batch: Batch,
     mut permit: OwnedSemaphorePermit,
 ) -> Result<(), SyncError> {
     let replication = &session.replication;
-    replication.status.lock().transfer_bytes += batch.encoded_records.len() as u64;
     let job_session = session.clone();
     let verified = replication
         .executor()
-        .run_compute_job(move || decode_and_verify(&job_session, &batch))
+        .run_compute_job(move || decode_and_verify(&job_session, &authors, &batch))
         .await?;
     let results = replication
         .ingest
@@ -160,9 +169,10 @@ async fn ingest_batch(
 /// Concurrent batches occupy the cores, so each is verified whole, which costs less than in parts.
 fn decode_and_verify(
     session: &Session,
+    authors: &[PublicKey],
     batch: &Batch,
 ) -> Result<Vec<Result<VerifiedRecord, RecordError>>, SyncError> {
-    let records = decode_batch(&batch.encoded_records)?;
+    let records = decode_contents(authors, &batch.encoded_records)?;
     let record_bytes: usize = records.iter().map(Bytes::len).sum();
     if (records.len(), record_bytes) != (batch.record_count as usize, batch.record_bytes as usize) {
         return Err(SyncError::from_violation(

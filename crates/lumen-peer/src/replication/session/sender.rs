@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use lumen_net::{FrameSender, encode_batch};
+use lumen_core::PublicKey;
+use lumen_net::{AuthorEncoder, FrameSender, encode_contents};
 use lumen_sync::IndexEntry;
 
 use super::{Entries, Session};
@@ -22,6 +23,7 @@ pub(super) async fn send_frames(
 ) -> Result<(), SyncError> {
     let replication = &session.replication;
     let mut batches = FuturesOrdered::new();
+    let mut author_encoder = AuthorEncoder::default();
     loop {
         let frame = {
             let mut queue = session.send_queue.lock();
@@ -44,7 +46,13 @@ pub(super) async fn send_frames(
             None => tokio::select! {
                 biased;
                 () = session.send_queue_changed.notified() => continue,
-                Some(batch) = batches.next() => Frame::Batch(batch?),
+                Some(prepared) = batches.next() => {
+                    let (authors, mut batch) = prepared?;
+                    let mut encoded_records = author_encoder.encode_authors(&authors);
+                    encoded_records.extend_from_slice(&batch.encoded_records);
+                    batch.encoded_records = encoded_records.into();
+                    Frame::Batch(batch)
+                }
             },
         };
         sender.send_message(&frame).await?;
@@ -57,11 +65,12 @@ pub(super) async fn send_frames(
     }
 }
 
+/// Returns the authors, and a batch whose `encoded_records` lack their column.
 async fn prepare_batch(
     replication: Arc<Replication>,
     entries: Vec<IndexEntry>,
     remaining_count: u32,
-) -> Result<Batch, SyncError> {
+) -> Result<(Vec<PublicKey>, Batch), SyncError> {
     let _permit = replication.resources.encode_jobs.acquire().await;
     let record_count = entries.len();
     let records = replication
@@ -71,18 +80,19 @@ async fn prepare_batch(
         replication.slice.apply_store_damage();
         return Err(SyncError::RecordMissing);
     }
-    Ok(Batch {
-        record_count: record_count as u32,
-        record_bytes: records
-            .iter()
-            .map(|record| record.bytes().len() as u32)
-            .sum(),
-        remaining_count,
-        encoded_records: replication
-            .executor()
-            .run_compute_job(move || encode_batch(&records))
-            .await,
-    })
+    let encode = move || {
+        let batch = Batch {
+            record_count: record_count as u32,
+            record_bytes: records.iter().map(|it| it.bytes().len() as u32).sum(),
+            remaining_count,
+            encoded_records: encode_contents(&records).into(),
+        };
+        (
+            records.iter().map(|record| record.author()).collect(),
+            batch,
+        )
+    };
+    Ok(replication.executor().run_compute_job(encode).await)
 }
 
 fn count_batch(session: &Session, batch: &Batch) {
