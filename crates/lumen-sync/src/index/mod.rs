@@ -7,6 +7,7 @@ mod query;
 mod serialization;
 mod shards;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use lumen_core::{AddressRange, IdPrefix, Timestamp};
@@ -52,9 +53,13 @@ impl RegionIndex {
         if entries.is_empty() {
             return Vec::new();
         }
-        let mut sorted: Vec<_> = entries.iter().rev().copied().collect();
-        sorted.sort_by_key(|entry| entry.id.to_u128());
-        sorted.dedup_by_key(|entry| entry.id);
+        let mut sorted = Cow::from(entries);
+        if !entries.is_sorted_by(|left, right| left.id.to_u128() < right.id.to_u128()) {
+            let sorted = sorted.to_mut();
+            sorted.reverse();
+            sorted.sort_by_key(|entry| entry.id.to_u128());
+            sorted.dedup_by_key(|entry| entry.id);
+        }
         let mut insertion = Insertion::default();
         let nodes = match self.root.take() {
             None => Node::build_leaves(&sorted).collect(),
