@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ pub(crate) fn parse_log_name(name: &str) -> Option<u32> {
 
 pub(crate) struct LogFiles {
     pub file_system: Arc<dyn FileSystem>,
+    /// The bytes read to return records, which excludes replay, scrub and compaction.
+    pub record_read_bytes: AtomicU64,
     /// The most recently opened first.
     handles: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
 }
@@ -40,6 +43,7 @@ impl LogFiles {
     pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
         Self {
             file_system,
+            record_read_bytes: AtomicU64::default(),
             handles: Mutex::default(),
         }
     }

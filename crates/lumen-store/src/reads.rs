@@ -4,6 +4,7 @@
 //! therefore damage only if the catalog still has that location, and is repeated otherwise.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use bytes::BytesMut;
 use lumen_core::{IdPrefix, Record, RecordId};
@@ -89,6 +90,7 @@ pub(crate) fn read_indexed_records(
     max_gap_bytes: u64,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::with_capacity(ids.len());
+    let mut read_bytes = 0;
     while !ids.is_empty() {
         let guard = catalog.read();
         let mut targets: Vec<_> = ids
@@ -116,11 +118,13 @@ pub(crate) fn read_indexed_records(
             remaining_count -= run.len();
             let buffer =
                 log_files.read_range_into(file_number, start_offset..end_offset, &mut block)?;
+            read_bytes += buffer.len() as u64;
             for &(id, location) in run {
                 let start = (location.offset() - start_offset) as usize;
                 let mut frame = decode_frame(&buffer, start, file_number, location.offset());
                 if frame.is_none() && is_frame_incomplete(&buffer, start) {
                     let buffer = log_files.read_range(file_number, location.enclosing_range())?;
+                    read_bytes += buffer.len() as u64;
                     frame = decode_frame(&buffer, 0, file_number, location.offset());
                 }
                 match frame.and_then(|frame| frame.entry.into_record()) {
@@ -134,6 +138,7 @@ pub(crate) fn read_indexed_records(
             ids.extend(failed_targets.iter().map(|(id, _)| id));
         }
     }
+    (log_files.record_read_bytes).fetch_add(read_bytes, Ordering::Relaxed);
     Ok(records)
 }
 

@@ -1,7 +1,7 @@
 //! The store's state and the queries that need no I/O.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use lumen_core::{AddressRange, IdPrefix, PeerId, Timestamp};
 use lumen_sync::{IndexEntry, RegionIndex};
@@ -71,6 +71,8 @@ pub struct StoreStatistics {
     pub own_record_bytes: u64,
     /// The size of all files in the directory, except the reserve for a full disk.
     pub directory_bytes: u64,
+    /// The log bytes read since `open` to return records, to clients or to other peers.
+    pub record_read_bytes: u64,
     /// The records lost to damage since `open`. A loss of unknown size counts as one.
     pub damaged_record_count: u64,
     /// The saved own records that were lost to damage, also before `open`, and have not returned.
@@ -248,6 +250,7 @@ impl Store {
             record_bytes: catalog.totals.record_bytes,
             own_record_bytes: catalog.totals.own_record_bytes,
             directory_bytes: self.get_directory_bytes(&catalog),
+            record_read_bytes: self.log_files.record_read_bytes.load(Ordering::Relaxed),
             damaged_record_count: catalog.damage.record_count,
             missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),
             append_error,

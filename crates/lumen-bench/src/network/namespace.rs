@@ -26,6 +26,11 @@ impl Namespace {
         run_on_new_thread(Self::enter_new)
     }
 
+    /// The namespace of the process `pid`.
+    pub fn from_pid(pid: i32) -> anyhow::Result<Self> {
+        Ok(Self(File::open(format!("/proc/{pid}/ns/net"))?))
+    }
+
     /// The path by which other processes open this namespace.
     pub fn get_path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())

@@ -5,7 +5,10 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use lumen::client::Client;
 use serde::{Deserialize, Serialize};
+
+use crate::network::namespace::Namespace;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +28,8 @@ pub struct Counters {
     pub sent_bytes: u64,
     /// From files, whether or not the page cache has them.
     pub read_bytes: u64,
+    /// The part of `read_bytes` that returned records, by the peers' own count. The rest is mostly scrub.
+    pub record_read_bytes: u64,
 }
 
 impl Counters {
@@ -32,6 +37,7 @@ impl Counters {
         self.peer_count += other.peer_count;
         self.sent_bytes += other.sent_bytes;
         self.read_bytes += other.read_bytes;
+        self.record_read_bytes += other.record_read_bytes;
     }
 }
 
@@ -74,8 +80,19 @@ fn read_peer_counters(data_directory: &Path) -> anyhow::Result<Counters> {
     let devices = std::fs::read_to_string(format!("/proc/{pid}/net/dev"))?;
     let links = (devices.lines().filter_map(|line| line.split_once(':')))
         .filter(|(name, _)| name.trim() != "lo");
+    let status = Namespace::from_pid(pid)?.run_job(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        runtime.block_on(async {
+            Ok(Client::from_data_directory(data_directory)?
+                .get_status()
+                .await?)
+        })
+    })?;
     Ok(Counters {
         peer_count: 1,
+        record_read_bytes: status.store.record_read_bytes,
         sent_bytes: links
             .map(|(_, fields)| parse_field(fields, 8))
             .sum::<Result<_, _>>()?,

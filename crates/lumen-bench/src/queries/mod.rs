@@ -65,6 +65,7 @@ struct Cost {
     seconds: f64,
     sent_bytes: f64,
     read_bytes: f64,
+    record_read_bytes: f64,
 }
 
 struct Benchmark {
@@ -219,6 +220,7 @@ impl Benchmark {
             seconds: started_at.elapsed().as_secs_f64(),
             sent_bytes: subtract(after.sent_bytes, before.sent_bytes)? as f64,
             read_bytes: subtract(after.read_bytes, before.read_bytes)? as f64,
+            record_read_bytes: subtract(after.record_read_bytes, before.record_read_bytes)? as f64,
         };
         Ok((result, cost))
     }
@@ -253,11 +255,12 @@ impl Benchmark {
             )
         };
         println!(
-            "{label}: {} of {} records, exact: {is_exact}; {:.1} s; sent {}; read {}",
+            "{label}: {} of {} records, exact: {is_exact}; {:.1} s; sent {}; read {}; with scrub {}",
             ids.len(),
             expected_ids.len(),
             cost.seconds,
             format_bytes(cost.sent_bytes, self.idle_cost.sent_bytes),
+            format_bytes(cost.record_read_bytes, self.idle_cost.record_read_bytes),
             format_bytes(cost.read_bytes, self.idle_cost.read_bytes),
         );
         Ok(())
