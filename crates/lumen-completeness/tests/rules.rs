@@ -267,7 +267,9 @@ fn withdrawn_range_keeps_its_holders_and_until_a_deletion_its_records() {
         peer.get_claim(u32::MAX).stored_through,
         Timestamp(3_600_000_000)
     );
-    peer.send_event(Event::DeletionStarted);
+    peer.send_event(Event::DeletionStarted(AddressRange::new(u32::MAX, 1)));
+    assert!(peer.get_claim(u32::MAX - 1).stored_through > Timestamp::MIN);
+    peer.send_event(Event::DeletionStarted(FULL));
     assert_eq!(peer.list_holders(u32::MAX), [0, 1, 2]);
     assert_eq!(
         Vec::from_iter(peer.machine.iter_stored_ranges(FULL)),

@@ -62,8 +62,8 @@ pub enum Event {
     SliceResized(AddressRange),
     /// The store has no replica in this range, which has just joined the slice.
     RangeFoundEmpty(AddressRange),
-    /// Replicas outside the slice are about to be deleted, once the claims are durable.
-    DeletionStarted,
+    /// Replicas in this range, outside the slice, are about to be deleted, once the claims are durable.
+    DeletionStarted(AddressRange),
     /// The store has lost records in this range.
     RecordsDamaged(AddressRange),
     /// The store refused records in this range.
@@ -161,7 +161,7 @@ impl Completeness {
             Event::TransferFailed(peer_id) => {
                 self.evidence.failed_source_ids.insert(peer_id);
             }
-            Event::DeletionStarted => return self.forget_withdrawn_records(),
+            Event::DeletionStarted(range) => return self.forget_withdrawn_records(range),
             Event::CheckFailed(peer_id, version) => {
                 if !self.has_reset_since(self.statuses.range, version) {
                     self.evidence.failed_ids.insert(peer_id);
@@ -274,9 +274,11 @@ impl Completeness {
             .extend([Action::PublishSlice, Action::PersistClaims]);
     }
 
-    fn forget_withdrawn_records(&mut self) {
-        let outside = self.statuses.range.complement();
-        (self.claims).update_range(outside, |claim| claim.stored_through = Timestamp::MIN);
+    /// Other withdrawn ranges keep their claims: this store may be their last source.
+    fn forget_withdrawn_records(&mut self, range: AddressRange) {
+        for outside in range.subtract(self.statuses.range) {
+            (self.claims).update_range(outside, |claim| claim.stored_through = Timestamp::MIN);
+        }
         self.actions.insert(Action::PersistClaims);
     }
 

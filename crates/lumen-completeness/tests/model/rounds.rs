@@ -214,7 +214,10 @@ impl World {
             let confirming = (self.get_responsive_peers(sender))
                 .filter(|it| self.peers[it].was_complete && self.peers[it].disk.has_record);
             if confirming.count() >= 4 {
-                self.send_event(sender, Event::DeletionStarted);
+                self.send_event(
+                    sender,
+                    Event::DeletionStarted(lumen_core::AddressRange::FULL),
+                );
                 self.peers[sender].disk.has_record = false;
             }
         }

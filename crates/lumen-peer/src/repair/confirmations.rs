@@ -12,6 +12,8 @@ pub(super) struct Confirmations {
     min_state: ChunkState,
     /// The number of other machines that must confirm a record.
     pub required_count: usize,
+    /// The chunks in which a confirmation has counted.
+    pub confirmed_ranges: Vec<AddressRange>,
     /// In ID order.
     records: Vec<(IndexEntry, BTreeSet<Arc<str>>)>,
 }
@@ -27,6 +29,7 @@ impl Confirmations {
             own_machine_id,
             min_state,
             required_count,
+            confirmed_ranges: Vec::new(),
             records: (entries.into_iter().map(|entry| (entry, BTreeSet::new()))).collect(),
         }
     }
@@ -62,11 +65,14 @@ impl Confirmations {
             let is_counted = |chunk: &Chunk| {
                 chunk.state >= self.min_state && chunk.range.contains(entry.id.address())
             };
-            if chunks.iter().any(is_counted)
+            if let Some(chunk) = chunks.iter().find(|chunk| is_counted(chunk))
                 && (offered.binary_search_by_key(&entry.id, |other| other.id)).is_ok()
                 && !declined_ids.contains(&entry.id)
             {
                 machine_ids.insert(machine_id.clone());
+                if !self.confirmed_ranges.contains(&chunk.range) {
+                    self.confirmed_ranges.push(chunk.range);
+                }
             }
         }
     }

@@ -209,7 +209,8 @@ async fn finish_handoff(repair: &Repair, confirmations: &Confirmations, version:
     if replica_ids.is_empty() {
         return !own_ids.is_empty();
     }
-    let result = (repair.slice.delete_replicas(replica_ids, version)).await;
+    let ranges = &confirmations.confirmed_ranges;
+    let result = (repair.slice.delete_replicas(replica_ids, ranges, version)).await;
     match &result {
         Ok(deleted_count) => tracing::debug!(deleted_count, "handed off"),
         Err(error) => tracing::warn!(%error, "handed-off records were not deleted"),

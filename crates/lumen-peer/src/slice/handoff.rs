@@ -59,14 +59,17 @@ impl SliceManager {
 
     /// Deletes replicas that were outside the slice at `version`, and returns their number. Deletes
     /// nothing if the slice has grown since: this peer may then have confirmed the same records to a
-    /// peer that it relies on.
+    /// peer that it relies on. `confirmed_ranges` have complete holders, and contain all `ids`.
     pub async fn delete_replicas(
         self: &Arc<Self>,
         ids: Vec<IdPrefix>,
+        confirmed_ranges: &[AddressRange],
         version: Version,
     ) -> Result<usize, StoreError> {
         // After a crash, the stored state must not claim a range whose records are gone.
-        self.handle_event(Event::DeletionStarted);
+        for range in confirmed_ranges {
+            self.handle_event(Event::DeletionStarted(*range));
+        }
         self.persist_state().await?;
         {
             let mut state = self.lock_state();
