@@ -1,7 +1,7 @@
 //! What the stores at one address can know about outages, from the true history.
 //!
 //! A lineage is unbroken while a chain of complete, online holders links it to the founder. A
-//! holder that stops remembers the other holders. On its return it awaits them, until it meets a
+//! holder that stops or withdraws remembers the other holders. On its return it awaits them, until it meets a
 //! store that descends from one of them, or until the rest have withdrawn or can have left through churn.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -233,13 +233,13 @@ impl Tracer<'_> {
         }
         if state == Some(ChunkState::Complete) {
             self.lineages.entry(*peer_id).or_default();
-        } else if let (None, Some(lineage)) = (state, self.lineages.get_mut(peer_id)) {
-            lineage.end_unbroken_interval(time);
+        } else if let (None, Some(lineage)) = (state, self.stop_store(peer_id, time)) {
+            self.lineages.insert(*peer_id, lineage);
         }
         true
     }
 
-    /// The lineage that the peer's store would have after a stop at `time`.
+    /// The lineage that the peer's store would have after a stop or a withdrawal at `time`.
     fn stop_store(&self, peer_id: &PeerId, time: Timestamp) -> Option<Lineage> {
         let mut lineage = self.lineages.get(peer_id)?.clone();
         let recent = Interval::from_end(time, STORAGE_DELAY);
@@ -299,7 +299,7 @@ impl Tracer<'_> {
         );
         let mut ancestry = Ancestry::new();
         for (peer_id, lineage) in &mut self.lineages {
-            if !peer_ids.contains(peer_id) {
+            if !peer_ids.contains(peer_id) || self.online_states[peer_id].is_none() {
                 continue;
             }
             for holders in &mut lineage.last_holders {
@@ -315,8 +315,7 @@ impl Tracer<'_> {
                     holders.awaited_ids.clear();
                 }
             }
-            let has_met_all = !lineage.last_holders.is_empty() && !lineage.is_awaiting_holders();
-            if has_met_all && self.online_states[peer_id].is_some() {
+            if !lineage.last_holders.is_empty() && !lineage.is_awaiting_holders() {
                 lineage.start_unbroken_interval(time);
             }
             // A store that awaits a holder lacks that holder's last records, like its descendants.
