@@ -14,11 +14,11 @@ mod executor;
 mod fair_quota;
 mod frame;
 mod header;
+mod load;
 mod network;
 mod network_state;
 mod pool;
 mod pooled_connection;
-mod queuing_delay;
 mod rate_limit;
 mod router;
 mod stream;
@@ -38,6 +38,7 @@ pub use executor::{Executor, Job, Task};
 pub use fair_quota::{FairQuota, Reservation};
 pub use frame::{FrameReceiver, FrameSender, MAX_FRAME_BYTES};
 pub use header::{NetworkSecret, Service};
+pub use load::{Load, LoadPermit, Priority};
 pub use network::{Network, NetworkOptions};
 pub use router::{
     Cipher, CipherContext, ForwardingLimits, Link, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Nonce,

@@ -14,8 +14,8 @@ use crate::exchange::{Delivery, Exchanges};
 use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
-    Executor, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream, TrafficMeter,
-    Transport, decode_message, encode_message,
+    Executor, Load, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream,
+    TrafficMeter, Transport, decode_message, encode_message,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,16 +48,17 @@ impl Network {
     ) -> Arc<Self> {
         let (incoming_sender, incoming_receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
         let local_id = transport.get_local_address().peer_id;
+        let load = Arc::<Load>::default();
         let state = Arc::new(NetworkState {
             local_id,
             exchanges: Exchanges::new(transport.get_datagram_socket(), secret, local_id).into(),
-            rate_limits: RateLimits::new(&options, &transport),
+            rate_limits: RateLimits::new(&options, &transport, &load),
             transport,
             executor,
             secret,
             quotas: Arc::default(),
             pool: Mutex::default(),
-            queuing_delay: Mutex::default(),
+            load,
             incoming_sender: Mutex::new(Some(incoming_sender)),
         });
         state.executor.spawn_detached(state.clone().maintain_pool());
@@ -238,9 +239,9 @@ impl Network {
         self.state.get_queuing_delay()
     }
 
-    /// When the latest response arrived, and how much longer than usual it took.
-    pub fn get_latest_response_delay(&self) -> Option<(tokio::time::Instant, Duration)> {
-        self.state.queuing_delay.lock().get_latest_delay()
+    /// The load controller, which paces all work that this peer starts.
+    pub fn load(&self) -> &Arc<Load> {
+        &self.state.load
     }
 
     /// Whether most responses are late. Then few dials run at once, further ones fail with

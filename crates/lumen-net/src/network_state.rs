@@ -14,11 +14,10 @@ use crate::exchange::Exchanges;
 use crate::header::StreamKind;
 use crate::pool::{DialFailure, Pool};
 use crate::pooled_connection::{NetworkQuotas, PooledConnection, StreamLease, StreamRole};
-use crate::queuing_delay::QueuingDelayEstimator;
 use crate::rate_limit::RateLimits;
 use crate::{
-    Connection, Executor, FrameReceiver, NetError, NetworkSecret, PeerAddress, Service, Stream,
-    TrafficMeter, Transport,
+    Connection, Executor, FrameReceiver, Load, NetError, NetworkSecret, PeerAddress, Service,
+    Stream, TrafficMeter, Transport,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,14 +33,14 @@ pub(crate) struct NetworkState {
     pub rate_limits: RateLimits,
     pub pool: Mutex<Pool>,
     pub exchanges: Arc<Exchanges>,
-    pub queuing_delay: Mutex<QueuingDelayEstimator>,
+    pub load: Arc<Load>,
     /// `None` once the network is closed. Boxing keeps the empty queue small.
     pub incoming_sender: Mutex<Option<mpsc::Sender<Box<Stream>>>>,
 }
 
 impl NetworkState {
     pub fn get_queuing_delay(&self) -> Duration {
-        self.queuing_delay.lock().get_queuing_delay()
+        self.load.get_queuing_delay()
     }
 
     pub fn is_connected(&self, peer_id: &PeerId) -> bool {

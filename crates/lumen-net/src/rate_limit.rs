@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{NetworkOptions, Service, Traffic, Transport};
+use crate::{Load, NetworkOptions, Service, Traffic, Transport};
 
 /// Unused allowance accumulates for this long.
 const BURST_SECONDS: f64 = 0.1;
@@ -32,16 +32,26 @@ fn get_guaranteed_share(service: Service) -> f64 {
 
 /// The limiters of one network.
 pub(crate) struct RateLimits {
-    pub upload: Option<Arc<RateLimiter>>,
-    pub download: Option<Arc<RateLimiter>>,
+    pub upload: Direction,
+    pub download: Direction,
+}
+
+/// What the payload of one direction is charged to.
+#[derive(Clone)]
+pub(crate) struct Direction {
+    limiter: Option<Arc<RateLimiter>>,
+    load: Arc<Load>,
 }
 
 impl RateLimits {
-    pub fn new(options: &NetworkOptions, transport: &Arc<dyn Transport>) -> Self {
+    pub fn new(options: &NetworkOptions, transport: &Arc<dyn Transport>, load: &Arc<Load>) -> Self {
         let create_limiter = |limit: Option<u64>, select_counter: fn(Traffic) -> u64| {
             let transport = transport.clone();
             let read_counter = Box::new(move || select_counter(transport.get_traffic()));
-            Some(Arc::new(RateLimiter::new(limit?, read_counter)))
+            Direction {
+                limiter: limit.map(|limit| Arc::new(RateLimiter::new(limit, read_counter))),
+                load: load.clone(),
+            }
         };
         Self {
             upload: create_limiter(options.upload_bytes_per_second, |traffic| {
@@ -91,7 +101,7 @@ struct Accounts {
 type ReadCounter = Box<dyn Fn() -> u64 + Send + Sync>;
 
 /// Limits one direction of a transport.
-pub(crate) struct RateLimiter {
+struct RateLimiter {
     read_counter: ReadCounter,
     grant_bytes: usize,
     accounts: Mutex<Accounts>,
@@ -149,30 +159,32 @@ impl RateLimiter {
 
 /// One stream's access to a limiter. The default is unlimited.
 #[derive(Default)]
-pub(crate) struct Throttle(Option<(Arc<RateLimiter>, Service)>);
+pub(crate) struct Throttle(Option<(Direction, Service)>);
 
 impl Throttle {
-    pub fn new(limiter: &Option<Arc<RateLimiter>>, service: Service) -> Self {
-        let limiter = limiter.clone().filter(|_| service != Service::Unknown);
-        Self(limiter.map(|limiter| (limiter, service)))
+    pub fn new(direction: &Direction, service: Service) -> Self {
+        Self((service != Service::Unknown).then(|| (direction.clone(), service)))
     }
 
     /// The most bytes to transfer for one call of [`Self::charge_bytes`].
     pub fn get_grant_bytes(&self) -> usize {
         self.0
             .as_ref()
-            .map_or(usize::MAX, |(limiter, _)| limiter.grant_bytes)
+            .and_then(|(direction, _)| direction.limiter.as_ref())
+            .map_or(usize::MAX, |limiter| limiter.grant_bytes)
     }
 
     /// Waits until the limit admits `byte_count` more bytes. Charges nothing if canceled.
     pub async fn charge_bytes(&self, byte_count: usize) {
-        if let Some((limiter, service)) = &self.0
-            && byte_count > 0
-        {
+        let Some((direction, service)) = self.0.as_ref().filter(|_| byte_count > 0) else {
+            return;
+        };
+        if let Some(limiter) = &direction.limiter {
             let _queue_guard = limiter.queues[*service as usize].lock().await;
             while let Err(delay) = limiter.try_charge(*service, byte_count as u64) {
                 sleep(delay.max(MIN_DELAY)).await;
             }
         }
+        direction.load.add_traffic(*service, byte_count);
     }
 }

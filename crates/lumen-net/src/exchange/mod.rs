@@ -176,7 +176,7 @@ impl Exchanges {
                 .lock()
                 .record_round_trip(remote_id, time, echoed_ms)
         {
-            network.queuing_delay.lock().add_sample(time);
+            network.load.add_round_trip(*remote_id, time);
         }
     }
 

@@ -3,6 +3,7 @@
 
 use lumen_completeness::Version;
 use lumen_core::{AddressRange, ChunkState, IdPrefix};
+use lumen_net::Priority;
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 
@@ -179,6 +180,7 @@ async fn offer_records(
         let mut snapshot = RegionIndex::default();
         snapshot.insert_batch(&offered);
         let kind = RoundKind::Handoff(snapshot);
+        let _permit = (repair.network.load().acquire_permit(Priority::Maintenance)).await;
         let Ok(outcome) = run_round(&repair.replication, &peer, range, kind).await else {
             continue;
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lumen_completeness::MergeLevel;
 use lumen_core::{AddressRange, PeerId};
+use lumen_net::Priority;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
@@ -50,6 +51,8 @@ pub(crate) async fn run_background_round(
     range: AddressRange,
     kind: RoundKind,
 ) -> Option<RoundOutcome> {
+    let load = replication.network.load();
+    let _permit = load.acquire_permit(Priority::Maintenance).await;
     let monitor = RoundMonitor::new();
     let stall_timeout = BACKGROUND_STALL_TIMEOUT
         + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();

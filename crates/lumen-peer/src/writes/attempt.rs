@@ -14,16 +14,15 @@ use rand::RngExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::TARGET_MACHINE_COUNT;
-use super::Writes;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
 use super::timing::ATTEMPT_TIMEOUT;
+use super::{MAX_ATTEMPT_COUNT, TARGET_MACHINE_COUNT, Writes};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
 
-/// An author with more records in progress leaves the copy per holder to coordinators.
-const MAX_DIRECT_BACKLOG_COUNT: usize = 3;
+/// An author with more attempts in progress leaves the copy per holder to coordinators.
+const MAX_DIRECT_ATTEMPT_COUNT: usize = 3;
 
 /// A running attempt. Dropping it ends its streams.
 pub(super) struct Attempt {
@@ -52,8 +51,9 @@ impl Attempt {
             updates: update_sender,
         };
         let task = writes.executor().spawn_task(async move {
-            let backlog_count = sender.writes.queue.lock().get_record_count();
-            let sending = if sender.batch.is_short() && backlog_count <= MAX_DIRECT_BACKLOG_COUNT {
+            let attempt_count =
+                MAX_ATTEMPT_COUNT - sender.writes.attempt_permits.available_permits();
+            let sending = if sender.batch.is_short() && attempt_count <= MAX_DIRECT_ATTEMPT_COUNT {
                 sender.send_directly().boxed()
             } else {
                 sender.rank_coordinators();

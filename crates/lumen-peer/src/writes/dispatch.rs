@@ -8,7 +8,7 @@ use futures::StreamExt;
 use lumen_core::IdPrefix;
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Writes;
 use super::attempt::Attempt;
@@ -50,11 +50,10 @@ pub(super) async fn run_dispatch_loop(writes: Arc<Writes>) {
 
 async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
     for freshness in [Freshness::Cached, Freshness::Fresh] {
-        let started_at = Instant::now();
         unsaved = group_by_holders(writes, unsaved, freshness)
             .map(async |group| {
                 let holders = group.holders.clone();
-                let unsaved = save_group(writes, group, started_at).await;
+                let unsaved = save_group(writes, group).await;
                 if let Some(&OutgoingRecord { id, .. }) = unsaved.first() {
                     let obstacle = (holders
                         .and_then(|holders| find_obstacle(writes, &holders, &id)))
@@ -83,14 +82,12 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
 }
 
 /// Returns the records that remain unsaved.
-async fn save_group(
-    writes: &Arc<Writes>,
-    group: Group,
-    started_at: Instant,
-) -> Vec<OutgoingRecord> {
+async fn save_group(writes: &Arc<Writes>, group: Group) -> Vec<OutgoingRecord> {
     let Group {
         holders: Some(holders),
         mut records,
+        started_at,
+        _permit,
     } = group
     else {
         return group.records;
@@ -110,8 +107,7 @@ async fn save_group(
     let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
     records.retain(|record| !saved_ids.contains(&record.id));
     tracing::trace!(byte_count, unsaved_count = records.len(), latency = ?started_at.elapsed(), "attempt ended");
-    let unsaved_bytes: usize = records.iter().map(|record| record.byte_count).sum();
-    (writes.admission).add_saved_bytes(&writes.network, byte_count - unsaved_bytes);
+    writes.network.load().add_saved_records(saved_ids.len());
     let (latency, is_saturated) = (started_at.elapsed(), writes.network.is_saturated());
     writes.update_queue(|queue| {
         // Without saturation, a short batch is slow because of offline peers and not of the link.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use lumen_core::IdPrefix;
+use lumen_net::{LoadPermit, Priority};
 use lumen_store::StoreError;
+use tokio::time::Instant;
 
 use super::message::{Batch, MAX_REQUEST_RECORD_COUNT};
 use crate::membership::{Freshness, Holders};
@@ -26,31 +28,46 @@ pub(super) struct OutgoingRecord {
     pub byte_count: usize,
 }
 
+#[derive(Clone)]
 pub(super) struct Group {
     /// `None` if the look-up failed.
     pub holders: Option<Arc<Holders>>,
     /// In ID order.
     pub records: Vec<OutgoingRecord>,
+    /// When the look-up began.
+    pub started_at: Instant,
+    /// Shared by the groups of one look-up.
+    pub _permit: Arc<LoadPermit>,
 }
 
 /// Yields each of `records`, which are in ID order, in exactly one group. The size of a look-up's
 /// range is not known in advance, so this looks up the median and continues on both sides of it.
+/// Each look-up waits for the load controller, which thus releases a large batch in parts.
 pub(super) fn group_by_holders(
     services: &Services,
     records: Vec<OutgoingRecord>,
     freshness: Freshness,
 ) -> impl Stream<Item = Group> + Send {
     let find_holders = move |run: Vec<OutgoingRecord>| async move {
+        let permit = services
+            .network
+            .load()
+            .acquire_permit(Priority::Write)
+            .await;
+        let started_at = Instant::now();
         let address = run[run.len() / 2].id.address();
         let holders = services
             .membership
             .find_holders(address, freshness)
             .await
             .ok();
-        (
-            run,
-            holders.filter(|holders| holders.range.contains(address)),
-        )
+        let empty_group = Group {
+            holders: holders.filter(|holders| holders.range.contains(address)),
+            records: Vec::new(),
+            started_at,
+            _permit: Arc::new(permit),
+        };
+        (run, empty_group)
     };
     let state = (vec![records], FuturesUnordered::new(), 0);
     let groups = stream::unfold(
@@ -63,10 +80,11 @@ pub(super) fn group_by_holders(
                     lookups.push(find_holders(run));
                 }
             }
-            let (mut run, holders) = lookups.next().await?;
+            let (mut run, empty_group) = lookups.next().await?;
+            let holders = &empty_group.holders;
             let median = run[run.len() / 2];
             failure_count += usize::from(holders.is_none());
-            let is_resolved = |record: &mut OutgoingRecord| match &holders {
+            let is_resolved = |record: &mut OutgoingRecord| match holders {
                 Some(holders) => holders.range.contains(record.id.address()),
                 None => *record == median || failure_count > MAX_FAILED_LOOKUP_COUNT,
             };
@@ -74,7 +92,7 @@ pub(super) fn group_by_holders(
             runs.push(run.split_off(run.partition_point(|record| *record < median)));
             runs.push(run);
             Some((
-                stream::iter(split_by_size(holders, resolved)),
+                stream::iter(split_by_size(&empty_group, resolved)),
                 (runs, lookups, failure_count),
             ))
         },
@@ -82,7 +100,7 @@ pub(super) fn group_by_holders(
     groups.flatten()
 }
 
-fn split_by_size(holders: Option<Arc<Holders>>, records: Vec<OutgoingRecord>) -> Vec<Group> {
+fn split_by_size(empty_group: &Group, records: Vec<OutgoingRecord>) -> Vec<Group> {
     let mut groups: Vec<Group> = Vec::new();
     let mut group_bytes = 0;
     for record in records {
@@ -97,8 +115,8 @@ fn split_by_size(holders: Option<Arc<Holders>>, records: Vec<OutgoingRecord>) ->
             _ => {
                 group_bytes = record.byte_count;
                 groups.push(Group {
-                    holders: holders.clone(),
                     records: vec![record],
+                    ..empty_group.clone()
                 });
             }
         }

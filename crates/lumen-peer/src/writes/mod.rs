@@ -1,18 +1,16 @@
 //! Writes: the outbox, replication to 3 other machines, and push.
 //!
-//! At the author, a record passes through `submission`, `admission`, `queue`, `dispatch`, `grouping`
+//! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping`
 //! and `attempt`, which sends it to all holders (`direct`) or to one (`coordinated`). There `replica`
 //! stores it, passes it to `forwarding`, and returns the signed acknowledgements, which
 //! `tally` counts.
 
-mod admission;
 mod allowances;
 mod attempt;
 mod client;
 mod collection;
 mod coordinated;
 mod coverage;
-mod decaying_value;
 mod direct;
 mod dispatch;
 mod forwarding;
@@ -24,7 +22,6 @@ mod obstacles;
 mod push_buffer;
 mod queue;
 mod replica;
-mod service_time;
 mod submission;
 mod tally;
 mod timing;
@@ -37,7 +34,6 @@ use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use self::admission::Admission;
 use self::allowances::Allowances;
 pub(crate) use self::allowances::get_allowance_bytes;
 use self::late_coordinators::LateCoordinators;
@@ -117,7 +113,6 @@ pub(crate) struct Writes {
     repair: Arc<Repair>,
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
-    admission: Admission,
     attempt_permits: Semaphore,
     late_coordinators: Mutex<LateCoordinators>,
     obstacles: Mutex<Obstacles>,
@@ -148,7 +143,6 @@ impl Writes {
             ingest,
             repair,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
-            admission: Admission::default(),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
             late_coordinators: Mutex::default(),
             obstacles: Mutex::default(),

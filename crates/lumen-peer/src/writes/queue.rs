@@ -84,6 +84,11 @@ impl SendQueue {
         self.queued.len() + self.in_flight.len()
     }
 
+    /// Those of them that are not retries.
+    pub fn get_first_submission_count(&self) -> usize {
+        self.get_record_count() - self.retried_ids.len()
+    }
+
     /// An upper estimate of how long a new request waits on the uplink behind those in flight.
     pub fn estimate_queuing_delay(&self) -> Duration {
         SLOW_SAVE_LATENCY.mul_f64(self.in_flight_bytes as f64 / self.window_bytes as f64)

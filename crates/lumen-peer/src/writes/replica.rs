@@ -75,7 +75,7 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
     let storing = async move {
         let stored_indices = store_records(writes, records).await;
         drop(reservation);
-        (writes.admission).add_service_time(received_at.elapsed(), header.content_bytes);
+        (writes.network.load()).add_service_time(received_at.elapsed(), header.content_bytes);
         if needs_acknowledgement
             && let Some(acknowledgement) =
                 acknowledge_records(writes, &header.nonce, ids, stored_indices)
@@ -147,8 +147,10 @@ async fn verify_all_records(
 pub(super) async fn run_push_loop(writes: Arc<Writes>) {
     loop {
         let encoded = writes.push_buffer.take_batch().await;
+        let (started_at, byte_count) = (Instant::now(), encoded.iter().map(Bytes::len).sum());
         let results = verify_records(&writes, encoded).await;
         store_records(&writes, results.into_iter().flatten().collect()).await;
+        (writes.network.load()).add_service_time(started_at.elapsed(), byte_count);
     }
 }
 

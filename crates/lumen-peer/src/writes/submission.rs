@@ -69,10 +69,18 @@ async fn save_records(
     if permit.is_err() || writes.queue.lock().is_overloaded() {
         return Err(WriteError::Overloaded);
     }
-    let mut admission_permit = writes
-        .admission
-        .admit_request(&writes.network, records.len(), record_bytes, timeout)
-        .await?;
+    let count_backlog = || writes.queue.lock().get_first_submission_count();
+    let _load_permit = (writes.network.load())
+        .admit_request(
+            records.len(),
+            timeout.min(2 * SLOW_SAVE_LATENCY),
+            count_backlog,
+        )
+        .await
+        .map_err(|_| WriteError::Overloaded)?;
+    if writes.queue.lock().is_overloaded() {
+        return Err(WriteError::Overloaded);
+    }
     let verified = verify_records(writes, records.clone()).await;
     // Waiters are added before the append, after which the retry loop may save the records.
     let mut waiters = Waiters::register(writes, verified.iter().map(|result| result.as_ref().ok()));
@@ -110,9 +118,6 @@ async fn save_records(
             results[waiter.result_index].set_saved(replicas);
         }
     }
-    admission_permit.is_saved = results
-        .iter()
-        .all(|result| result.status == WriteStatus::Saved);
     Ok(results)
 }
 

@@ -1,4 +1,4 @@
-//! The durations from which the timers of the write path derive, apart from admission control's.
+//! The durations from which the timers of the write path derive.
 
 use std::time::Duration;
 

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryFutureExt};
 use lumen_completeness::{Duties, Event};
 use lumen_core::ranges::{get_incomplete_ranges, merge_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
-use lumen_net::NetError;
+use lumen_net::{NetError, Priority};
 use lumen_store::StoreError;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -145,6 +145,8 @@ impl Pass<'_> {
         progress_timeout: Duration,
     ) -> Result<(), StoreError> {
         let (slice, membership) = (&self.replication.slice, &self.replication.membership);
+        let load = self.replication.network.load();
+        let _permit = load.acquire_permit(Priority::CatchUp).await;
         let initial_version = slice.get_version().sequence_number;
         let Some(holder) = membership.find_peer(peer_id).await else {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));

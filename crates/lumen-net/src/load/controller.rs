@@ -1,0 +1,250 @@
+//! Decides when work may start and when a client's write is refused. No I/O.
+//!
+//! Each [`Priority`] has a token bucket. A unit of work takes one token and returns two when it ends
+//! in time, so concurrency doubles per round trip. Time adds tokens too. Above the priority's target
+//! delay, both gains and the burst size fall with the square of the delay.
+//!
+//! Every delay is measured on messages that arrive, so unreachable peers are never taken for load.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use tokio::time::Instant;
+
+use super::queuing_delay::QueuingDelayEstimator;
+use crate::Service;
+
+/// Divided by the units of work in progress, so that work without responses slows down by itself.
+const TOKENS_PER_SECOND: f64 = 1.0;
+const TOKENS_PER_COMPLETION: f64 = 2.0;
+/// A unit of work that took longer returns proportionally fewer tokens.
+const MAX_TIMELY_SECONDS: f64 = 1.5;
+const MIN_SPEED: f64 = 0.1;
+/// The time constant of every sum and peak, and of the tokens beyond the burst size.
+const DECAY_SECONDS: f64 = 4.0;
+/// A write waits for three fsyncs in sequence, so a service time counts three times.
+const SERVICE_TIME_FACTOR: u32 = 3;
+/// Bounds the effect of a disk that has become slow, until the baseline has followed it.
+const MAX_SERVICE_TIME: Duration = Duration::from_millis(500);
+/// Subtracted from a service time per byte, because a large body takes long without any load.
+const SERVICE_TIME_PER_BYTE: Duration = Duration::from_micros(1);
+/// An overloaded author admits as many records as it can save in this time.
+const MAX_BACKLOG_SECONDS: f64 = 5.0;
+/// Under a delay that other work causes, it admits what it can save within a client's usual timeout.
+const MAX_DELAYED_BACKLOG_SECONDS: f64 = 25.0;
+/// Writes cause none of a delay up to the first of these shares of the traffic, and all of it from the
+/// second. On real processes, they were 2 to 40% after a mass restart and over 70% in an overload.
+const WRITE_SHARE_RANGE: Range<f64> = 0.45..0.75;
+/// An overload of writes causes other traffic, which must not hide it. So the attribution decays slowly.
+const ATTRIBUTION_DECAY_SECONDS: f64 = 30.0;
+/// Below this delay, which jitter can cause, one request of any size is admitted beyond that.
+const MAX_JITTER_SECONDS: f64 = 0.75;
+
+/// The kinds of work that the controller paces, highest first. Heartbeats, reads and the requests of
+/// other peers rank above all of them, and never wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// The look-up and the attempt for one group of admitted records.
+    Write,
+    /// A client's write request, from its admission to its response.
+    Request,
+    /// A round that the own slice needs to become complete.
+    CatchUp,
+    /// A join, a repair or gossip round, or a probe of an absent peer.
+    Maintenance,
+}
+
+impl Priority {
+    pub(super) const ALL: [Self; 4] =
+        [Self::Write, Self::Request, Self::CatchUp, Self::Maintenance];
+
+    /// The delay above which this work slows down.
+    fn get_target_seconds(self) -> f64 {
+        match self {
+            Self::Write | Self::Request => 0.25,
+            Self::CatchUp => 0.125,
+            Self::Maintenance => 0.0625,
+        }
+    }
+
+    /// The units of work that an idle peer may start at once. A peer's share of a small machine is
+    /// about one write per second, so all authors together saturate it with very few.
+    fn get_burst_size(self) -> f64 {
+        match self {
+            Self::Write => 2.0,
+            Self::Request => 1.0,
+            Self::CatchUp => 32.0,
+            Self::Maintenance => 16.0,
+        }
+    }
+}
+
+struct Bucket {
+    token_count: f64,
+    running_count: u32,
+}
+
+/// Call [`Self::advance_time`] before every other method.
+pub(super) struct LoadController {
+    now: Instant,
+    buckets: [Bucket; Priority::ALL.len()],
+    round_trips: QueuingDelayEstimator,
+    /// Round trips miss an overload of batches, because the scheduler favors a thread that only
+    /// answers a datagram. Every holder, however, stores its share of all writes.
+    service_times: QueuingDelayEstimator,
+    /// The peak of both estimates. It and the following sums decay with [`DECAY_SECONDS`].
+    peak_seconds: f64,
+    write_bytes: f64,
+    total_bytes: f64,
+    saved_record_count: f64,
+    /// The part of the delay that writes cause, from 0 to 1.
+    write_attribution: f64,
+    /// When writes last caused more than their target delay.
+    overloaded_at: Option<Instant>,
+}
+
+impl LoadController {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            now,
+            buckets: Priority::ALL.map(|priority| Bucket {
+                token_count: priority.get_burst_size(),
+                running_count: 0,
+            }),
+            round_trips: QueuingDelayEstimator::new(now),
+            service_times: QueuingDelayEstimator::new(now),
+            peak_seconds: 0.0,
+            write_bytes: 0.0,
+            total_bytes: 0.0,
+            saved_record_count: 0.0,
+            write_attribution: 0.0,
+            overloaded_at: None,
+        }
+    }
+
+    pub fn advance_time(&mut self, now: Instant) {
+        let seconds = (now - std::mem::replace(&mut self.now, now)).as_secs_f64();
+        let decay = (-seconds / DECAY_SECONDS).exp();
+        let delay = (self.get_queuing_delay()).max(self.service_times.get_queuing_delay(now));
+        self.peak_seconds = delay.as_secs_f64().max(self.peak_seconds * decay);
+        self.write_bytes *= decay;
+        self.total_bytes *= decay;
+        self.saved_record_count *= decay;
+        self.write_attribution *= (-seconds / ATTRIBUTION_DECAY_SECONDS).exp();
+        if !delay.is_zero() {
+            let Range { start, end } = WRITE_SHARE_RANGE;
+            let share = self.write_bytes / self.total_bytes.max(1.0);
+            let attribution = ((share - start) / (end - start)).min(1.0);
+            self.write_attribution = self.write_attribution.max(attribution);
+        }
+        if self.get_speed(Priority::Request) < 1.0 {
+            self.overloaded_at = Some(now);
+        }
+        for priority in Priority::ALL {
+            let (speed, rate) = (self.get_speed(priority), self.get_token_rate(priority));
+            let burst_size = (priority.get_burst_size() * speed).max(1.0);
+            let count = &mut self.buckets[priority as usize].token_count;
+            *count = if *count > burst_size {
+                burst_size + (*count - burst_size) * decay.powf(1.0 / speed)
+            } else {
+                burst_size.min(*count + rate * seconds)
+            };
+        }
+    }
+
+    pub fn add_round_trip(&mut self, peer_id: PeerId, duration: Duration) {
+        (self.round_trips).add_sample(self.now, Some(peer_id), duration);
+    }
+
+    pub fn add_service_time(&mut self, duration: Duration, byte_count: usize) {
+        let excess = duration.saturating_sub(SERVICE_TIME_PER_BYTE * byte_count as u32);
+        let sample = SERVICE_TIME_FACTOR * excess.min(MAX_SERVICE_TIME);
+        self.service_times.add_sample(self.now, None, sample);
+    }
+
+    pub fn add_traffic(&mut self, service: Service, byte_count: usize) {
+        self.total_bytes += byte_count as f64;
+        if service == Service::Write {
+            self.write_bytes += byte_count as f64;
+        }
+    }
+
+    pub fn add_saved_records(&mut self, record_count: usize) {
+        self.saved_record_count += record_count as f64;
+    }
+
+    pub fn get_queuing_delay(&self) -> Duration {
+        self.round_trips.get_queuing_delay(self.now)
+    }
+
+    /// Takes a token, or returns the time until the next one.
+    pub fn try_start_work(&mut self, priority: Priority) -> Result<(), Duration> {
+        let rate = self.get_token_rate(priority);
+        let bucket = &mut self.buckets[priority as usize];
+        if bucket.token_count < 1.0 {
+            return Err(Duration::from_secs_f64((1.0 - bucket.token_count) / rate));
+        }
+        bucket.token_count -= 1.0;
+        bucket.running_count += 1;
+        Ok(())
+    }
+
+    pub fn finish_work(&mut self, priority: Priority, duration: Duration) {
+        let timeliness = (MAX_TIMELY_SECONDS / duration.as_secs_f64()).min(1.0);
+        let gain = TOKENS_PER_COMPLETION * timeliness * self.get_speed(priority);
+        let bucket = &mut self.buckets[priority as usize];
+        bucket.token_count += gain;
+        bucket.running_count -= 1;
+    }
+
+    /// Whether writes have caused more than their target delay at `time` or later.
+    pub fn has_overload_since(&self, time: Instant) -> bool {
+        self.overloaded_at >= Some(time)
+    }
+
+    /// Admits a request of `record_count` records behind `backlog_count` unsaved ones, or returns the
+    /// time after which to retry.
+    pub fn check_backlog(&self, backlog_count: usize, record_count: usize) -> Result<(), Duration> {
+        let is_jitter = self.get_delay_seconds(Priority::Request) < MAX_JITTER_SECONDS;
+        let unsaved_count = backlog_count + if is_jitter { 0 } else { record_count };
+        let min_rate = TOKENS_PER_SECOND * self.get_speed(Priority::Request);
+        let rate = (self.saved_record_count / DECAY_SECONDS).max(min_rate);
+        let max_seconds = if self.has_overload_since(self.now) {
+            MAX_BACKLOG_SECONDS
+        } else {
+            MAX_DELAYED_BACKLOG_SECONDS
+        };
+        let excess_seconds = unsaved_count as f64 / rate - max_seconds;
+        if excess_seconds <= 0.0 || self.peak_seconds < Priority::Request.get_target_seconds() {
+            return Ok(());
+        }
+        Err(Duration::from_secs_f64(
+            excess_seconds.min(MAX_BACKLOG_SECONDS),
+        ))
+    }
+
+    fn get_token_rate(&self, priority: Priority) -> f64 {
+        let running_count = self.buckets[priority as usize].running_count;
+        TOKENS_PER_SECOND * self.get_speed(priority) / f64::from(running_count.max(1))
+    }
+
+    /// From [`MIN_SPEED`] to 1.
+    fn get_speed(&self, priority: Priority) -> f64 {
+        let ratio = priority.get_target_seconds() / self.get_delay_seconds(priority);
+        ratio.powi(2).clamp(MIN_SPEED, 1.0)
+    }
+
+    /// The delay to which `priority` reacts.
+    fn get_delay_seconds(&self, priority: Priority) -> f64 {
+        match priority {
+            Priority::Write | Priority::Request => self.peak_seconds * self.write_attribution,
+            // A transfer keeps the disk and the link busy by design, and its checks follow at once.
+            Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
+            Priority::Maintenance => self.peak_seconds,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

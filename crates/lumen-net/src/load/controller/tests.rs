@@ -1,0 +1,145 @@
+use super::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Advances the time by one round trip, in which 3 peers respond with `delay_ms` and writes are
+/// `write_percent` of the traffic.
+fn advance_step(controller: &mut LoadController, delay_ms: u64, write_percent: usize) {
+    for number in 0..3 {
+        let duration = ROUND_TRIP + Duration::from_millis(delay_ms);
+        controller.add_round_trip(PeerId([number; 32]), duration);
+    }
+    controller.add_traffic(Service::Write, write_percent);
+    controller.add_traffic(Service::Sync, 100 - write_percent);
+    controller.advance_time(controller.now + ROUND_TRIP);
+}
+
+fn create_controller(delay_ms: u64, write_percent: usize) -> LoadController {
+    let mut controller = LoadController::new(Instant::now());
+    advance_step(&mut controller, 0, write_percent);
+    for _ in 0..100 {
+        advance_step(&mut controller, delay_ms, write_percent);
+    }
+    controller
+}
+
+fn start_all_work(controller: &mut LoadController, priority: Priority) -> usize {
+    std::iter::from_fn(|| controller.try_start_work(priority).ok()).count()
+}
+
+/// The units of work that start in 10 s, if at most 10 run at once and each takes a round trip.
+fn count_started_work(priority: Priority, delay_ms: u64, write_percent: usize) -> usize {
+    let mut controller = create_controller(delay_ms, write_percent);
+    let run_step = |_| {
+        let starts = std::iter::from_fn(|| controller.try_start_work(priority).ok());
+        let started_count = starts.take(10).count();
+        advance_step(&mut controller, delay_ms, write_percent);
+        (0..started_count).for_each(|_| controller.finish_work(priority, ROUND_TRIP));
+        started_count
+    };
+    (0..100).map(run_step).sum()
+}
+
+#[test]
+fn concurrency_doubles_per_round_trip_without_a_delay() {
+    let mut controller = create_controller(0, 100);
+    for expected_count in [2, 4, 8, 16, 32] {
+        assert_eq!(
+            start_all_work(&mut controller, Priority::Write),
+            expected_count
+        );
+        (0..expected_count).for_each(|_| controller.finish_work(Priority::Write, ROUND_TRIP));
+    }
+}
+
+#[test]
+fn work_that_times_out_does_not_raise_the_concurrency() {
+    let mut controller = create_controller(0, 100);
+    let started_count = start_all_work(&mut controller, Priority::Write);
+    for _ in 0..started_count {
+        controller.finish_work(Priority::Write, Duration::from_secs(12));
+    }
+    assert_eq!(start_all_work(&mut controller, Priority::Write), 0);
+}
+
+#[test]
+fn background_work_yields_to_writes_in_the_order_of_its_priority() {
+    let counts = Priority::ALL.map(|priority| count_started_work(priority, 260, 20));
+    let [
+        write_count,
+        request_count,
+        catch_up_count,
+        maintenance_count,
+    ] = counts;
+    assert!(write_count > 900 && request_count > 900, "{counts:?}");
+    assert!(
+        catch_up_count < 30 && catch_up_count > maintenance_count,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn no_priority_starves() {
+    for priority in Priority::ALL {
+        assert!((1..=5).contains(&count_started_work(priority, 5000, 100)));
+    }
+}
+
+#[test]
+fn delay_that_other_work_causes_refuses_only_behind_25_seconds_of_writes() {
+    let controller = create_controller(3000, 40);
+    assert_eq!(controller.check_backlog(25, 1000), Ok(()));
+    assert!(controller.check_backlog(26, 1).is_err());
+}
+
+#[test]
+fn traffic_that_an_overload_causes_does_not_hide_it() {
+    let mut controller = create_controller(3000, 90);
+    (0..300).for_each(|_| advance_step(&mut controller, 3000, 10));
+    assert!(controller.check_backlog(0, 100).is_err());
+}
+
+#[test]
+fn overloaded_author_admits_what_it_can_save_in_5_seconds() {
+    let mut controller = create_controller(1000, 100);
+    controller.add_saved_records(40);
+    assert_eq!(controller.check_backlog(40, 10), Ok(()));
+    assert_eq!(
+        controller.check_backlog(40, 30),
+        Err(Duration::from_secs(2))
+    );
+    assert_eq!(
+        controller.check_backlog(0, 5000),
+        Err(Duration::from_secs(5))
+    );
+}
+
+#[test]
+fn jitter_refuses_a_large_request_only_behind_a_backlog() {
+    let controller = create_controller(400, 100);
+    assert_eq!(controller.check_backlog(0, 5000), Ok(()));
+    assert!(controller.check_backlog(5000, 1).is_err());
+}
+
+#[test]
+fn refusals_end_within_10_seconds_after_the_delay() {
+    let mut controller = create_controller(2000, 100);
+    assert!(controller.check_backlog(100, 1).is_err());
+    (0..100).for_each(|_| advance_step(&mut controller, 0, 100));
+    assert_eq!(controller.check_backlog(100, 1), Ok(()));
+}
+
+#[test]
+fn slow_service_is_overload_unless_the_bodies_are_large() {
+    for (byte_count, is_overload_expected) in [(400, true), (512 << 10, false)] {
+        let mut controller = create_controller(0, 100);
+        for duration_ms in [[5; 9], [400; 9]].concat() {
+            controller.add_service_time(Duration::from_millis(duration_ms), byte_count);
+        }
+        advance_step(&mut controller, 0, 100);
+        assert_eq!(
+            controller.check_backlog(0, 100).is_err(),
+            is_overload_expected
+        );
+    }
+}

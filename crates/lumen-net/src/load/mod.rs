@@ -1,0 +1,136 @@
+//! The one load controller of a peer. `docs/protocol/load.md` describes it.
+
+mod controller;
+mod queuing_delay;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use self::controller::LoadController;
+pub use self::controller::Priority;
+use crate::Service;
+
+/// A waiting task notices the end of a delay within this time.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+struct WaitQueue {
+    /// Held by the oldest waiting task.
+    head: tokio::sync::Mutex<()>,
+    work_finished: Notify,
+}
+
+/// Measures the load of a peer's CPU, disk and link, and paces its work by [`Priority`].
+pub struct Load {
+    controller: Mutex<LoadController>,
+    queues: [WaitQueue; Priority::ALL.len()],
+    /// One reference per request that waits for admission.
+    waiting_requests: Arc<()>,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            controller: Mutex::new(LoadController::new(Instant::now())),
+            queues: Default::default(),
+            waiting_requests: Arc::default(),
+        }
+    }
+}
+
+impl Load {
+    /// Waits, in FIFO order within `priority`, until one unit of work may start. Start the work's
+    /// timeouts afterward, and drop the permit when it ends.
+    pub async fn acquire_permit(self: &Arc<Self>, priority: Priority) -> LoadPermit {
+        let queue = &self.queues[priority as usize];
+        let _head = queue.head.lock().await;
+        loop {
+            let Err(delay) = self.lock_controller().try_start_work(priority) else {
+                let load = self.clone();
+                return LoadPermit {
+                    load,
+                    priority,
+                    started_at: Instant::now(),
+                };
+            };
+            // A timer of under a millisecond may not advance a simulated clock.
+            let delay = delay.clamp(POLL_INTERVAL / 250, POLL_INTERVAL);
+            let _ = timeout(delay, queue.work_finished.notified()).await;
+        }
+    }
+
+    /// Admits a client's request of `record_count` records, or returns the time after which to retry.
+    /// After `max_wait`, it is refused if writes have caused a delay meanwhile, and otherwise admitted
+    /// without a permit: the requests before it then wait for holders that are offline.
+    pub async fn admit_request(
+        self: &Arc<Self>,
+        record_count: usize,
+        max_wait: Duration,
+        count_backlog: impl Fn() -> usize,
+    ) -> Result<Option<LoadPermit>, Duration> {
+        let waiting_count = Arc::strong_count(&self.waiting_requests) - 1;
+        (self.lock_controller()).check_backlog(count_backlog() + waiting_count, record_count)?;
+        let (started_at, _waiting_request) = (Instant::now(), self.waiting_requests.clone());
+        let permit = timeout(max_wait, self.acquire_permit(Priority::Request)).await;
+        let backlog_count = count_backlog();
+        let controller = self.lock_controller();
+        let result = if permit.is_err() && controller.has_overload_since(started_at) {
+            Err(max_wait)
+        } else {
+            controller.check_backlog(backlog_count, record_count)
+        };
+        // Dropping the permit locks the controller.
+        drop(controller);
+        result.map(|()| permit.ok())
+    }
+
+    /// Reports how long this peer, as a holder, took to verify and store `byte_count` bytes.
+    pub fn add_service_time(&self, duration: Duration, byte_count: usize) {
+        (self.lock_controller()).add_service_time(duration, byte_count);
+    }
+
+    /// Reports that own records were saved.
+    pub fn add_saved_records(&self, record_count: usize) {
+        self.lock_controller().add_saved_records(record_count);
+    }
+
+    pub(crate) fn add_round_trip(&self, peer_id: PeerId, duration: Duration) {
+        self.lock_controller().add_round_trip(peer_id, duration);
+    }
+
+    pub(crate) fn add_traffic(&self, service: Service, byte_count: usize) {
+        self.lock_controller().add_traffic(service, byte_count);
+    }
+
+    pub(crate) fn get_queuing_delay(&self) -> Duration {
+        self.lock_controller().get_queuing_delay()
+    }
+
+    fn lock_controller(&self) -> MutexGuard<'_, LoadController> {
+        let mut controller = self.controller.lock();
+        controller.advance_time(Instant::now());
+        controller
+    }
+}
+
+/// One unit of work in progress.
+#[must_use]
+pub struct LoadPermit {
+    load: Arc<Load>,
+    priority: Priority,
+    started_at: Instant,
+}
+
+impl Drop for LoadPermit {
+    fn drop(&mut self) {
+        self.load
+            .lock_controller()
+            .finish_work(self.priority, self.started_at.elapsed());
+        (self.load.queues[self.priority as usize].work_finished).notify_one();
+    }
+}
