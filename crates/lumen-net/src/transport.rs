@@ -75,6 +75,10 @@ pub trait Transport: Send + Sync + 'static {
     fn get_reachability(&self) -> Reachability {
         Reachability::Unknown
     }
+    /// Whether packets to `peer_id` now pass a forwarder.
+    fn is_forwarded(&self, _peer_id: PeerId) -> bool {
+        false
+    }
     /// Offers the public peers among `candidates` as introducers, the best first. The transport
     /// also considers every public peer and every introducer that it is asked to contact.
     fn offer_introducers(&self, _candidates: &[PeerAddress]) {}

@@ -79,7 +79,8 @@ pub struct Round {
     discovery: Discovery,
     message_count: usize,
     remote_record_count: usize,
-    count_difference: usize,
+    /// Under the final bounds and exclusions. Only the initiator sets it.
+    own_record_count: usize,
     is_probe: bool,
     /// Records of the snapshot that the root digest leaves out.
     omitted_ids: Vec<IdPrefix>,
@@ -194,9 +195,14 @@ impl Round {
         self.remote_record_count
     }
 
-    /// By how many records the two snapshots' sizes differ, known to the initiator after a probe.
+    /// By how many records the two snapshots' sizes differ, known to the initiator after the response.
     pub fn count_difference(&self) -> usize {
-        self.count_difference
+        self.remote_record_count.abs_diff(self.own_record_count)
+    }
+
+    /// How many records the initiator lacks at least, known to it after the response.
+    pub fn min_missing_count(&self) -> usize {
+        self.remote_record_count.saturating_sub(self.own_record_count)
     }
 
     /// The salted root digest of the snapshot plus the received records.
@@ -212,7 +218,7 @@ impl Round {
             discovery: Discovery::default(),
             message_count: 0,
             remote_record_count: 0,
-            count_difference: 0,
+            own_record_count: 0,
             is_probe: false,
             omitted_ids: Vec::new(),
             hash: Box::new(LtHash::EMPTY),
@@ -321,9 +327,8 @@ impl Round {
         if self.snapshot.ranges.is_empty() && !is_agreed {
             return Err(RoundError::Malformed);
         }
+        self.own_record_count = self.snapshot.create_root_region().count();
         if self.is_probe {
-            self.count_difference =
-                (response.count).abs_diff(self.snapshot.create_root_region().count());
             return Ok(if is_agreed {
                 Phase::Agreed
             } else {

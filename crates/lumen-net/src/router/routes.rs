@@ -172,6 +172,11 @@ impl Router {
         self.peers.get(&peer.into())?.get_route(now)
     }
 
+    /// See [`Transport::is_forwarded`](crate::Transport::is_forwarded).
+    pub fn is_forwarded(&self, now: Instant, peer_id: PeerId) -> bool {
+        matches!(self.get_route(now, peer_id), Some(Route::Forwarded { .. }))
+    }
+
     /// The selected route to `peer` and its successor.
     pub(super) fn list_current_routes(
         &self,

@@ -137,6 +137,10 @@ impl Transport for SocketTransport {
             .with_router(|router, _| router.get_reachability())
     }
 
+    fn is_forwarded(&self, peer_id: PeerId) -> bool {
+        (self.driver).with_router(|router, now| router.is_forwarded(now, peer_id))
+    }
+
     fn offer_introducers(&self, candidates: &[PeerAddress]) {
         (self.driver).with_router(|router, now| router.offer_introducers(now, candidates));
     }

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::frame::Batch;
+
 /// The deadline lies at most this far ahead, so a round fails after this long without progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// Each useful byte postpones the deadline by this much: a round must average 1 kB/s.
@@ -55,6 +57,8 @@ struct State {
     unproductive_wait: Duration,
     new_record_bytes: usize,
     remaining_count: u32,
+    min_missing_count: Option<u64>,
+    batch_bytes: u64,
     records_sent: u64,
     records_received: u64,
     /// The first records that discovery found the remote peer to lack.
@@ -92,6 +96,10 @@ pub(super) struct RoundProgress {
     /// this, because it delivers few frames with many records each.
     pub unproductive_wait: Duration,
     pub remaining_count: u32,
+    /// The initiator's estimate of all records that the round fetches; `None` before the response.
+    pub missing_count: Option<u64>,
+    /// The compressed size of the received records.
+    pub batch_bytes: u64,
     pub records_sent: u64,
     pub records_received: u64,
 }
@@ -159,15 +167,20 @@ impl RoundMonitor {
         ) = Default::default();
     }
 
-    pub fn add_received_batch(&self, wait: Duration, record_count: u32, remaining_count: u32) {
-        let mut state = self.state.lock();
+    pub fn set_min_missing_count(&self, record_count: u64) {
+        self.state.lock().min_missing_count = Some(record_count);
+    }
+
+    pub fn add_received_batch(&self, wait: Duration, batch: &Batch) {
+        let (mut state, record_count) = (self.state.lock(), batch.record_count);
+        state.batch_bytes += batch.encoded_records.len() as u64;
         // The wait for the first batch measures latency instead of throughput.
         if state.records_received > 0 {
             state.batch_wait_seconds = state.batch_wait_seconds * RATE_DECAY + wait.as_secs_f64();
         }
         state.batch_record_count = state.batch_record_count * RATE_DECAY + f64::from(record_count);
         state.last_batch_wait = wait;
-        state.remaining_count = remaining_count;
+        state.remaining_count = batch.remaining_count;
         state.records_received += u64::from(record_count);
     }
 
@@ -199,6 +212,8 @@ impl RoundMonitor {
             total_wait: state.total_wait + current_wait,
             unproductive_wait: state.unproductive_wait,
             remaining_count: state.remaining_count,
+            missing_count: (state.min_missing_count).map(|count| count.max(state.records_received + u64::from(state.remaining_count))),
+            batch_bytes: state.batch_bytes,
             records_sent: state.records_sent,
             records_received: state.records_received,
         }

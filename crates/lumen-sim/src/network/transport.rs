@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use lumen_core::PeerId;
 use lumen_net::{
     Connection, DatagramSocket, NetError, PeerAddress, Reachability, Traffic, Transport,
 };
@@ -42,6 +43,10 @@ impl Transport for SimulatedTransport {
 
     fn get_reachability(&self) -> Reachability {
         self.0.router.lock().get_reachability()
+    }
+
+    fn is_forwarded(&self, peer_id: PeerId) -> bool {
+        self.0.router.lock().is_forwarded(Instant::now(), peer_id)
     }
 
     fn offer_introducers(&self, candidates: &[PeerAddress]) {

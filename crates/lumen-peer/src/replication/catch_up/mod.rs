@@ -5,6 +5,7 @@
 //! `checks` then compares the result with the other holders.
 
 mod checks;
+mod forecast;
 mod sources;
 mod transfer;
 mod work_units;

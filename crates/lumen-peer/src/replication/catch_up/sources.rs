@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use lumen_completeness::Event;
 use lumen_core::{AddressRange, PeerId, Slice};
-use lumen_net::{NetError, Network, Service, Task};
+use lumen_net::{NetError, Network, Reachability, Service, Task};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -36,6 +36,8 @@ const MAX_DOUBLING_COUNT: u32 = 10;
 pub(super) struct Source {
     pub peer: Arc<PeerRecord>,
     pub link: Link,
+    /// 2 if its packets are forwarded, or certainly will be; otherwise 1.
+    pub hop_count: u32,
     /// Whether the delay after its latest failure is still running.
     pub is_backing_off: bool,
     /// How often it failed or lost work to other sources.
@@ -68,7 +70,7 @@ fn is_major_source(source: &Source, ranges: &[AddressRange]) -> bool {
     length * TARGET_SOURCE_COUNT as u64 >= ranges.iter().map(|range| range.length()).sum()
 }
 
-fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]) -> bool {
+fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange], target_count: usize) -> bool {
     let covered = Vec::from_iter(
         usable
             .iter()
@@ -76,7 +78,7 @@ fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange]
     );
     let count_sources = |part| covered.iter().filter(|range| range.overlaps(part)).count();
     let major_sources = usable.iter().filter(|other| is_major_source(other, ranges));
-    (is_major_source(source, ranges) && major_sources.count() < TARGET_SOURCE_COUNT)
+    (is_major_source(source, ranges) && major_sources.count() < target_count)
         || iter_complete_ranges(&clip_chunks(source.peer.slice.chunks(), ranges))
             .flat_map(|range| split_at_boundaries(range, covered.iter().copied()))
             .any(|part| count_sources(part) < MIN_SOURCES_PER_ADDRESS)
@@ -147,8 +149,9 @@ impl Sources {
     }
 
     /// Lists the sources for `ranges`, and dials more if too few are usable. Work goes only to
-    /// connected sources, so a dead neighbor costs no more than its dial.
-    pub fn find_sources(&mut self, ranges: &[AddressRange]) -> Vec<Source> {
+    /// connected sources, so a dead neighbor costs no more than its dial. Without `expects_records`,
+    /// only [`MIN_SOURCES_PER_ADDRESS`] are dialed.
+    pub fn find_sources(&mut self, ranges: &[AddressRange], expects_records: bool) -> Vec<Source> {
         let neighborhood = self.replication.membership.get_neighborhood();
         if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
             || ranges.is_empty()
@@ -171,12 +174,19 @@ impl Sources {
         self.histories
             .retain(|peer_id, _| holders.contains_key(peer_id));
         let (mut sources, mut undialed) = (Vec::new(), Vec::new());
+        let transport = self.replication.network.transport();
+        let is_tcp_only = transport.get_reachability() == Reachability::TcpOnly;
         for (peer_id, peer) in holders {
             let history = self.histories.entry(peer_id).or_default();
             let is_backing_off = history.backoff.is_running();
+            let is_forwarded = |link| match link {
+                Link::Connected { .. } => transport.is_forwarded(peer_id),
+                Link::Dialing { .. } => is_tcp_only && !peer.address.is_public,
+            };
             let create_source = |link| Source {
                 peer: peer.clone(),
                 link,
+                hop_count: 1 + u32::from(is_forwarded(link)),
                 is_backing_off,
                 penalty: history.backoff.failure_count + history.preemption_count,
             };
@@ -201,13 +211,14 @@ impl Sources {
             .with_rng(|rng| undialed.shuffle(rng));
         undialed.sort_by_cached_key(|source| (source.penalty, !is_major_source(source, ranges)));
         let hedge_delay = self.get_hedge_delay();
+        let target_count = TARGET_SOURCE_COUNT * usize::from(expects_records);
         for source in undialed {
             let is_usable = |source: &&Source| {
                 source.penalty == 0
                     && !matches!(source.link, Link::Dialing { started_at } if now - started_at >= hedge_delay)
             };
             let usable = Vec::from_iter(sources.iter().filter(is_usable));
-            if sources.len() < MAX_SOURCE_COUNT && is_source_needed(&source, &usable, ranges) {
+            if sources.len() < MAX_SOURCE_COUNT && is_source_needed(&source, &usable, ranges, target_count) {
                 self.start_dial(source.peer.clone());
                 sources.push(source);
             }
@@ -215,7 +226,7 @@ impl Sources {
         sources
     }
 
-    fn get_hedge_delay(&self) -> Duration {
+    pub fn get_hedge_delay(&self) -> Duration {
         DIAL_HEDGE_DELAY + get_saturation_margin(&self.replication)
     }
 

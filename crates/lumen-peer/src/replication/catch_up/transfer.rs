@@ -5,9 +5,9 @@
 //! from the disk, so they fetch only what is still missing.
 //!
 //! Sources behind NAT connect later than public ones. A small difference is fetched before that
-//! matters. Once a difference proves large, the surplus units of the early sources move to them.
+//! matters. Once the first responses show a large one, the surplus units of the early sources move.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use lumen_store::StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::PROGRESS_CHECK_INTERVAL;
+use super::forecast::{DifferenceSample, Forecast};
 use super::sources::{Link, Source, Sources, get_median_round_trip_time};
 use super::work_units::UnitBoundaries;
 use crate::membership::PeerRecord;
@@ -41,16 +42,12 @@ const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 /// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
 const SATURATING_SOURCE_COUNT: usize = 8;
-/// A source keeps its units unless it has this many more than another. Below that, they arrive
-/// sooner than new rounds could deliver them.
-const MIN_LOAD_EXCESS: usize = 3;
+/// A running unit moves if that saves half of its transfer time plus this.
+const MOVE_MARGIN: Duration = Duration::from_millis(30);
 /// Multiplies the stall threshold while that many are active and queue behind each other.
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// Multiplies the stall threshold for a round whose frames arrive without new records.
 const UNPRODUCTIVE_STALL_FACTOR: u32 = 4;
-/// With two round trips, how long a unit waits for the dial to a public source before it shares a
-/// busy one. A dial through NAT takes longer than a small unit.
-const DIAL_WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// With four round trips, the estimated time until a new round delivers records.
 const RESTART_MARGIN: Duration = Duration::from_millis(200);
 
@@ -96,6 +93,8 @@ struct Transfer<'a> {
     running: Vec<RunningUnit>,
     rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
     finished: Vec<FinishedUnit>,
+    /// Of the rounds that have ended.
+    past_sample: DifferenceSample,
     longest_unit_duration: Duration,
     /// They get work only if no other source can take it, and never cause a preemption for speed.
     slow_sources: BTreeSet<PeerId>,
@@ -118,6 +117,7 @@ pub(super) async fn transfer_ranges(
         running: Vec::new(),
         rounds: FuturesUnordered::new(),
         finished: Vec::new(),
+        past_sample: DifferenceSample::default(),
         longest_unit_duration: Duration::ZERO,
         slow_sources: BTreeSet::new(),
         rebalanced_at: None,
@@ -144,7 +144,10 @@ impl Transfer<'_> {
                     unit.abort_handle.abort();
                 }
             }
-            let sources = self.sources.find_sources(&incomplete);
+            // The ranges of a new network are empty, and further handshakes would gain nothing there.
+            let expects_records = self.sample_difference().missing_count > 0
+                || !self.replication.store.get_index().is_empty();
+            let sources = self.sources.find_sources(&incomplete, expects_records);
             let is_waiting_for_dial =
                 self.assign_units(incomplete, slice.range().length(), &sources);
             if self.running.is_empty() && !is_waiting_for_dial {
@@ -164,7 +167,45 @@ impl Transfer<'_> {
         }
     }
 
-    /// Gives each unassigned unit to its least loaded source. Returns whether one waits for a dial.
+    fn sample_difference(&self) -> DifferenceSample {
+        let mut sample = self.past_sample;
+        for unit in &self.running {
+            sample.add_round(unit.range, &unit.monitor.get_progress());
+        }
+        sample
+    }
+
+    fn create_forecast(&self, sources: &[Source], sample: &DifferenceSample) -> Forecast {
+        let mut forecast = Forecast::new(sources, self.sources.get_hedge_delay());
+        for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
+            let received_count = unit.monitor.get_progress().records_received;
+            let transfer_time = sample.estimate_transfer_time(unit.range, received_count);
+            forecast.add_round(unit.source.peer_id(), unit.started_at.elapsed(), transfer_time);
+        }
+        forecast
+    }
+
+    /// The source that would deliver the start of `unit` first, and when.
+    fn select_source<'a>(
+        &self,
+        sources: &'a [Source],
+        forecast: &Forecast,
+        unit: AddressRange,
+        transfer_time: Duration,
+    ) -> Option<(&'a Source, Duration)> {
+        let estimate_end_time = |source: &'a Source| {
+            Some((source, forecast.estimate_end_time(source.peer.peer_id(), transfer_time)?))
+        };
+        filter_candidates(sources, unit)
+            .filter(|source| self.count_rounds(source) < MAX_ROUNDS_PER_SOURCE)
+            .filter_map(estimate_end_time)
+            .min_by_key(|(source, end_time)| {
+                let is_clipped = clip_unit(unit, source) != unit;
+                (self.is_slow(source), !has_half_of_unit(source, unit), *end_time, is_clipped)
+            })
+    }
+
+    /// Gives each unassigned unit to the source that would deliver it first. Returns whether one waits for a dial.
     fn assign_units(
         &mut self,
         incomplete: Vec<AddressRange>,
@@ -183,7 +224,8 @@ impl Transfer<'_> {
             .flat_map(|source| iter_complete_ranges(source.peer.slice.chunks()));
         let unavailable = subtract_ranges(unassigned.clone(), available);
         unassigned = subtract_ranges(unassigned, unavailable);
-        let max_dial_wait = 2 * get_median_round_trip_time(sources) + DIAL_WAIT_MARGIN;
+        let sample = self.sample_difference();
+        let mut forecast = self.create_forecast(sources, &sample);
         let mut is_waiting_for_dial = false;
         let download_limit = self
             .replication
@@ -197,32 +239,14 @@ impl Transfer<'_> {
             && let Some(range) = unassigned.pop()
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
-            let has_recent_dial = filter_candidates(sources, unit)
-                .filter(|source| source.peer.address.is_public)
-                .any(|source| matches!(source.link, Link::Dialing { started_at } if started_at.elapsed() < max_dial_wait));
-            let max_round_count = if has_recent_dial {
-                1
-            } else {
-                MAX_ROUNDS_PER_SOURCE
-            };
-            let best_source = self
-                .filter_free_sources(sources, unit, max_round_count)
-                .min_by_key(|source| {
-                    let round_count = self.count_rounds(source);
-                    (
-                        self.is_slow(source),
-                        !has_half_of_unit(source, unit),
-                        round_count + source.penalty as usize,
-                        round_count,
-                        clip_unit(unit, source) != unit,
-                    )
-                });
-            match best_source {
-                Some(source) => {
-                    unit = clip_unit(unit, source);
-                    self.start_round(unit, source);
+            let transfer_time = sample.estimate_transfer_time(unit, 0);
+            if let Some((source, _)) = self.select_source(sources, &forecast, unit, transfer_time) {
+                unit = clip_unit(unit, source);
+                forecast.add_round(source.peer.peer_id(), Duration::ZERO, transfer_time);
+                match source.link {
+                    Link::Connected { .. } => self.start_round(unit, source),
+                    Link::Dialing { .. } => is_waiting_for_dial = true,
                 }
-                None => is_waiting_for_dial |= has_recent_dial,
             }
             unassigned.extend(range.subtract(unit));
         }
@@ -239,7 +263,7 @@ impl Transfer<'_> {
             RoundMonitor::new(),
         );
         let (abort_handle, registration) = AbortHandle::new_pair();
-        tracing::trace!(?range, peer_id = ?peer.peer_id(), "starting a work unit");
+        tracing::trace!(?range, peer_id = ?peer.peer_id(), source.hop_count, "starting a work unit");
         self.running.push(RunningUnit {
             range,
             version: replication.slice.get_version(),
@@ -284,47 +308,28 @@ impl Transfer<'_> {
         backlog > PROGRESS_CHECK_INTERVAL
     }
 
-    /// Cancels every round that a source with a lower load would get if it were assigned now,
-    /// provided that its source has a backlog and that most of the unit remains.
+    /// Cancels the rounds that another source would finish clearly sooner, the latest first.
     fn rebalance_units(&mut self, sources: &[Source]) {
-        // Later, units differ in size, and rounds are no measure of a source's load.
+        // Later, the measured rates are the better guide.
         if !self.finished.is_empty() || self.boundaries.has_preemptions() || self.is_preempting() {
             return;
         }
-        let mut loads = BTreeMap::from_iter(sources.iter().map(|source| {
-            let load = self.count_rounds(source) + source.penalty as usize;
-            (source.peer.peer_id(), load)
-        }));
-        let mut units =
-            Vec::from_iter((self.running.iter()).map(|unit| (unit, unit.monitor.get_progress())));
-        let backlogged_sources = BTreeSet::from_iter(
-            (units.iter())
-                .filter(|(_, progress)| progress.remaining_count > 0)
-                .map(|(unit, _)| unit.source.peer_id()),
-        );
-        units.retain(|(unit, progress)| {
-            backlogged_sources.contains(&unit.source.peer_id())
-                && progress.records_received <= progress.remaining_count.into()
-        });
-        let find_target = |unit: &RunningUnit, loads: &BTreeMap<PeerId, usize>, min_excess| {
-            let source_load = *loads.get(&unit.source.peer_id())?;
-            self.filter_free_sources(sources, unit.range, MAX_ROUNDS_PER_SOURCE)
-                .filter(|source| {
-                    !self.is_slow(source) && clip_unit(unit.range, source) == unit.range
-                })
-                .map(|source| source.peer.peer_id())
-                .min_by_key(|peer_id| loads[peer_id])
-                .filter(|peer_id| loads[peer_id] + min_excess <= source_load)
-        };
-        units.retain(|(unit, _)| find_target(unit, &loads, MIN_LOAD_EXCESS).is_some());
-        units.sort_by_key(|(_, progress)| progress.records_received);
-        for (unit, _) in units {
-            if let Some(target_id) = find_target(unit, &loads, 2) {
-                let source_id = unit.source.peer_id();
+        let sample = self.sample_difference();
+        let mut forecast = self.create_forecast(sources, &sample);
+        for unit in self.running.iter().rev() {
+            let (source_id, progress) = (unit.source.peer_id(), unit.monitor.get_progress());
+            let transfer_time = sample.estimate_transfer_time(unit.range, progress.records_received);
+            if 2 * progress.records_received <= progress.missing_count.unwrap_or(0)
+                && let Some((target, end_time)) = self.select_source(sources, &forecast, unit.range, transfer_time)
+                && end_time + transfer_time / 2 + MOVE_MARGIN < forecast.get_idle_time(source_id)
+                && !self.is_slow(target)
+                && clip_unit(unit.range, target) == unit.range
+            {
+                let target_id = target.peer.peer_id();
                 tracing::debug!(range = ?unit.range, ?source_id, ?target_id, "moving a work unit");
                 unit.abort_handle.abort();
-                loads.entry(source_id).and_modify(|load| *load -= 1);
-                loads.entry(target_id).and_modify(|load| *load += 1);
+                forecast.remove_round(source_id, transfer_time);
+                forecast.add_round(target_id, Duration::ZERO, transfer_time);
             }
         }
         if self.is_preempting() {
@@ -358,10 +363,10 @@ impl Transfer<'_> {
         let mut slowest = None;
         for index in 0..self.running.len() {
             let idle_count = self
-                .filter_free_sources(sources, self.running[index].range, 1)
+                .filter_idle_sources(sources, self.running[index].range)
                 .count();
             let has_fast_idle_source = self
-                .filter_free_sources(sources, self.running[index].range, 1)
+                .filter_idle_sources(sources, self.running[index].range)
                 .any(|source| {
                     !self.is_slow(source) && has_half_of_unit(source, self.running[index].range)
                 });
@@ -442,6 +447,7 @@ impl Transfer<'_> {
         else {
             return Ok(());
         };
+        (self.past_sample).add_round(range, &unit.monitor.get_progress());
         match result {
             Ok(Ok(outcome))
                 if subtract_ranges(vec![range], iter_complete_ranges(&outcome.remote_chunks))
@@ -465,16 +471,14 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// The connected candidates for `unit` that run fewer than `max_round_count` rounds.
-    fn filter_free_sources<'a>(
+    /// The connected candidates for `unit` that run no round.
+    fn filter_idle_sources<'a>(
         &self,
         sources: &'a [Source],
         unit: AddressRange,
-        max_round_count: usize,
     ) -> impl Iterator<Item = &'a Source> {
-        filter_candidates(sources, unit).filter(move |source| {
-            matches!(source.link, Link::Connected { .. })
-                && self.count_rounds(source) < max_round_count
+        filter_candidates(sources, unit).filter(|source| {
+            matches!(source.link, Link::Connected { .. }) && self.count_rounds(source) == 0
         })
     }
 

@@ -229,9 +229,10 @@ impl Session {
             // Log order lets reads merge, and keeps similar records in one batch.
             step.records_to_send
                 .sort_unstable_by_key(|entry| entry.location);
-            Ok::<_, SyncError>(step)
+            Ok::<_, SyncError>((step, round.min_missing_count()))
         };
-        let step = self.replication.executor().run_compute_job(job).await?;
+        let (step, missing_count) = self.replication.executor().run_compute_job(job).await?;
+        self.monitor.set_min_missing_count(missing_count as u64);
         self.count_discovery_bytes(received_bytes + step.message.as_ref().map_or(0, Vec::len));
         Ok(step)
     }

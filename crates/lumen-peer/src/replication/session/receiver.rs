@@ -78,9 +78,7 @@ pub(super) async fn receive_frames(
                 } else {
                     count_snapshot_records(record_count)?;
                 }
-                session
-                    .monitor
-                    .add_received_batch(wait, batch.record_count, batch.remaining_count);
+                session.monitor.add_received_batch(wait, &batch);
                 start_ingest(session, batch, &mut author_decoder).await?;
             }
             (Frame::EndOfRecords, Some(_)) => {

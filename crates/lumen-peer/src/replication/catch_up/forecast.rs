@@ -1,0 +1,146 @@
+//! Estimates when each source would deliver a further work unit. No I/O.
+//!
+//! A small difference is bound by round trips, so it goes to the sources that are connected first
+//! and need no forwarder. A large one is bound by their uplinks, so it is spread evenly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::{AddressRange, PeerId};
+
+use super::sources::{Link, Source};
+use crate::replication::monitor::RoundProgress;
+
+/// From the start of a round until its first records arrive.
+const DISCOVERY_ROUND_TRIPS: u32 = 2;
+/// An uplink's time for the initial congestion window, which doubles in each round trip.
+const INITIAL_WINDOW_TIME: Duration = Duration::from_millis(32);
+const MAX_SLOW_START_ROUND_TRIPS: f64 = 2.0;
+/// A home uplink of 20 Mbit/s.
+const UPLINK_BYTES_PER_SECOND: f64 = 2.4e6;
+/// The compressed size of a record, until a batch has arrived.
+const DEFAULT_RECORD_BYTES: f64 = 170.0;
+/// Spreads units of unknown or negligible size over equal sources.
+const MIN_TRANSFER_TIME: Duration = Duration::from_millis(2);
+
+/// What rounds have shown of the difference. IDs are hashes, so it is spread evenly over the addresses.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DifferenceSample {
+    pub address_count: u64,
+    pub missing_count: u64,
+    pub received_count: u64,
+    received_bytes: u64,
+}
+
+impl DifferenceSample {
+    pub fn add_round(&mut self, range: AddressRange, progress: &RoundProgress) {
+        if let Some(missing_count) = progress.missing_count {
+            self.address_count += range.length();
+            self.missing_count = self.missing_count.saturating_add(missing_count);
+            self.received_count += progress.records_received;
+            self.received_bytes += progress.batch_bytes;
+        }
+    }
+
+    /// The time that an uplink needs for the rest of `range`, of which `received_count` records have arrived.
+    pub fn estimate_transfer_time(&self, range: AddressRange, received_count: u64) -> Duration {
+        let density = self.missing_count as f64 / self.address_count.max(1) as f64;
+        let record_bytes = match self.received_count {
+            0 => DEFAULT_RECORD_BYTES,
+            count => self.received_bytes as f64 / count as f64,
+        };
+        let record_count = density * range.length() as f64 - received_count as f64;
+        let seconds = record_count * record_bytes / UPLINK_BYTES_PER_SECOND;
+        // A source can declare any count.
+        MIN_TRANSFER_TIME.max(Duration::from_secs_f64(seconds.clamp(0.0, 1e6)))
+    }
+}
+
+/// All times count from now.
+struct SourceTimes {
+    /// When a new round could deliver its first records.
+    ready_time: Duration,
+    /// When the records of its rounds would have arrived at the uplink's rate.
+    idle_time: Duration,
+    /// The sum of their transfer times.
+    backlog: Duration,
+    round_trip_time: Duration,
+    penalty: u32,
+}
+
+impl SourceTimes {
+    fn estimate_slow_start_delay(&self, further_backlog: Duration) -> Duration {
+        let window_count = (self.backlog + further_backlog).div_duration_f64(INITIAL_WINDOW_TIME);
+        (self.round_trip_time).mul_f64(window_count.log2().clamp(0.0, MAX_SLOW_START_ROUND_TRIPS))
+    }
+}
+
+/// Has the connected sources, and those whose dial is worth waiting for.
+pub(super) struct Forecast(BTreeMap<PeerId, SourceTimes>);
+
+impl Forecast {
+    /// A dial older than `max_dial_age` is not awaited.
+    pub fn new(sources: &[Source], max_dial_age: Duration) -> Self {
+        // A handshake through a forwarder doubles the measured time, also if hole punching succeeds.
+        let get_hop_time = |source: &Source| match source.link {
+            Link::Connected { round_trip_time } => Some(round_trip_time / source.hop_count),
+            Link::Dialing { .. } => None,
+        };
+        let hop_time = (sources.iter().filter_map(get_hop_time).min()).unwrap_or_default();
+        let create_times = |source: &Source| {
+            let dial_time = match source.link {
+                Link::Connected { .. } => Duration::ZERO,
+                Link::Dialing { started_at } => {
+                    let age = Some(started_at.elapsed()).filter(|age| *age < max_dial_age)?;
+                    let hop_count = 2 - u32::from(source.peer.address.is_public);
+                    // A dial that is late is expected to be as late again.
+                    (hop_time * hop_count).abs_diff(age)
+                }
+            };
+            let round_trip_time = source.hop_count * hop_time;
+            let times = SourceTimes {
+                ready_time: dial_time + DISCOVERY_ROUND_TRIPS * round_trip_time,
+                backlog: Duration::ZERO,
+                round_trip_time,
+                idle_time: Duration::ZERO,
+                penalty: source.penalty,
+            };
+            Some((source.peer.peer_id(), times))
+        };
+        Self(sources.iter().filter_map(create_times).collect())
+    }
+
+    /// Adds a round that started `age` ago.
+    pub fn add_round(&mut self, peer_id: PeerId, age: Duration, transfer_time: Duration) {
+        if let Some(times) = self.0.get_mut(&peer_id) {
+            let start_time = times.ready_time.saturating_sub(age);
+            times.idle_time = times.idle_time.max(start_time) + transfer_time;
+            times.backlog += transfer_time;
+        }
+    }
+
+    pub fn remove_round(&mut self, peer_id: PeerId, transfer_time: Duration) {
+        if let Some(times) = self.0.get_mut(&peer_id) {
+            times.idle_time = times.idle_time.saturating_sub(transfer_time);
+            times.backlog = times.backlog.saturating_sub(transfer_time);
+        }
+    }
+
+    /// When a further round would end. Each point of a source's penalty counts as one more such round.
+    pub fn estimate_end_time(&self, peer_id: PeerId, transfer_time: Duration) -> Option<Duration> {
+        let times = self.0.get(&peer_id)?;
+        let start_time = times.idle_time.max(times.ready_time);
+        Some(
+            start_time
+                + transfer_time * (1 + times.penalty)
+                + times.estimate_slow_start_delay(transfer_time),
+        )
+    }
+
+    /// When the source's present rounds will have ended.
+    pub fn get_idle_time(&self, peer_id: PeerId) -> Duration {
+        (self.0.get(&peer_id)).map_or(Duration::ZERO, |times| {
+            times.idle_time + times.estimate_slow_start_delay(Duration::ZERO)
+        })
+    }
+}
