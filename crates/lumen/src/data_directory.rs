@@ -79,6 +79,8 @@ pub(crate) enum Marker {
     Paused,
     /// The peer has handed off its records, and stays out of the network.
     Left,
+    /// The peer last found UDP blocked.
+    TcpOnly,
 }
 
 impl Marker {
@@ -87,6 +89,7 @@ impl Marker {
             Self::AuthorKeyImported => "author-key-imported",
             Self::Paused => "paused",
             Self::Left => "left",
+            Self::TcpOnly => "tcp-only",
         })
     }
 

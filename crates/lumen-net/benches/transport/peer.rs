@@ -20,6 +20,7 @@ pub async fn start_peer(ip_address: IpAddr) -> Result<Arc<Network>, NetError> {
         listen_address: (ip_address, 0).into(),
         relay_urls: Vec::new(),
         public_ip: None,
+        expects_blocked_udp: false,
         limits: Default::default(),
     };
     let transport = bind_socket_transport(options).await?;

@@ -94,6 +94,8 @@ pub(super) struct Links {
     fallback_packets: VecDeque<(Instant, Transmit)>,
     /// Indexed by [`is_local_address`].
     udp_states: [UdpState; 2],
+    /// The previous process found UDP blocked, and no datagram has arrived since.
+    pub expects_blocked_udp: bool,
 }
 
 fn postpone_packet(queue: &mut VecDeque<(Instant, Transmit)>, time: Instant, transmit: Transmit) {
@@ -111,6 +113,7 @@ impl Links {
             unvalidated_packets: VecDeque::new(),
             fallback_packets: VecDeque::new(),
             udp_states: Default::default(),
+            expects_blocked_udp: false,
         }
     }
 
@@ -158,6 +161,7 @@ impl Links {
                     ..UdpState::default()
                 };
                 let is_local = is_local_address(link.remote_address());
+                self.expects_blocked_udp &= is_local;
                 (self.fallback_packets)
                     .retain(|(_, other)| is_local_address(other.link.remote_address()) != is_local);
             }
@@ -216,10 +220,10 @@ impl Router {
                 link: Link::TcpOutgoing(address),
                 packet: transmit.packet.clone(),
             };
-            let delay = if is_first_contact {
-                FIRST_CONTACT_FALLBACK_DELAY
-            } else {
-                TCP_FALLBACK_DELAY
+            let delay = match is_first_contact {
+                _ if self.links.expects_blocked_udp => Duration::ZERO,
+                true => FIRST_CONTACT_FALLBACK_DELAY,
+                false => TCP_FALLBACK_DELAY,
             };
             postpone_packet(&mut self.links.fallback_packets, now + delay, copy);
         }

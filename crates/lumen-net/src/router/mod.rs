@@ -156,6 +156,12 @@ impl Router {
         self.secret = Some(secret);
     }
 
+    /// Repeats packets over TCP at once, until a datagram arrives. If UDP works, it still wins,
+    /// because it needs no handshake.
+    pub fn expect_blocked_udp(&mut self) {
+        self.links.expects_blocked_udp = true;
+    }
+
     /// The address to advertise.
     pub fn get_local_address(&self) -> PeerAddress {
         // Until the first check, most peers whose address is not translated turn out to be public.

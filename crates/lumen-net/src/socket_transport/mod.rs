@@ -57,6 +57,8 @@ pub struct SocketOptions {
     pub relay_urls: Vec<String>,
     /// The network's limits, which scale down forwarding and the flow-control window of each stream.
     pub limits: NetworkOptions,
+    /// The previous run was [`Reachability::TcpOnly`], so TCP is tried without a delay.
+    pub expects_blocked_udp: bool,
 }
 
 /// Binds an endpoint that contacts only the peers and relays that it is given. Its tasks run on
@@ -77,6 +79,9 @@ pub async fn bind_socket_transport(options: SocketOptions) -> Result<Arc<dyn Tra
     });
     driver.with_router(|router, now| {
         (relay_urls.into_iter()).for_each(|url| router.add_relay(now, url, true));
+        if options.expects_blocked_udp {
+            router.expect_blocked_udp();
+        }
         driver.publish_address(router);
     });
     let quic_socket = QuicSocket {

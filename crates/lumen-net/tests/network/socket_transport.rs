@@ -21,6 +21,7 @@ pub fn create_options(key_byte: u8) -> SocketOptions {
         listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
         relay_urls: Vec::new(),
         public_ip: None,
+        expects_blocked_udp: false,
         limits: Default::default(),
     }
 }

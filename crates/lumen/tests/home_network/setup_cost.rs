@@ -23,6 +23,7 @@ async fn start_transport(home: Home, relay_url: &str) -> Result<Arc<dyn Transpor
         listen_address: home.spec.listen_address,
         relay_urls: vec![relay_url.into()],
         public_ip: None,
+        expects_blocked_udp: false,
         limits: Default::default(),
     };
     let (sender, receiver) = tokio::sync::oneshot::channel();

@@ -86,6 +86,7 @@ pub(super) async fn run_command(
             std::path::absolute(&directory)?.display()
         );
     }
+    let expects_blocked_udp = Marker::TcpOnly.is_set(&directory)?;
     let bind_address = |listen_address| {
         bind_socket_transport(SocketOptions {
             peer_key: identity.peer_key.clone(),
@@ -93,11 +94,12 @@ pub(super) async fn run_command(
             public_ip: arguments.public_ip,
             relay_urls: arguments.relay.clone(),
             limits: config.limits.clone(),
+            expects_blocked_udp,
         })
     };
     let transport = listen_address::bind_transport(arguments.listen, &files, bind_address).await?;
     let address = transport.get_local_address();
-    let peer = Peer::start(config, environment, identity, transport).await?;
+    let peer = Peer::start(config, environment, identity, transport.clone()).await?;
 
     let router = api::build_router(
         peer.clone(),
@@ -124,6 +126,7 @@ pub(super) async fn run_command(
     let monitor = AbortOnDropHandle::new(tokio::spawn(async move {
         tokio::join!(
             monitoring::log_new_problems(&monitored_peer),
+            monitoring::store_reachability(&*transport, &monitored_directory),
             import_stamp::watch_own_records(&monitored_peer, &monitored_directory),
         )
     }));
