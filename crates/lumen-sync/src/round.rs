@@ -202,7 +202,8 @@ impl Round {
 
     /// How many records the initiator lacks at least, known to it after the response.
     pub fn min_missing_count(&self) -> usize {
-        self.remote_record_count.saturating_sub(self.own_record_count)
+        self.remote_record_count
+            .saturating_sub(self.own_record_count)
     }
 
     /// The salted root digest of the snapshot plus the received records.

@@ -116,7 +116,7 @@ impl Controller for AdaptiveController {
             self.saturated_until = now + SATURATION_PERIOD;
         } else if now >= self.saturated_until && self.window() < INITIAL_WINDOW_BYTES {
             self.inner = create_bbr(now, self.mtu);
-            self.delay_limit.reset_window(INITIAL_WINDOW_BYTES);
+            self.delay_limit.reset_window(now, INITIAL_WINDOW_BYTES);
         } else {
             // One call either clears BBR's expired application-limited marker or sets a new one.
             // Without the second, the next packets would count as a measurement of the path.

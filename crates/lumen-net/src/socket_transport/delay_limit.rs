@@ -17,6 +17,26 @@ const MIN_WINDOW_BYTES: f64 = 16.0 * PACKET_BYTES as f64;
 /// A delay that outlasts this much time at the minimum window comes from other traffic or from a
 /// longer route, and becomes part of the base round-trip time.
 const MIN_WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shorter train of acknowledgements gives no rate.
+const MIN_TRAIN_DURATION: Duration = Duration::from_millis(10);
+
+/// The acknowledgements since the queue was last empty or the sender paused. They arrive at the bottleneck's rate.
+#[derive(Clone, Copy, Debug)]
+struct Train {
+    started_at: Instant,
+    ended_at: Instant,
+    byte_count: u64,
+}
+
+impl Train {
+    fn new(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            ended_at: now,
+            byte_count: 0,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct DelayLimit {
@@ -26,6 +46,8 @@ pub(super) struct DelayLimit {
     above_minimum_at: Instant,
     /// The bytes of the acknowledgement that is being processed, and its shortest round-trip time.
     sample: Option<(u64, Duration)>,
+    /// `Some` until the window has first reached the path's capacity.
+    startup_train: Option<Train>,
 }
 
 impl DelayLimit {
@@ -35,6 +57,7 @@ impl DelayLimit {
             base_round_trip_time: Duration::MAX,
             above_minimum_at: now,
             sample: None,
+            startup_train: Some(Train::new(now)),
         }
     }
 
@@ -43,13 +66,40 @@ impl DelayLimit {
     }
 
     /// Keeps the base round-trip time.
-    pub fn reset_window(&mut self, window_bytes: u64) {
+    pub fn reset_window(&mut self, now: Instant, window_bytes: u64) {
+        self.startup_train = Some(Train::new(now));
         self.window_bytes = window_bytes as f64;
     }
 
     pub fn add_acknowledged_packet(&mut self, bytes: u64, round_trip_time: Duration) {
         let (total_bytes, shortest_time) = self.sample.unwrap_or((0, Duration::MAX));
         self.sample = Some((total_bytes + bytes, shortest_time.min(round_trip_time)));
+    }
+
+    /// Returns whether the window is still below the path's capacity. The first windows leave as
+    /// bursts, so their delay does not show that, but the rate of their acknowledgements does.
+    fn update_startup(
+        &mut self,
+        now: Instant,
+        bytes: u64,
+        delay: Duration,
+        is_window_used: bool,
+    ) -> bool {
+        let Some(train) = &mut self.startup_train else {
+            return false;
+        };
+        train.byte_count += bytes;
+        let gap = now - std::mem::replace(&mut train.ended_at, now);
+        if delay < TARGET_DELAY / 4 || gap > TARGET_DELAY {
+            *train = Train::new(now);
+        }
+        let duration = now - train.started_at;
+        let capacity_bytes = train.byte_count as f64
+            * (self.base_round_trip_time + TARGET_DELAY / 2).div_duration_f64(duration);
+        let is_below_capacity = duration < MIN_TRAIN_DURATION || self.window_bytes < capacity_bytes;
+        self.startup_train
+            .take_if(|_| !is_below_capacity && is_window_used);
+        is_below_capacity
     }
 
     /// Scales the window by about (base + target) / round-trip time in each round trip.
@@ -59,15 +109,17 @@ impl DelayLimit {
         };
         self.base_round_trip_time = self.base_round_trip_time.min(round_trip_time);
         let delay = round_trip_time - self.base_round_trip_time;
-        let delay_gain = if delay < TARGET_DELAY / 4 {
+        // A window that is not in use says nothing about a larger one.
+        let is_window_used = (in_flight_bytes + bytes) as f64 >= 0.75 * self.window_bytes;
+        let delay_gain = if self.update_startup(now, bytes, delay, is_window_used) {
+            1.0
+        } else if delay < TARGET_DELAY / 4 {
             EMPTY_QUEUE_GAIN
         } else {
             ((self.base_round_trip_time + TARGET_DELAY).div_duration_f64(round_trip_time) - 1.0)
                 .min(EMPTY_QUEUE_GAIN)
         };
         let gain = delay_gain + ADDITIVE_INCREASE_BYTES / self.window_bytes;
-        // A window that is not in use says nothing about a larger one.
-        let is_window_used = (in_flight_bytes + bytes) as f64 >= 0.75 * self.window_bytes;
         if gain < 0.0 || is_window_used {
             self.window_bytes = MIN_WINDOW_BYTES.max(self.window_bytes + gain * bytes as f64);
         }

@@ -212,7 +212,8 @@ impl RoundMonitor {
             total_wait: state.total_wait + current_wait,
             unproductive_wait: state.unproductive_wait,
             remaining_count: state.remaining_count,
-            missing_count: (state.min_missing_count).map(|count| count.max(state.records_received + u64::from(state.remaining_count))),
+            missing_count: (state.min_missing_count)
+                .map(|count| count.max(state.records_received + u64::from(state.remaining_count))),
             batch_bytes: state.batch_bytes,
             records_sent: state.records_sent,
             records_received: state.records_received,

@@ -70,7 +70,12 @@ fn is_major_source(source: &Source, ranges: &[AddressRange]) -> bool {
     length * TARGET_SOURCE_COUNT as u64 >= ranges.iter().map(|range| range.length()).sum()
 }
 
-fn is_source_needed(source: &Source, usable: &[&Source], ranges: &[AddressRange], target_count: usize) -> bool {
+fn is_source_needed(
+    source: &Source,
+    usable: &[&Source],
+    ranges: &[AddressRange],
+    target_count: usize,
+) -> bool {
     let covered = Vec::from_iter(
         usable
             .iter()
@@ -218,7 +223,9 @@ impl Sources {
                     && !matches!(source.link, Link::Dialing { started_at } if now - started_at >= hedge_delay)
             };
             let usable = Vec::from_iter(sources.iter().filter(is_usable));
-            if sources.len() < MAX_SOURCE_COUNT && is_source_needed(&source, &usable, ranges, target_count) {
+            if sources.len() < MAX_SOURCE_COUNT
+                && is_source_needed(&source, &usable, ranges, target_count)
+            {
                 self.start_dial(source.peer.clone());
                 sources.push(source);
             }

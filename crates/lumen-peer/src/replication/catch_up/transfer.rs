@@ -180,7 +180,11 @@ impl Transfer<'_> {
         for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
             let received_count = unit.monitor.get_progress().records_received;
             let transfer_time = sample.estimate_transfer_time(unit.range, received_count);
-            forecast.add_round(unit.source.peer_id(), unit.started_at.elapsed(), transfer_time);
+            forecast.add_round(
+                unit.source.peer_id(),
+                unit.started_at.elapsed(),
+                transfer_time,
+            );
         }
         forecast
     }
@@ -194,14 +198,22 @@ impl Transfer<'_> {
         transfer_time: Duration,
     ) -> Option<(&'a Source, Duration)> {
         let estimate_end_time = |source: &'a Source| {
-            Some((source, forecast.estimate_end_time(source.peer.peer_id(), transfer_time)?))
+            Some((
+                source,
+                forecast.estimate_end_time(source.peer.peer_id(), transfer_time)?,
+            ))
         };
         filter_candidates(sources, unit)
             .filter(|source| self.count_rounds(source) < MAX_ROUNDS_PER_SOURCE)
             .filter_map(estimate_end_time)
             .min_by_key(|(source, end_time)| {
                 let is_clipped = clip_unit(unit, source) != unit;
-                (self.is_slow(source), !has_half_of_unit(source, unit), *end_time, is_clipped)
+                (
+                    self.is_slow(source),
+                    !has_half_of_unit(source, unit),
+                    *end_time,
+                    is_clipped,
+                )
             })
     }
 
@@ -318,9 +330,11 @@ impl Transfer<'_> {
         let mut forecast = self.create_forecast(sources, &sample);
         for unit in self.running.iter().rev() {
             let (source_id, progress) = (unit.source.peer_id(), unit.monitor.get_progress());
-            let transfer_time = sample.estimate_transfer_time(unit.range, progress.records_received);
+            let transfer_time =
+                sample.estimate_transfer_time(unit.range, progress.records_received);
             if 2 * progress.records_received <= progress.missing_count.unwrap_or(0)
-                && let Some((target, end_time)) = self.select_source(sources, &forecast, unit.range, transfer_time)
+                && let Some((target, end_time)) =
+                    self.select_source(sources, &forecast, unit.range, transfer_time)
                 && end_time + transfer_time / 2 + MOVE_MARGIN < forecast.get_idle_time(source_id)
                 && !self.is_slow(target)
                 && clip_unit(unit.range, target) == unit.range

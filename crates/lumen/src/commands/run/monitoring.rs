@@ -32,7 +32,9 @@ pub(super) async fn store_reachability(transport: &dyn Transport, directory: &Pa
     loop {
         let (address, reachability) = (transport.get_local_address(), transport.get_reachability());
         let is_tcp_only = reachability == Reachability::TcpOnly;
-        if reachability != Reachability::Unknown && stored_value.replace(is_tcp_only) != Some(is_tcp_only) {
+        if reachability != Reachability::Unknown
+            && stored_value.replace(is_tcp_only) != Some(is_tcp_only)
+        {
             let directory = directory.to_owned();
             let job = move || Marker::TcpOnly.set_value(&directory, is_tcp_only);
             tokio::task::spawn_blocking(job).await.ok();
