@@ -11,6 +11,8 @@ mod receive_window;
 mod relay_server;
 mod send_buffer;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod udp;
 

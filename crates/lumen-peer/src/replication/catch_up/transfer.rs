@@ -148,13 +148,14 @@ impl Transfer<'_> {
             let expects_records = self.sample_difference().missing_count > 0
                 || !self.replication.store.get_index().is_empty();
             let sources = self.sources.find_sources(&incomplete, expects_records);
+            let mut forecast = self.create_forecast(&sources);
             let is_waiting_for_dial =
-                self.assign_units(incomplete, slice.range().length(), &sources);
+                self.assign_units(incomplete, slice.range().length(), &sources, &mut forecast);
             if self.running.is_empty() && !is_waiting_for_dial {
                 return Ok(());
             }
             if !self.check_throttling() {
-                self.rebalance_units(&sources);
+                self.rebalance_units(&sources, &mut forecast);
                 self.preempt_units(&sources);
             }
             self.publish_status();
@@ -175,7 +176,8 @@ impl Transfer<'_> {
         sample
     }
 
-    fn create_forecast(&self, sources: &[Source], sample: &DifferenceSample) -> Forecast {
+    fn create_forecast(&self, sources: &[Source]) -> Forecast {
+        let sample = self.sample_difference();
         let mut forecast = Forecast::new(sources, self.sources.get_hedge_delay());
         for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
             let received_count = unit.monitor.get_progress().records_received;
@@ -223,6 +225,7 @@ impl Transfer<'_> {
         incomplete: Vec<AddressRange>,
         slice_length: u64,
         sources: &[Source],
+        forecast: &mut Forecast,
     ) -> bool {
         let assigned = self
             .running
@@ -237,7 +240,6 @@ impl Transfer<'_> {
         let unavailable = subtract_ranges(unassigned.clone(), available);
         unassigned = subtract_ranges(unassigned, unavailable);
         let sample = self.sample_difference();
-        let mut forecast = self.create_forecast(sources, &sample);
         let mut is_waiting_for_dial = false;
         let download_limit = self
             .replication
@@ -252,7 +254,7 @@ impl Transfer<'_> {
         {
             let mut unit = self.boundaries.get_first_unit(range, slice_length);
             let transfer_time = sample.estimate_transfer_time(unit, 0);
-            if let Some((source, _)) = self.select_source(sources, &forecast, unit, transfer_time) {
+            if let Some((source, _)) = self.select_source(sources, forecast, unit, transfer_time) {
                 unit = clip_unit(unit, source);
                 forecast.add_round(source.peer.peer_id(), Duration::ZERO, transfer_time);
                 match source.link {
@@ -321,20 +323,20 @@ impl Transfer<'_> {
     }
 
     /// Cancels the rounds that another source would finish clearly sooner, the latest first.
-    fn rebalance_units(&mut self, sources: &[Source]) {
+    fn rebalance_units(&mut self, sources: &[Source], forecast: &mut Forecast) {
         // Later, the measured rates are the better guide.
         if !self.finished.is_empty() || self.boundaries.has_preemptions() || self.is_preempting() {
             return;
         }
         let sample = self.sample_difference();
-        let mut forecast = self.create_forecast(sources, &sample);
         for unit in self.running.iter().rev() {
             let (source_id, progress) = (unit.source.peer_id(), unit.monitor.get_progress());
             let transfer_time =
                 sample.estimate_transfer_time(unit.range, progress.records_received);
-            if 2 * progress.records_received <= progress.missing_count.unwrap_or(0)
+            // Awaiting the response limits the moves of a unit to one per round trip.
+            if (progress.missing_count).is_some_and(|count| 2 * progress.records_received <= count)
                 && let Some((target, end_time)) =
-                    self.select_source(sources, &forecast, unit.range, transfer_time)
+                    self.select_source(sources, forecast, unit.range, transfer_time)
                 && end_time + transfer_time / 2 + MOVE_MARGIN < forecast.get_idle_time(source_id)
                 && !self.is_slow(target)
                 && clip_unit(unit.range, target) == unit.range

@@ -1,0 +1,116 @@
+//! The routes of QUIC packets, and the limits of a forwarder.
+
+use std::time::Duration;
+
+use lumen_net::{ForwardingLimits, Route};
+use tokio::time::sleep;
+
+use crate::packet_network::{HostKind, HostOptions, LATENCY};
+
+use super::{Fixture, Peer, SETTLING_TIME, create_pair, list_kind_pairs};
+
+#[tokio::test(start_paused = true)]
+async fn quic_packets_pass_between_any_kinds_and_survive_their_forwarder() {
+    for kinds in list_kind_pairs() {
+        let (fixture, [client, server]) = create_pair(kinds).await;
+        let address = server.get_address();
+        assert!(
+            client
+                .host
+                .with_router(|router, now| router.prepare_dial(now, &address))
+        );
+        // Returns how many of 20 packets in each direction arrive.
+        let count_arrivals = async || {
+            for _ in 0..20 {
+                client.host.send_quic(server.host.peer_id, &[0x40; 1200]);
+                sleep(4 * LATENCY).await;
+                server.host.send_quic(client.host.peer_id, &[0x40; 1200]);
+            }
+            sleep(4 * LATENCY).await;
+            [&client, &server].map(|peer| peer.host.quic_packets.lock().drain(..).count())
+        };
+        assert!(
+            count_arrivals().await.iter().all(|count| *count >= 19),
+            "{kinds:?}"
+        );
+        if let Some(Route::Forwarded { forwarder_id, .. }) = client.get_route(&server) {
+            let mut public_peers = fixture.public_peers.iter();
+            (public_peers
+                .find(|peer| peer.host.peer_id == forwarder_id)
+                .unwrap()
+                .host)
+                .disconnect();
+            assert!(
+                count_arrivals().await.iter().all(|count| *count >= 12),
+                "{kinds:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarder_stays_within_its_limit_and_prefers_exchanges() {
+    const BYTES_PER_SECOND: u64 = 100_000;
+    let limits = ForwardingLimits {
+        total_bytes_per_second: Some(BYTES_PER_SECOND),
+        peer_bytes_per_second: None,
+    };
+    let mut fixture = Fixture::create(
+        2,
+        HostOptions {
+            limits,
+            ..Default::default()
+        },
+    )
+    .await;
+    let [client, server] = [(); 2].map(|()| fixture.join_network(HostKind::Symmetric));
+    sleep(SETTLING_TIME).await;
+    client.run_round(&server).await;
+    let flooding = async {
+        for _ in 0..10_000 {
+            client.host.send_quic(server.host.peer_id, &[0x40; 1000]);
+            server.host.send_quic(client.host.peer_id, &[0x40; 50]);
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let requesting = async {
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(
+            client.time_request(&server.get_address()).await,
+            4 * LATENCY
+        );
+    };
+    tokio::join!(flooding, requesting);
+    let forwarded_bytes = 1000 * server.host.quic_packets.lock().len() as u64;
+    assert!((4 * BYTES_PER_SECOND..11 * BYTES_PER_SECOND).contains(&forwarded_bytes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dials_spread_evenly_over_the_forwarders() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let [client, sources @ ..] = [(); 9].map(|()| fixture.join_network(HostKind::Symmetric));
+    sleep(SETTLING_TIME).await;
+    futures::future::join_all(sources.iter().map(|source| client.run_round(source))).await;
+    for address in sources.iter().map(Peer::get_address) {
+        client
+            .host
+            .with_router(|router, now| router.prepare_dial(now, &address));
+    }
+    sleep(5 * LATENCY).await;
+    let first_id = fixture.public_peers[0].host.peer_id;
+    let uses_first = |route| matches!(route, Some(Route::Forwarded { forwarder_id, .. }) if forwarder_id == first_id);
+    assert_eq!(
+        sources
+            .iter()
+            .filter(|source| uses_first(client.get_route(source)))
+            .count(),
+        4
+    );
+    assert_eq!(
+        sources
+            .iter()
+            .filter(|source| uses_first(source.get_route(&client)))
+            .count(),
+        4
+    );
+}
