@@ -10,35 +10,42 @@ use lumen_net::NetError;
 use tokio::time::timeout;
 
 use super::Reads;
-use crate::holder_selection::{get_hedge_delay, report_failure};
+use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
 /// Returns the first `Some` from `ask`, with its holder. The next holder is asked after a failure,
-/// or after the hedge delay plus `transfer_time`.
+/// or after the time that `get_delay` returns for the previous one.
 pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
     reads: &Reads,
     holders: &'a [Arc<PeerRecord>],
-    transfer_time: Duration,
+    get_delay: impl Fn(&PeerRecord) -> Duration,
     ask: impl Fn(&'a PeerRecord) -> F,
 ) -> Option<(PeerId, T)> {
     let mut requests = FuturesUnordered::new();
-    for holder in holders {
-        let (peer_id, request) = (holder.peer_id(), ask(holder));
-        requests.push(async move { Some((peer_id, request.await?)) });
-        match timeout(
-            get_hedge_delay(reads, peer_id) + transfer_time,
-            requests.next(),
-        )
-        .await
-        {
-            Ok(Some(Some(answer))) => return Some(answer),
-            Ok(_) => {}
-            Err(_) => report_failure(reads, peer_id, &NetError::Timeout),
-        }
-    }
+    let mut unasked = holders.iter();
+    let mut silent_ids = Vec::new();
     loop {
-        if let Some(answer) = requests.next().await? {
-            return Some(answer);
+        let next = match unasked.next() {
+            Some(holder) => {
+                let (peer_id, request) = (holder.peer_id(), ask(holder));
+                silent_ids.push(peer_id);
+                requests.push(async move { (peer_id, request.await) });
+                match timeout(get_delay(holder), requests.next()).await {
+                    Ok(next) => next,
+                    Err(_) => continue,
+                }
+            }
+            None => requests.next().await,
+        };
+        let (peer_id, answer) = next?;
+        let Some(answer) = answer else {
+            silent_ids.retain(|id| *id != peer_id);
+            continue;
+        };
+        // Only a holder that a later one overtakes is reported, because the own link may be slow.
+        for overtaken_id in silent_ids.into_iter().take_while(|id| *id != peer_id) {
+            report_failure(reads, overtaken_id, &NetError::Timeout);
         }
+        return Some((peer_id, answer));
     }
 }

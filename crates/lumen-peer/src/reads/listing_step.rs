@@ -22,7 +22,7 @@ use super::message::{Mismatch, ScanScope};
 use super::scan::{get_last_address, get_last_id};
 use super::scan_source::{Source, SourcePage, StepQuery};
 use super::{LAST_ANSWERS_TIMEOUT, Reads};
-use crate::holder_selection::{rank_holders, report_failure};
+use crate::holder_selection::{get_hedge_delay, rank_holders, report_failure};
 use crate::membership::{Freshness, Holders, PeerRecord};
 
 /// The time for a scan and its transfer before another holder is asked as well.
@@ -156,7 +156,9 @@ async fn scan_complete_holder(
             return Some((reads.identity.peer_key.peer_id(), page));
         }
     }
-    ask_hedged(reads, &holders, SCAN_TRANSFER_TIME, |holder| {
+    let get_delay =
+        |holder: &PeerRecord| get_hedge_delay(reads, holder.peer_id()) + SCAN_TRANSFER_TIME;
+    ask_hedged(reads, &holders, get_delay, |holder| {
         Source::Holder(holder).scan_records(reads, query, summary.clone())
     })
     .await

@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join_all, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_completeness::Tally;
@@ -32,6 +33,9 @@ const SATURATED_RETRY_DELAY: Duration = Duration::from_secs(2);
 const CACHED_HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Replaces [`LAST_ANSWERS_TIMEOUT`] for a holder whose old records may be on no other holder yet.
 const SILENT_HOLDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for a holder before another is asked too: this for each hop of its route, plus the margin.
+const HEDGE_DELAY_PER_HOP: Duration = Duration::from_millis(100);
+const HEDGE_MARGIN: Duration = Duration::from_millis(100);
 
 /// Returns the first copy of the record that verifies.
 pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
@@ -52,7 +56,7 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
                 sleep(SATURATED_RETRY_DELAY).await;
                 result = ask_one_holder(reads, id)
                     .await
-                    .ok_or(ReadError::Unavailable);
+                    .map_err(|_| ReadError::Unavailable);
             }
         }
         result
@@ -69,18 +73,28 @@ async fn ask_holders(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
     let mut first_answer = pin!(ask_one_holder(reads, id));
     let first_timeout = CACHED_HOLDER_TIMEOUT + get_saturation_margin(reads);
     match timeout(first_timeout, &mut first_answer).await {
-        Ok(Some(record)) => Ok(record),
-        Ok(None) => ask_all_holders(reads, id).await,
+        Ok(Ok(record)) => Ok(record),
+        Ok(Err(cached_holders)) => ask_all_holders(reads, id, cached_holders).await,
         // Holders that are only slow answer the earlier request first.
         Err(_) => tokio::select! {
             biased;
-            Some(record) = first_answer => Ok(record),
-            result = ask_all_holders(reads, id) => result,
+            Ok(record) = first_answer => Ok(record),
+            result = ask_all_holders(reads, id, Vec::new()) => result,
         },
     }
 }
 
-/// The other holders of `id`, those in the most advanced state first.
+/// 2 if a request to `holder` passes a forwarder, and otherwise 1.
+fn count_hops(reads: &Reads, holder: &PeerRecord) -> u32 {
+    let (network, peer_id) = (&reads.network, holder.peer_id());
+    let is_direct = match network.is_recent_peer(&peer_id) {
+        true => !network.transport().is_forwarded(peer_id),
+        false => holder.address.introducers.is_empty(),
+    };
+    2 - u32::from(is_direct)
+}
+
+/// The other holders of `id`: those in the most advanced state first, and among them those without a forwarder.
 async fn find_ranked_holders(
     reads: &Reads,
     id: RecordId,
@@ -93,26 +107,59 @@ async fn find_ranked_holders(
         .ok()?;
     let mut ranked = rank_holders(reads, &holders);
     ranked.retain(|holder| holder.slice.range().contains(id.address()));
-    ranked.sort_by_key(|holder| Reverse(holder.slice.get_state_at(id.address())));
+    ranked.sort_by_cached_key(|holder| {
+        (
+            Reverse(holder.slice.get_state_at(id.address())),
+            count_hops(reads, holder),
+        )
+    });
     Some(ranked)
 }
 
-async fn ask_one_holder(reads: &Reads, id: RecordId) -> Option<Record> {
-    let holders = find_ranked_holders(reads, id, Freshness::Cached).await?;
-    let (_, answer) = ask_hedged(reads, &holders, Duration::ZERO, |holder| {
+/// Without the record, returns the cached holders.
+async fn ask_one_holder(reads: &Reads, id: RecordId) -> Result<Record, Vec<Arc<PeerRecord>>> {
+    let holders = (find_ranked_holders(reads, id, Freshness::Cached).await).unwrap_or_default();
+    let get_delay = |holder: &PeerRecord| {
+        HEDGE_DELAY_PER_HOP * count_hops(reads, holder)
+            + HEDGE_MARGIN
+            + get_saturation_margin(reads)
+    };
+    match ask_hedged(reads, &holders, get_delay, |holder| {
         ask_holder(reads, holder, id)
     })
-    .await?;
-    answer.ok()
+    .await
+    {
+        Some((_, Ok(record))) => Ok(record),
+        _ => Err(holders),
+    }
 }
 
 /// Asks every holder, because after a healed partition 3 complete holders from one side can lack
 /// an old record of the other side.
-async fn ask_all_holders(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
+///
+/// `cached_holders` are asked during the fresh look-up, which decides whose answers count.
+async fn ask_all_holders(
+    reads: &Reads,
+    id: RecordId,
+    cached_holders: Vec<Arc<PeerRecord>>,
+) -> Result<Record, ReadError> {
     let version = reads.slice.get_version();
-    let holders = find_ranked_holders(reads, id, Freshness::Fresh)
-        .await
-        .ok_or(ReadError::Unavailable)?;
+    let start_request = |holder: Arc<PeerRecord>| {
+        maybe_done(async move { ask_holder(reads, &holder, id).await }.boxed())
+    };
+    let mut early_requests = Vec::from_iter(
+        (cached_holders.into_iter()).map(|holder| (holder.address.clone(), start_request(holder))),
+    );
+    let poll_requests = async {
+        join_all(early_requests.iter_mut().map(|(_, request)| request)).await;
+        std::future::pending().await
+    };
+    let holders = tokio::select! {
+        biased;
+        holders = find_ranked_holders(reads, id, Freshness::Fresh) => holders,
+        holders = poll_requests => holders,
+    };
+    let holders = holders.ok_or(ReadError::Unavailable)?;
     let (mut tally, mut requests) = (Tally::default(), FuturesUnordered::new());
     // The own store answers outside its slice too: it may know of a lineage that the holders lack.
     let own_id = reads.identity.peer_key.peer_id();
@@ -122,11 +169,21 @@ async fn ask_all_holders(reads: &Reads, id: RecordId) -> Result<Record, ReadErro
             .map(move |result| (own_id, result))
             .left_future(),
     );
-    for holder in &holders {
-        tally.add_holder(holder.peer_id(), &holder.machine_id);
-        let request = ask_holder(reads, holder, id).map(|result| (holder.peer_id(), result));
+    for holder in holders {
+        let peer_id = holder.peer_id();
+        tally.add_holder(peer_id, &holder.machine_id);
+        let mut request =
+            match (early_requests.iter()).position(|(address, _)| *address == holder.address) {
+                Some(index) => early_requests.swap_remove(index).1,
+                None => start_request(holder),
+            };
+        let request = async move {
+            (&mut request).await;
+            (peer_id, Pin::new(&mut request).take_output().flatten())
+        };
         requests.push(request.right_future());
     }
+    drop(early_requests);
     // The own store is silent only if its index has the record, which a slow disk has yet to return.
     let is_not_found = |tally: &Tally| {
         tally.is_proven()
