@@ -132,6 +132,7 @@ pub(super) async fn transfer_ranges(
 
 impl Transfer<'_> {
     async fn run_rounds(&mut self) -> Result<(), StoreError> {
+        let mut has_network_time = false;
         loop {
             let slice = self.replication.slice.get_slice();
             // The slice can change between the two reads, and its length sets the size of a unit.
@@ -148,6 +149,12 @@ impl Transfer<'_> {
             let expects_records = self.sample_difference().missing_count > 0
                 || !self.replication.store.get_index().is_empty();
             let sources = self.sources.find_sources(&incomplete, expects_records);
+            if !sources.is_empty() && !std::mem::replace(&mut has_network_time, true) {
+                // With a slow clock the rounds would omit the latest timestamps, and every check would
+                // find them. The dials proceed meanwhile.
+                self.replication.membership.wait_for_network_time().await;
+                continue;
+            }
             let mut forecast = self.create_forecast(&sources);
             let is_waiting_for_dial =
                 self.assign_units(incomplete, slice.range().length(), &sources, &mut forecast);
