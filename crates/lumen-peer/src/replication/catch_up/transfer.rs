@@ -374,6 +374,7 @@ impl Transfer<'_> {
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
         let straggler_age = (self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
+        let busy_ids = self.list_busy_sources(restart_time);
         let stall_factor = if self.count_active_sources() >= SATURATING_SOURCE_COUNT {
             FULL_DOWNLINK_STALL_FACTOR
         } else {
@@ -385,14 +386,17 @@ impl Transfer<'_> {
             |unit: &RunningUnit| outlier_age.is_some_and(|age| unit.started_at.elapsed() > age);
         let mut slowest = None;
         for index in 0..self.running.len() {
-            let idle_count = self
-                .filter_idle_sources(sources, self.running[index].range)
-                .count();
-            let has_fast_idle_source = self
-                .filter_idle_sources(sources, self.running[index].range)
-                .any(|source| {
-                    !self.is_slow(source) && has_half_of_unit(source, self.running[index].range)
-                });
+            let RunningUnit { range, source, .. } = &self.running[index];
+            let idle_sources = filter_candidates(sources, *range).filter(|other| {
+                let peer_id = other.peer.peer_id();
+                matches!(other.link, Link::Connected { .. })
+                    && !busy_ids.contains(&peer_id)
+                    && peer_id != source.peer_id()
+            });
+            let idle_sources = Vec::from_iter(idle_sources);
+            let idle_count = idle_sources.len();
+            let has_fast_idle_source = (idle_sources.iter())
+                .any(|other| !self.is_slow(other) && has_half_of_unit(other, *range));
             let unit = &mut self.running[index];
             if idle_count == 0 || unit.abort_handle.is_aborted() {
                 // The parts of one outlier occupy every idle source, which must not delay the next.
@@ -424,7 +428,7 @@ impl Transfer<'_> {
                 self.slow_sources.insert(unit.source.peer_id());
                 self.sources.record_failure(unit.source.peer_id());
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
-            } else if remaining_wait > 2 * threshold && has_fast_idle_source {
+            } else if remaining_wait > threshold * 3 / 2 && has_fast_idle_source {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
         }
@@ -436,7 +440,7 @@ impl Transfer<'_> {
         {
             let unit = &self.running[index];
             let is_outlier = is_outlier(unit);
-            if !is_outlier && self.count_active_sources() >= SATURATING_SOURCE_COUNT {
+            if !is_outlier && busy_ids.len() >= SATURATING_SOURCE_COUNT {
                 return;
             }
             let usual_duration = self.longest_unit_duration.max(unit.started_at.elapsed());
@@ -494,15 +498,16 @@ impl Transfer<'_> {
         Ok(())
     }
 
-    /// The connected candidates for `unit` that run no round.
-    fn filter_idle_sources<'a>(
-        &self,
-        sources: &'a [Source],
-        unit: AddressRange,
-    ) -> impl Iterator<Item = &'a Source> {
-        filter_candidates(sources, unit).filter(|source| {
-            matches!(source.link, Link::Connected { .. }) && self.count_rounds(source) == 0
-        })
+    /// The sources with a round that will outlast `restart_time`. The others count as idle, so that
+    /// their next rounds find their records while the present ones end.
+    fn list_busy_sources(&self, restart_time: Duration) -> BTreeSet<PeerId> {
+        let is_ending = |unit: &&RunningUnit| {
+            let progress = unit.monitor.get_progress();
+            progress.records_received > progress.remaining_count.into()
+                && progress.remaining_wait + progress.stall_duration < restart_time
+        };
+        let busy_units = self.running.iter().filter(|unit| !is_ending(unit));
+        busy_units.map(|unit| unit.source.peer_id()).collect()
     }
 
     fn is_slow(&self, source: &Source) -> bool {
