@@ -12,12 +12,16 @@ use super::{Link, RESPONSE_TIMEOUT, Route, Router, ShortId, Trust};
 use crate::{PeerAddress, Traffic};
 
 /// A connection loads its first hop for this long after its latest packet.
-const QUIC_ACTIVITY_PERIOD: Duration = Duration::from_secs(2);
+const QUIC_ACTIVITY_PERIOD: Duration = Duration::from_millis(300);
+/// An active connection reconsiders its forwarder this often. At its dial, it is unknown which
+/// connections will carry much.
+const FORWARDER_SELECTION_INTERVAL: Duration = Duration::from_millis(600);
 
 impl Router {
-    /// Moves a dial to the peer's introducer through or to which this peer has the fewest active
+    /// Moves a connection to the peer's introducer through or to which this peer has the fewest active
     /// connections, because those share its uplink. Returns whether that is a change.
     fn select_forwarder(&mut self, now: Instant, address: &PeerAddress) -> bool {
+        self.get_peer(now, address.peer_id).forwarder_selected_at = now;
         let count_connections = |route: &Route| {
             let others = (self.peers.iter()).filter(|(_, peer)| peer.peer_id() != address.peer_id);
             let hops = others.filter_map(|(_, peer)| peer.quic_hop);
@@ -41,6 +45,29 @@ impl Router {
         is_better
     }
 
+    /// Repeats [`Self::select_forwarder`] for a forwarded connection that is still active.
+    fn reselect_forwarder(&mut self, now: Instant, peer_id: PeerId) {
+        let peer = self.get_peer(now, peer_id);
+        if now - peer.forwarder_selected_at >= FORWARDER_SELECTION_INTERVAL
+            && matches!(peer.get_route(now), Some(Route::Forwarded { .. }))
+            && (peer.quic_hop).is_some_and(|(_, time)| now - time < QUIC_ACTIVITY_PERIOD)
+            && let address = peer.address.clone()
+            && self.select_forwarder(now, &address)
+        {
+            self.ping_selected_routes(now, peer_id, true);
+        }
+    }
+
+    /// With `has_moved`, the peer also moves to the forwarder of the ping.
+    fn ping_selected_routes(&mut self, now: Instant, peer_id: PeerId, has_moved: bool) {
+        for route in self.select_routes(now, peer_id, 0) {
+            self.get_peer(now, peer_id).quic_hop = Some((route.0.get_hop_id(peer_id), now));
+            let mut frames = vec![self.create_ping(now, peer_id, route.0)];
+            frames.extend(has_moved.then_some(Frame::SelectForwarder));
+            self.send_with_traversal(now, peer_id, route, frames);
+        }
+    }
+
     /// Precedes the first QUIC packet of a connection. A peer accepts QUIC packets only from the
     /// sender of a sealed one. Returns whether a route to it is known or may become known.
     pub fn prepare_dial(&mut self, now: Instant, address: &PeerAddress) -> bool {
@@ -50,13 +77,7 @@ impl Router {
         peer.traversal_bytes = Some(0);
         let initial_bytes = self.caused_bytes;
         let has_moved = self.select_forwarder(now, address);
-        for route in self.select_routes(now, address.peer_id, 0) {
-            let hop_id = route.0.get_hop_id(address.peer_id);
-            self.get_peer(now, address.peer_id).quic_hop = Some((hop_id, now));
-            let mut frames = vec![self.create_ping(now, address.peer_id, route.0)];
-            frames.extend(has_moved.then_some(Frame::SelectForwarder));
-            self.send_with_traversal(now, address.peer_id, route, frames);
-        }
+        self.ping_selected_routes(now, address.peer_id, has_moved);
         self.count_quic_overhead(address.peer_id, initial_bytes);
         let peer = self.get_peer(now, address.peer_id);
         (peer.selection.is_some() || peer.address.has_route()) && address.peer_id != self.local_id
@@ -109,6 +130,7 @@ impl Router {
     ) -> Option<SocketAddr> {
         let peer_id = self.peers.get(&receiver.into())?.peer_id();
         let mut initial_bytes = self.caused_bytes;
+        self.reselect_forwarder(now, peer_id);
         self.maintain_route(now, peer_id);
         let peer = self.get_peer(now, peer_id);
         let attempt = peer.probe_backoff.attempt_count.saturating_sub(1);
