@@ -172,6 +172,29 @@ mod tests {
         }
     }
 
+    /// The window after a burst of the initial one has passed a link of `bytes_per_second`.
+    fn measure_second_window(bytes_per_second: f64) -> u64 {
+        let (mut now, initial_bytes) = (Instant::now(), 64 * PACKET_BYTES);
+        let mut limit = DelayLimit::new(now, initial_bytes);
+        limit.add_acknowledged_packet(100, BASE_TIME);
+        limit.finish_acknowledgement(now, 0);
+        now += 2 * BASE_TIME;
+        for byte_count in (1..=32).map(|index| index * 2 * PACKET_BYTES) {
+            let delay = Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+            limit.add_acknowledged_packet(2 * PACKET_BYTES, BASE_TIME + delay);
+            limit.finish_acknowledgement(now + delay, limit.window_bytes());
+        }
+        limit.window_bytes()
+    }
+
+    #[test]
+    fn initial_window_doubles_only_on_a_link_that_has_room_for_it() {
+        assert!(measure_second_window(LINK_BYTES_PER_SECOND) >= 128 * PACKET_BYTES);
+        for bytes_per_second in [250e3, 25e3] {
+            assert!(measure_second_window(bytes_per_second) < 64 * PACKET_BYTES);
+        }
+    }
+
     #[test]
     fn window_recovers_after_the_path_becomes_longer() {
         let mut now = Instant::now();

@@ -150,6 +150,25 @@ fn sources_behind_nat_get_work_although_public_ones_connect_first() {
 }
 
 #[test]
+fn forwarded_sources_get_work_only_in_a_large_difference() {
+    for (missing_count, expected_source_count) in [(40, 2), (LARGE_RECORD_COUNT, SOURCE_COUNT)] {
+        run_simulation(2, async |simulation| {
+            for machine in 2..=SOURCE_COUNT {
+                (simulation.network()).set_host_kind(machine, HostKind::Symmetric);
+            }
+            let fixture = Fixture::create(simulation, missing_count).await;
+            let count_sent = |source: &SimulatedPeer| source.peer().get_status().sync.records_sent;
+            let initial_counts = Vec::from_iter(fixture.sources.iter().map(count_sent));
+            fixture.returning.start().await;
+            fixture.wait_for_catch_up().await;
+            let counts = fixture.sources.iter().map(count_sent).zip(initial_counts);
+            let source_count = counts.filter(|(count, initial)| count > initial).count();
+            assert_eq!(source_count, expected_source_count);
+        });
+    }
+}
+
+#[test]
 fn idle_sources_take_work_from_a_slow_and_a_dying_source() {
     run_simulation(3, async |simulation| {
         let slow_link = LinkProfile {

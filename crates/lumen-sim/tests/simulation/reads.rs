@@ -330,3 +330,35 @@ fn slow_own_disk_with_the_only_copy_gives_no_absence() {
         assert_eq!(result, Err(ReadError::Unavailable));
     });
 }
+
+#[test]
+fn miss_with_cached_holders_takes_two_round_trips_and_a_dead_holder_delays_a_read_briefly() {
+    run_simulation(12, async |simulation| {
+        simulation.set_replication(5);
+        let peers = simulation.add_peers(60).await;
+        sleep(Duration::from_secs(60)).await;
+        let reader = peers[0].peer();
+        let known_range = reader.watch_neighborhood().borrow().known_range;
+        let mut records = simulation.create_records(100, 100);
+        records.retain(|record| !known_range.contains(record.id().address()));
+        let id = records[0].id();
+        let time_read = async |expected| {
+            let started_at = Instant::now();
+            assert_eq!(reader.read_record(id).await.map(drop), expected);
+            started_at.elapsed()
+        };
+        time_read(Err(ReadError::NotFound)).await;
+        assert!(time_read(Err(ReadError::NotFound)).await < Duration::from_millis(200));
+
+        peers[1].save_records(&records[..1]).await;
+        sleep(Duration::from_secs(2)).await;
+        let holders = peers[2..].iter().filter(|peer| peer.has_record(id));
+        holders.take(1).for_each(SimulatedPeer::kill);
+        let durations = futures::future::join_all((0..60).map(|_| time_read(Ok(())))).await;
+        let max_duration = durations.into_iter().max().unwrap();
+        assert!(
+            (200..400).contains(&max_duration.as_millis()),
+            "{max_duration:?}"
+        );
+    });
+}

@@ -114,3 +114,33 @@ async fn dials_spread_evenly_over_the_forwarders() {
         4
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn active_connections_leave_a_forwarder_that_they_share() {
+    let mut fixture = Fixture::create(2, Default::default()).await;
+    let [client, sources @ ..] = [(); 5].map(|()| fixture.join_network(HostKind::Symmetric));
+    sleep(SETTLING_TIME).await;
+    for address in sources.iter().map(Peer::get_address) {
+        (client.host).with_router(|router, now| router.prepare_dial(now, &address));
+    }
+    sleep(5 * LATENCY).await;
+    let get_forwarder = |sender: &Peer, receiver: &Peer| match sender.get_route(receiver) {
+        Some(Route::Forwarded { forwarder_id, .. }) => forwarder_id,
+        route => panic!("expected a forwarded route, but got {route:?}"),
+    };
+    let shared_id = get_forwarder(&client, &sources[0]);
+    let is_sharing = |source: &&Peer| get_forwarder(&client, source) == shared_id;
+    let active_sources = Vec::from_iter(sources.iter().filter(is_sharing));
+    assert_eq!(active_sources.len(), 2);
+    for _ in 0..100 {
+        for source in &active_sources {
+            client.host.send_quic(source.host.peer_id, &[0x40; 50]);
+            source.host.send_quic(client.host.peer_id, &[0x40; 1200]);
+        }
+        sleep(LATENCY / 2).await;
+    }
+    let [first_id, second_id] = [0, 1].map(|index| get_forwarder(active_sources[index], &client));
+    assert_ne!(first_id, second_id);
+    sleep(2 * LATENCY).await;
+    assert_eq!(client.host.quic_packets.lock().len(), 200);
+}

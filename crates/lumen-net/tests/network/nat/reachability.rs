@@ -142,3 +142,19 @@ async fn peer_without_udp_reaches_a_public_peer_at_an_address_with_dead_introduc
     let client = fixture.join_through(HostKind::TcpOnly, &[]);
     assert!(client.time_request(&address).await < Duration::from_secs(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn expecting_blocked_udp_saves_the_fallback_delay_and_does_no_harm_if_it_is_wrong() {
+    for (kind, hop_count, expected) in [
+        (HostKind::TcpOnly, 4, Reachability::TcpOnly),
+        (HostKind::PortRestricted, 2, Reachability::BehindNat),
+    ] {
+        let mut fixture = Fixture::create(4, Default::default()).await;
+        let peer = fixture.join_network(kind);
+        (peer.host).with_router(|router, _| router.expect_blocked_udp());
+        let address = fixture.public_peers[0].get_address();
+        assert_eq!(peer.time_request(&address).await, hop_count * LATENCY);
+        sleep(SETTLING_TIME).await;
+        assert_eq!(peer.get_reachability(), expected);
+    }
+}
