@@ -96,7 +96,10 @@ impl DelayLimit {
         let duration = now - train.started_at;
         let capacity_bytes = train.byte_count as f64
             * (self.base_round_trip_time + TARGET_DELAY / 2).div_duration_f64(duration);
-        let is_below_capacity = duration < MIN_TRAIN_DURATION || self.window_bytes < capacity_bytes;
+        let is_below_capacity = match duration < MIN_TRAIN_DURATION {
+            true => delay < 2 * TARGET_DELAY,
+            false => self.window_bytes < capacity_bytes,
+        };
         self.startup_train
             .take_if(|_| !is_below_capacity && is_window_used);
         is_below_capacity
