@@ -216,7 +216,7 @@ mod tests {
         let batch = lumen_net::encode_batch(records.iter().map(|record| &**record));
         let compression_ratio = total_bytes as f64 / batch.len() as f64;
         assert!(
-            (2.3..=2.7).contains(&compression_ratio),
+            (2.9..=3.3).contains(&compression_ratio),
             "compression_ratio = {compression_ratio}"
         );
     }

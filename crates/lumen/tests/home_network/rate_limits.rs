@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::peers::{BINARY, TIMEOUT, save_records, start_network, wait_for_records};
 
-const RECORD_COUNT: u64 = 30_000;
+const RECORD_COUNT: u64 = 42_000;
 const TRANSFER_BYTES: u64 = 4_800_000;
 /// The rest of the transfer gets no allowance for a burst.
 const STEADY_STATE_START_BYTES: u64 = 1_500_000;
