@@ -297,9 +297,10 @@ impl Tracer<'_> {
                 .iter()
                 .flat_map(|id| self.lineages[id].withdrawal_times.clone()),
         );
+        let is_holder = |id: &PeerId| peer_ids.contains(id) && self.online_states[id].is_some();
         let mut ancestry = Ancestry::new();
         for (peer_id, lineage) in &mut self.lineages {
-            if !peer_ids.contains(peer_id) || self.online_states[peer_id].is_none() {
+            if !is_holder(peer_id) {
                 continue;
             }
             for holders in &mut lineage.last_holders {
@@ -331,7 +332,7 @@ impl Tracer<'_> {
             return;
         }
         for (peer_id, lineage) in &mut self.lineages {
-            if !peer_ids.contains(peer_id) {
+            if !is_holder(peer_id) {
                 continue;
             }
             let is_unbroken = lineage.is_unbroken();

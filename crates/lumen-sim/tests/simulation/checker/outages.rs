@@ -238,3 +238,25 @@ fn holder_that_has_handed_the_record_off_is_no_evidence() {
         .add_event(SAVE_SECONDS + 700, Observation::LossAccepted { peer_id });
     assert!(!is_miss_wrong(history));
 }
+
+#[test]
+fn store_that_had_withdrawn_needs_only_the_holders_of_that_time() {
+    let restart_network = |returning_peers: &[u8]| {
+        let history = (create_history().add_slice(
+            SAVE_SECONDS + 100,
+            9,
+            AddressRange::EMPTY,
+            ChunkState::Syncing,
+        ))
+        .stop_peers(SAVE_SECONDS + 200, &[4, 5, 6, 7, 8, 9])
+        .start_peers(SAVE_SECONDS + 1500, returning_peers);
+        history.add_slice(
+            SAVE_SECONDS + 1501,
+            9,
+            AddressRange::FULL,
+            ChunkState::Complete,
+        )
+    };
+    assert!(!is_miss_wrong(restart_network(&[4, 5, 6, 7, 8, 9])));
+    assert!(is_miss_wrong(restart_network(&[5, 6, 7, 8, 9])));
+}
