@@ -15,7 +15,7 @@ const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
 pub const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
 const SUFFICIENT_MACHINE_COUNT: usize = 10;
 /// The same while a partition is suspected, whose other side has further copies.
-const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;
+pub(super) const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;
 /// How many machines an address may lack before slices grow over it. This halves the data that
 /// churn moves; see journal/slice-hysteresis.md.
 const MAX_UNREPAIRED_MACHINE_COUNT: u8 = 2;
@@ -151,6 +151,9 @@ pub fn compute_grace_period(
         Duration::ZERO
     } else if machine_count < sufficient_count {
         SHORT_GRACE_PERIOD
+    } else if is_partition_suspected {
+        // A partition of up to 10 minutes then moves no slice.
+        2 * LONG_GRACE_PERIOD + 2 * SHORT_GRACE_PERIOD * (position % 256) / 256
     } else {
         LONG_GRACE_PERIOD + LONG_GRACE_PERIOD * (position % 256) / 256
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RING_LENGTH, Slice};
 
+use super::lengths::SUFFICIENT_MACHINE_COUNT_IN_PARTITION;
 use super::{
     HANDOFF_MACHINE_COUNT, MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor,
     compute_chunk_length, compute_grace_period, compute_repair_length, compute_repair_threshold,
@@ -69,16 +70,31 @@ impl Snapshot<'_> {
             MIN_WRITABLE_MACHINE_COUNT as u8,
             self.get_credible_suspicions(),
         );
-        let threshold = compute_repair_threshold(self.replication);
-        let repairable_range =
-            AddressRange::new(position, self.compute_length(threshold, &NO_PEERS));
-        let machine_counts = self.count_machines_outside_slice(repairable_range);
-        let repair_length = compute_repair_length(position, machine_counts, threshold)
-            .max(quorum_length)
-            .min(self.compute_own_machine_length());
         required_length = required_length.max(quorum_length);
+        let own_machine_length = self.compute_own_machine_length();
+        let compute_repair_length = |threshold| {
+            let range = AddressRange::new(position, self.compute_length(threshold, &NO_PEERS));
+            compute_repair_length(
+                position,
+                self.count_machines_outside_slice(range),
+                threshold,
+            )
+            .max(quorum_length)
+            .min(own_machine_length)
+        };
+        let threshold = compute_repair_threshold(self.replication);
+        let is_partition_suspected = neighborhood.is_partition_suspected;
+        // The other side of a partition has further copies, so only the worst shortfalls are urgent.
+        let urgent_length = compute_repair_length(match is_partition_suspected {
+            true => threshold.min(SUFFICIENT_MACHINE_COUNT_IN_PARTITION as u8),
+            false => threshold,
+        });
+        let repair_length = match is_partition_suspected && urgent_length <= length {
+            true => compute_repair_length(threshold),
+            false => urgent_length,
+        };
         let min_machine_count = self
-            .count_machines_outside_slice(round_outward(position, repair_length))
+            .count_machines_outside_slice(round_outward(position, urgent_length))
             .map(|(_, machine_count)| machine_count)
             .min();
         let mut target_length = sizer.compute_target_length(SizingInput {
@@ -90,7 +106,7 @@ impl Snapshot<'_> {
             grace_period: compute_grace_period(
                 position,
                 min_machine_count.unwrap_or(usize::MAX),
-                neighborhood.is_partition_suspected,
+                is_partition_suspected,
             ),
             is_syncing: self.slice.get_lowest_state(self.slice.range())
                 == Some(ChunkState::Syncing),
@@ -99,7 +115,7 @@ impl Snapshot<'_> {
         target_length = target_length.min(required_length.max(self.stored_length));
         // Holders that joined during a partition do not suspect it. Without this peer among them,
         // they would confirm the absence of the other side's records.
-        if neighborhood.is_partition_suspected && neighborhood.merged_rings.is_empty() {
+        if is_partition_suspected && neighborhood.merged_rings.is_empty() {
             target_length = target_length.max(affordable_length);
         }
         Target {

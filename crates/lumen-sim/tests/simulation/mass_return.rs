@@ -103,3 +103,18 @@ fn peers_of_one_machine_do_not_grow_over_each_other_in_a_partition() {
         }
     });
 }
+
+#[test]
+fn partition_of_ten_minutes_moves_no_slice_while_each_address_keeps_six_holders() {
+    run_simulation(4, async |simulation| {
+        let peers = simulation.add_peers(32).await;
+        sleep(Duration::from_secs(120)).await;
+        let slices = list_slices(&peers);
+        let mut by_position = peers.clone();
+        by_position.sort_by_key(|peer| peer.peer_id().position());
+        let machines = by_position.iter().step_by(2).map(SimulatedPeer::machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        sleep(Duration::from_mins(10)).await;
+        assert_eq!(list_slices(&peers), slices);
+    });
+}
