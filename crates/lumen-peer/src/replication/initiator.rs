@@ -345,7 +345,14 @@ impl Initiator<'_> {
         &self,
         initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
     ) -> (Round, Bytes) {
-        let input = create_round_input(self.replication, self.range, self.purpose);
+        let mut input = create_round_input(self.replication, self.range, self.purpose);
+        // A peer has few records outside its slice. Letting it offer them all costs less than
+        // discovering the many that it lacks.
+        if matches!(self.purpose, Purpose::CrossCheck { .. })
+            && !self.peer.slice.range().overlaps(self.range)
+        {
+            input.index = RegionIndex::default();
+        }
         let options = RoundOptions {
             salt: self.replication.environment.with_rng(|rng| rng.random()),
             excludes_recent_arrivals: self.purpose.get_max_arrival_age().is_some(),

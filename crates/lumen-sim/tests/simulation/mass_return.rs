@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, VerifiedRecord};
-use lumen_sim::{Direction, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, run_simulation};
+use lumen_sim::{
+    Direction, HostKind, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, run_simulation,
+};
 use tokio::time::sleep;
 
 use crate::catch_up::append_records;
@@ -62,9 +64,30 @@ fn slices_do_not_grow_while_the_peers_of_an_outage_return_one_by_one() {
     });
 }
 
+/// After a long outage, each peer also checks its neighbors outside their slices.
+#[test]
+fn discovery_after_a_long_outage_does_not_grow_with_the_stores() {
+    run_simulation(5, async |simulation| {
+        let peers = create_network(&simulation, 32).await;
+        store_at_holders(&peers, &simulation.create_records(10_000, 10));
+        peers.iter().for_each(SimulatedPeer::kill);
+        simulation.skip_time(Duration::from_hours(1));
+        join_all(peers.iter().map(SimulatedPeer::start)).await;
+        simulation.wait_until_complete().await;
+        for peer in &peers {
+            let byte_count = peer.peer().get_status().sync.discovery_bytes;
+            assert!(byte_count < 20_000, "discovery_bytes is {byte_count}");
+        }
+    });
+}
+
 #[test]
 fn checks_of_holders_that_differ_by_few_records_need_no_dial() {
     run_simulation(2, async |simulation| {
+        // A returning peer dials public neighbors in advance.
+        for machine in 3..12 {
+            (simulation.network()).set_host_kind(machine, HostKind::PortRestricted);
+        }
         let peers = simulation.add_peers(12).await;
         sleep(Duration::from_secs(30)).await;
         let records = simulation.create_records(peers.len(), 100);

@@ -152,7 +152,10 @@ impl Pass<'_> {
             slice.handle_event(Event::CheckFailed(peer_id, initial_version));
             return Ok(());
         };
-        for range in ranges {
+        let held_range = holder.slice.range();
+        let split_range =
+            |it: AddressRange| it.intersect(held_range).chain(it.subtract(held_range));
+        for range in Vec::from_iter(ranges.into_iter().flat_map(split_range)) {
             let (version, monitor) = (slice.get_version(), RoundMonitor::new());
             // A range that was added or reset during the pass also needs the records saved since its start.
             let has_reset = (slice.lock_state().completeness)
