@@ -75,7 +75,6 @@ plant_bug partial-holder-confirms 'partitioned-departure Availability.* stays un
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \
     $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
-plant_bug no-faster-audit 'test sample_that_the_ring_lacks' $file 'lacking_count >= HANDOFF_MACHINE_COUNT' false
 plant_bug no-recheck 'replica-loss Convergence|Integrity' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
 plant_bug no-audit 'network-rollback Integrity|Listing' \
     lumen-peer/src/repair/driver.rs 'queue.handle_reconnection(now)' '()'

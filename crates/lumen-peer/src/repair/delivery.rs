@@ -66,14 +66,14 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     };
     let machine_id = repair.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
-    let lacking_count =
-        offer_records(repair, range, &holders, &mut confirmations, &mut progress).await;
+    offer_records(repair, range, &holders, &mut confirmations, &mut progress).await;
     progress.has_failed = !confirmations.list_unconfirmed(range).is_empty();
     if job.task == Task::Handoff {
         (repair.slice).record_delivery(&confirmations.list_delivered_ranges(range));
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
-    } else {
-        finish_check(repair, &confirmations, lacking_count);
+    } else if confirmations.required_count == HANDOFF_MACHINE_COUNT {
+        let saves = &mut repair.state.lock().saves;
+        (confirmations.iter_confirmed()).for_each(|entry| saves.remove_id(&entry.id));
     }
     progress
 }
@@ -158,19 +158,17 @@ async fn list_save_entries(repair: &Repair, job: Job, max_count: usize) -> Vec<I
     repair.run_store_job(list_entries).await
 }
 
-/// Returns the number of holders to which a record was sent. Holders whose confirmations do not
-/// count receive the records too, so that the records are on some holder.
+/// Holders whose confirmations do not count receive the records too, so that the records are on some holder.
 async fn offer_records(
     repair: &Repair,
     range: AddressRange,
     holders: &Holders,
     confirmations: &mut Confirmations,
     progress: &mut Progress,
-) -> usize {
+) {
     let mut peers = rank_holders(repair, holders);
     let neighborhood = repair.membership.get_neighborhood();
     peers.sort_by_key(|peer| neighborhood.suspected_ids.contains(&peer.peer_id()));
-    let mut lacking_count = 0;
     for peer in peers {
         let offered = confirmations.list_unconfirmed(peer.slice.range());
         if offered.is_empty() {
@@ -185,7 +183,6 @@ async fn offer_records(
             continue;
         };
         if outcome.report.records_sent > 0 {
-            lacking_count += 1;
             progress.has_repaired = true;
             // This holder may now have the only other copy.
             confirmations.required_count = HANDOFF_MACHINE_COUNT;
@@ -193,7 +190,6 @@ async fn offer_records(
         let (chunks, declined_ids) = (&outcome.remote_chunks, &outcome.declined_ids);
         confirmations.add_round(&peer.machine_id, &offered, chunks, declined_ids);
     }
-    lacking_count
 }
 
 /// Deletes the confirmed replicas. Returns whether any record was confirmed.
@@ -218,21 +214,4 @@ async fn finish_handoff(repair: &Repair, confirmations: &Confirmations, version:
         Err(error) => tracing::warn!(%error, "handed-off records were not deleted"),
     }
     result.is_ok()
-}
-
-/// Ends the rechecks of the confirmed saves. `lacking_count` holders lacked one of the job's saves.
-fn finish_check(repair: &Repair, confirmations: &Confirmations, lacking_count: usize) {
-    let mut state = repair.state.lock();
-    if confirmations.required_count == HANDOFF_MACHINE_COUNT {
-        (confirmations.iter_confirmed()).for_each(|entry| state.saves.remove_id(&entry.id));
-    }
-    // The ring may lack many more, so all audited saves are verified at the faster pace.
-    if lacking_count >= HANDOFF_MACHINE_COUNT
-        && state.queue.has_work(Task::FullAudit)
-        && state.saves.reset_checkpoint()
-    {
-        tracing::debug!("the ring lacks a saved record");
-        drop(state);
-        repair.request_task(Task::RecentAudit);
-    }
 }

@@ -13,7 +13,7 @@ use super::{Repair, State, delivery, gossip, merge};
 
 const CHECKPOINT_FILE: &str = "recheck";
 const CHECKPOINT_FORMAT_VERSION: u16 = 1;
-/// This many latest saves are audited at any age. The samples are drawn from them.
+/// This many latest saves are audited at any age.
 const MIN_AUDITED_SAVE_COUNT: usize = 1 << 12;
 
 struct Driver {
@@ -81,7 +81,7 @@ impl Driver {
             queue.handle_reconnection(now);
         }
         if has_reconnected || has_shrunk {
-            (repair.executor()).spawn_detached(recheck_samples(repair.clone()));
+            (repair.executor()).spawn_detached(update_audit_start(repair.clone()));
         }
         // Further rounds become due as holders appear and chunks become complete.
         if !neighborhood.merged_rings.is_empty() && !queue.has_work(Task::Merge) {
@@ -116,25 +116,18 @@ async fn run_job(repair: Arc<Repair>, job: Job) {
     repair.state_changed.notify_one();
 }
 
-/// Rechecks the 1st, 2nd, 4th, 8th ... latest saves ahead of the slow full audit. They hit every run
-/// of saves that is longer than all later saves together. Also sets the start of the audits.
-async fn recheck_samples(repair: Arc<Repair>) {
-    let list_saves = |store: &Store| {
+/// Extends the audits back to the oldest of the latest saves.
+async fn update_audit_start(repair: Arc<Repair>) {
+    let find_oldest_time = |store: &Store| {
         let ids = store.list_latest_saved_writes(Timestamp::MIN, MIN_AUDITED_SAVE_COUNT);
-        let oldest_time = match ids.first().map(|id| store.get_write_state(id)) {
+        match ids.first().map(|id| store.get_write_state(id)) {
             Some(Ok(Some(WriteState::Saved { saved_at, .. }))) => saved_at,
             _ => Timestamp::MAX,
-        };
-        (ids, oldest_time)
+        }
     };
-    let (mut ids, oldest_time) = repair.run_store_job(list_saves).await;
+    let oldest_time = repair.run_store_job(find_oldest_time).await;
     let network_time = repair.membership.get_network_time();
     (repair.state.lock().saves).set_audit_start(network_time, oldest_time);
-    let slice_range = repair.slice.get_slice().range();
-    ids.retain(|id| !slice_range.contains(id.address()));
-    let ranked_ids = (1usize..).zip(ids.into_iter().rev());
-    let samples = ranked_ids.filter_map(|(rank, id)| rank.is_power_of_two().then_some(id));
-    repair.add_unconfirmed_saves(samples.collect());
 }
 
 async fn read_checkpoint(repair: &Repair) -> Timestamp {

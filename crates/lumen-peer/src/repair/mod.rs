@@ -102,7 +102,14 @@ impl Repair {
     pub fn report_saves(&self, machine_counts: impl IntoIterator<Item = (IdPrefix, usize)>) {
         let ids = (machine_counts.into_iter())
             .filter_map(|(id, count)| (count < HANDOFF_MACHINE_COUNT).then_some(id));
-        self.add_unconfirmed_saves(ids.collect());
+        let ids = Vec::from_iter(ids);
+        if ids.is_empty() {
+            return;
+        }
+        let network_time = self.membership.get_network_time();
+        if !self.state.lock().saves.try_add_ids(ids, network_time) {
+            self.request_task(Task::RecentAudit);
+        }
     }
 
     pub fn get_status(&self) -> RepairStatus {
@@ -112,16 +119,6 @@ impl Repair {
             unconfirmed_write_count: saves.get_unconfirmed_count() as u64,
             is_auditing: queue.has_work(Task::RecentAudit) || queue.has_work(Task::FullAudit),
             is_handoff_stalled: queue.is_stalled(Task::Handoff),
-        }
-    }
-
-    fn add_unconfirmed_saves(&self, ids: Vec<IdPrefix>) {
-        if ids.is_empty() {
-            return;
-        }
-        let network_time = self.membership.get_network_time();
-        if !self.state.lock().saves.try_add_ids(ids, network_time) {
-            self.request_task(Task::RecentAudit);
         }
     }
 

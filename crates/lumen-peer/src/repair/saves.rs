@@ -98,12 +98,6 @@ impl Saves {
         self.audit_period.end = (self.checkpoint).min(now.saturating_sub(NETWORK_TIME_MARGIN));
     }
 
-    /// Moves the whole audit period to `Task::RecentAudit`. Returns false if it was empty.
-    pub fn reset_checkpoint(&mut self) -> bool {
-        self.checkpoint = Timestamp::MIN;
-        self.audit_period.start < std::mem::replace(&mut self.audit_period.end, Timestamp::MIN)
-    }
-
     /// Call it while `Task::RecentAudit` has no work. Small advances are skipped, to spare the disk.
     pub fn advance_checkpoint(&mut self, now: Timestamp) {
         let oldest_time = (self.unconfirmed_ids.values()).fold(now, |time, other| time.min(*other));

@@ -48,7 +48,7 @@ async fn wait_for_delivery(
 }
 
 #[test]
-fn restart_verifies_recent_saves_without_a_burst_and_defers_older_ones() {
+fn restart_verifies_recent_and_older_saves_without_a_burst() {
     run_simulation(1, async |simulation| {
         simulation.set_replication(5);
         let author = &simulation.add_peers(24).await[23];
@@ -78,8 +78,8 @@ fn restart_verifies_recent_saves_without_a_burst_and_defers_older_ones() {
         sleep(CHECKPOINT_DELAY).await;
         let older_bytes = measure_recheck_bytes().await;
         assert!(
-            older_bytes < recent_bytes / 2,
-            "{older_bytes} after {recent_bytes}"
+            (id_bytes..2 * id_bytes).contains(&older_bytes),
+            "{older_bytes} for {id_bytes}"
         );
     });
 }
@@ -277,7 +277,7 @@ fn audit_finds_saves_of_a_partition_behind_some_later_ones() {
 }
 
 #[test]
-fn audit_finds_saves_of_a_partition_that_no_sample_reaches() {
+fn audit_finds_saves_of_a_partition_behind_thousands_of_later_ones() {
     check_saves_behind_later_ones(5000);
 }
 
@@ -327,16 +327,14 @@ fn recheck_alone_restores_a_save_that_only_its_quorum_acknowledged() {
     });
 }
 
-/// The full audit alone needs about 8 minutes for these saves.
 #[test]
-fn sample_that_the_ring_lacks_accelerates_the_audit_of_older_saves() {
+fn audit_finds_the_few_of_many_older_saves_that_the_ring_lacks() {
     run_simulation(2, async |simulation| {
         simulation.set_replication(5);
         let mut peers = simulation.add_peers(24).await;
         let author = peers.pop().unwrap();
         sleep(CHECKPOINT_DELAY).await;
         let records = create_records_outside_slice(&simulation, &author, 12_000);
-        // The latest save is a sample, and the 3rd and 5th to 7th latest are not.
         let (latest_records, older_records) = records.split_at(8);
         let store = author.peer().store().clone();
         store.append_records(&records, Origin::Own).unwrap();
@@ -357,9 +355,7 @@ fn sample_that_the_ring_lacks_accelerates_the_audit_of_older_saves() {
         author.start().await;
         let has_holder =
             |record: &VerifiedRecord| peers.iter().any(|peer| peer.has_record(record.id()));
-        sleep(Duration::from_secs(45)).await;
-        assert!(has_holder(&latest_records[0]) && has_holder(&latest_records[1]));
-        sleep(Duration::from_secs(60)).await;
+        sleep(Duration::from_secs(105)).await;
         assert!(latest_records.iter().all(has_holder));
     });
 }

@@ -75,12 +75,12 @@ impl Task {
     /// audit therefore add up to 400 s at most, in a ring of any size, unless its IDs need longer.
     fn compute_pause(self, offered_count: usize, passed_length: u64) -> Duration {
         let probe_count = offered_count as f64 / MAX_PROBE_RECORD_COUNT as f64;
-        let audit_share = (10 * MAX_INTERVAL).mul_f64(passed_length as f64 / RING_LENGTH as f64);
-        let max_pause = audit_share.max(MIN_INTERVAL.mul_f64(probe_count));
-        MAX_INTERVAL.min(match self {
-            Self::FullAudit => max_pause.min(MAX_INTERVAL.mul_f64(probe_count.ceil())),
-            Self::RecentAudit => max_pause.min(MIN_INTERVAL.mul_f64(probe_count.ceil())),
-            _ => MIN_INTERVAL.mul_f64(probe_count.ceil()),
+        let pause = MIN_INTERVAL.mul_f64(probe_count.ceil());
+        MAX_INTERVAL.min(if self >= Self::RecentAudit {
+            let share = (10 * MAX_INTERVAL).mul_f64(passed_length as f64 / RING_LENGTH as f64);
+            share.clamp(MIN_INTERVAL.mul_f64(probe_count), pause)
+        } else {
+            pause
         })
     }
 
