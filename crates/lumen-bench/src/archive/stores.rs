@@ -58,7 +58,18 @@ pub fn fill_stores(
         }
     }
     stores.iter().try_for_each(Store::write_snapshot)?;
+    drop((stores, record_indexes));
+    release_freed_memory();
     Ok(copy_count)
+}
+
+/// The allocator would keep the stores' indexes, a quarter of a small machine's memory.
+fn release_freed_memory() {
+    // SAFETY: the call has no precondition.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
 }
 
 /// Deletes up to `record_count` random records of the archive in `range` from a stopped peer's
@@ -117,6 +128,8 @@ pub fn inspect_store(
         .filter(|index| digests.0[*index] != expected.catalog.digests.0[*index])
         .map(get_segment)
         .filter(|segment| range.contains_range(*segment));
+    drop((store, index));
+    release_freed_memory();
     Ok((inventory, merge_ranges(differing_segments)))
 }
 
