@@ -67,7 +67,7 @@ impl Peer {
         if !(1..=PeerConfig::MAX_MACHINE_ID_BYTES).contains(&config.machine_id.len()) {
             return Err(PeerError::InvalidMachineId(config.machine_id.len()));
         }
-        let executor = environment.executor.clone();
+        let (executor, called_at) = (environment.executor.clone(), tokio::time::Instant::now());
         let (parameters, is_first_start) = {
             let (environment, choice) = (environment.clone(), config.network.clone());
             executor
@@ -136,6 +136,7 @@ impl Peer {
             network,
             membership,
             started_at: tokio::time::Instant::now(),
+            opening_duration: called_at.elapsed(),
         });
         let slice = Arc::new(SliceManager::load(services.clone(), persisted).await?);
         if is_founder {

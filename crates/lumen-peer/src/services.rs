@@ -24,7 +24,9 @@ pub(crate) struct Services {
     pub store: Arc<Store>,
     pub network: Arc<Network>,
     pub membership: Arc<Membership>,
+    /// When the store was open, and how long the start had taken by then.
     pub started_at: Instant,
+    pub opening_duration: Duration,
 }
 
 impl Services {

@@ -44,6 +44,8 @@ pub struct Measurement {
     pub missing_bytes: u64,
     #[serde(flatten)]
     pub cost: Cost,
+    /// What the returning peer logged, which includes where its time went.
+    pub log: String,
     #[serde(skip)]
     pub write_latencies_ms: Vec<f64>,
 }
@@ -105,6 +107,12 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
     let missing_record_count = saved_count - fixture.corpus.get_first_missing_index(case);
     let initial_link_bytes = count_link_bytes(fixture, peer_index);
 
+    let log_path = fixture.returning_peers[peer_index]
+        .process
+        .spec
+        .get_log_path();
+    std::fs::write(&log_path, "")?;
+
     let started_at = Instant::now();
     let starting = fixture.returning_peers[returning_indexes.clone()]
         .iter_mut()
@@ -158,6 +166,7 @@ pub async fn measure_catch_up(fixture: &mut Fixture, run: Run) -> anyhow::Result
         missing_record_count,
         missing_bytes,
         cost,
+        log: std::fs::read_to_string(log_path)?,
         write_latencies_ms,
     })
 }
@@ -189,7 +198,8 @@ async fn observe_catch_up(
         }
         ensure!(
             started_at.elapsed() < TIMEOUT,
-            "catch-up timed out: {status:?}"
+            "catch-up timed out: {status:?}\n{}",
+            peer.spec.read_log_tail()
         );
         match pending_disturbance.take_if(|_| status.record_count >= halfway_count) {
             Some(Disturbance::KilledHalfway) => {

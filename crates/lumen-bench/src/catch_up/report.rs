@@ -10,6 +10,9 @@ use crate::statistics::compute_quantile;
 /// A p99 of fewer runs would be their maximum or close to it.
 const MIN_RUNS_FOR_P99: usize = 300;
 
+/// A run is an outlier if it takes this many times the median of its case.
+const OUTLIER_FACTOR: f64 = 1.5;
+
 pub struct Report {
     output: Option<File>,
     measurements: Vec<Measurement>,
@@ -68,6 +71,7 @@ impl Report {
             .measurements
             .chunk_by(|left, right| get_key(left) == get_key(right))
         {
+            print_outlier_logs(runs);
             print_row(runs, "all");
             for runs in runs.chunk_by(|left, right| left.run.kind == right.run.kind) {
                 print_row(runs, &get_name(&runs[0].run.kind));
@@ -148,4 +152,18 @@ fn get_name(value: &impl clap::ValueEnum) -> String {
         .unwrap_or_default()
         .get_name()
         .into()
+}
+
+/// Prints to stderr, so that the table stays whole.
+fn print_outlier_logs(runs: &[Measurement]) {
+    let median = compute_quantile(runs.iter().map(|it| it.cost.seconds), 0.5);
+    for Measurement { run, cost, log, .. } in runs {
+        if cost.seconds > OUTLIER_FACTOR * median {
+            let (case, kind) = (get_name(&run.case), get_name(&run.kind));
+            eprintln!(
+                "{case} {kind}, run {}, took {:.3} s:\n{log}",
+                run.index, cost.seconds
+            );
+        }
+    }
 }

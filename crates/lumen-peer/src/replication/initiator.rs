@@ -16,6 +16,7 @@ use rand::RngExt;
 use super::frame::{Acceptance, Frame, Purpose, Request, Response, Selection};
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
+use super::timing::Activity;
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
@@ -289,6 +290,8 @@ impl Initiator<'_> {
         datagram_meter: Option<&TrafficMeter>,
     ) -> Result<RoundOutcome, SyncError> {
         let mut stream = self.open_stream(datagram_meter).await?;
+        let _discovery = (self.purpose == Purpose::CatchUp)
+            .then(|| (self.replication.activity_times).start_activity(Activity::Discovery));
         let meter = stream.meter.clone();
         self.monitor.set_meter(meter.clone());
         let mut round_trips = 0;

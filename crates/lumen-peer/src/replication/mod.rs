@@ -12,6 +12,7 @@ mod responder;
 mod rounds;
 mod session;
 mod statistics;
+mod timing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -127,6 +128,7 @@ pub(crate) struct Replication {
     slice: Arc<SliceManager>,
     ingest: Arc<Ingest>,
     status: Mutex<ReplicationStatus>,
+    activity_times: timing::ActivityTimes,
     region_counts: Mutex<statistics::RegionCounts>,
     resources: session::SharedResources,
     served_rounds: responder::ServedRounds,
@@ -143,6 +145,7 @@ impl Replication {
             slice,
             ingest,
             status: Mutex::default(),
+            activity_times: Default::default(),
             region_counts: Mutex::default(),
             resources: Default::default(),
             served_rounds: Default::default(),
@@ -201,4 +204,5 @@ pub(crate) fn start_tasks(replication: &Arc<Replication>) {
     replication
         .executor()
         .spawn_detached(catch_up::run_catch_up_loop(replication.clone()));
+    (replication.executor()).spawn_detached(timing::log_catch_ups(replication.clone()));
 }

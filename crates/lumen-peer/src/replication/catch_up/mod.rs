@@ -23,6 +23,7 @@ use tokio::time::{sleep, sleep_until, timeout};
 use self::checks::Checks;
 use self::sources::{Backoff, Sources};
 use crate::replication::Replication;
+use crate::replication::timing::Activity;
 
 /// How often running rounds are checked for slow and stalled sources.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -83,7 +84,9 @@ async fn run_pass(
 ) -> Result<bool, StoreError> {
     let slice = &replication.slice;
     let version = slice.get_version();
-    let units = transfer::transfer_ranges(replication, sources).await?;
+    let times = &replication.activity_times;
+    let transfer = transfer::transfer_ranges(replication, sources);
+    let units = times.run_activity(Activity::Dialing, transfer).await?;
     let transfer_duration = slice.get_monotonic_time() - version.time;
     for unit in &units {
         replication.report_round(unit.version, Some(MergeLevel::Reconciled), &unit.outcome);
@@ -95,7 +98,8 @@ async fn run_pass(
     {
         sources.record_failure(unit.source.peer_id());
     }
-    checks.run_pass(replication, &units, version).await?;
+    let checks = checks.run_pass(replication, &units, version);
+    times.run_activity(Activity::Checks, checks).await?;
     if !units.is_empty() {
         let duration = slice.get_monotonic_time() - version.time;
         tracing::debug!(

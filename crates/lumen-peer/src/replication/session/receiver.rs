@@ -14,6 +14,7 @@ use super::send_queue::MAX_OFFER_ID_COUNT;
 use crate::ingest::{IngestSource, IngestedRecord};
 use crate::replication::SyncError;
 use crate::replication::frame::{Batch, Frame, Offer, Purpose, Summary};
+use crate::replication::timing::Activity;
 
 /// The least memory reserved for a batch, which bounds the number of ingest tasks.
 const MIN_RESERVED_BYTES: u32 = 16 << 10;
@@ -26,7 +27,7 @@ pub(super) async fn receive_frames(
     offer_sender: mpsc::Sender<Offer>,
 ) -> Result<(Summary, u32), SyncError> {
     let mut offer_sender = Some(offer_sender);
-    let mut remote_summary = None;
+    let (mut remote_summary, mut transfer) = (None, None);
     let mut author_decoder = AuthorDecoder::default();
     let (mut message_count, mut has_offers) = (0, false);
     let needs_selection =
@@ -69,6 +70,10 @@ pub(super) async fn receive_frames(
                 }
             }
             (Frame::Batch(batch), Some(_)) => {
+                if session.purpose == Purpose::CatchUp {
+                    let times = &session.replication.activity_times;
+                    transfer.get_or_insert_with(|| times.start_activity(Activity::Transfer));
+                }
                 let record_count = batch.record_count as usize;
                 if needs_selection {
                     session
@@ -145,14 +150,14 @@ async fn ingest_batch(
 ) -> Result<(), SyncError> {
     let replication = &session.replication;
     let job_session = session.clone();
-    let verified = replication
-        .executor()
-        .run_compute_job(move || decode_and_verify(&job_session, &authors, &batch))
+    let times = &replication.activity_times;
+    let verification = (replication.executor())
+        .run_compute_job(move || decode_and_verify(&job_session, &authors, &batch));
+    let verified = times
+        .run_activity(Activity::Verification, verification)
         .await?;
-    let results = replication
-        .ingest
-        .admit_records(verified, IngestSource::Sync)
-        .await?;
+    let append = (replication.ingest).admit_records(verified, IngestSource::Sync);
+    let results = times.run_activity(Activity::Fsync, append).await?;
     count_records(session, &results.iter().flatten().collect::<Vec<_>>());
     let stored = results
         .into_iter()

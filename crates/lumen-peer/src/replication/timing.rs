@@ -1,0 +1,180 @@
+//! Logs where the time of each catch-up went.
+//!
+//! Rounds overlap, so each instant counts once: for the last variant of [`Activity`] that any task is
+//! in. The parts then add up to the duration.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::{ChunkState, Slice};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::Replication;
+
+/// An unfinished catch-up is logged after this time, and again whenever its duration has doubled.
+const FIRST_REPORT_DELAY: Duration = Duration::from_secs(10);
+const ACTIVITY_NAMES: [&str; 8] = [
+    "waiting_for_holders",
+    "joining",
+    "dialing",
+    "checks",
+    "discovery",
+    "transfer",
+    "verification",
+    "fsync",
+];
+
+#[derive(Clone, Copy)]
+pub(super) enum Activity {
+    /// No round can run: holders are missing or backing off, or a withdrawal is due.
+    WaitingForHolders,
+    /// The neighborhood is not known yet.
+    Joining,
+    /// The transfer has no stream to a source.
+    Dialing,
+    Checks,
+    /// A round with a source has brought no record yet.
+    Discovery,
+    Transfer,
+    /// A batch of any round is decoded and verified, or waits for a thread.
+    Verification,
+    /// A batch of any round is appended and fsynced.
+    Fsync,
+}
+
+#[derive(Clone)]
+pub(super) struct ActivityTimes(Arc<Mutex<State>>);
+
+struct State {
+    /// By activity.
+    task_counts: [usize; ACTIVITY_NAMES.len()],
+    durations: [Duration; ACTIVITY_NAMES.len()],
+    updated_at: Instant,
+}
+
+impl State {
+    fn update_durations(&mut self) {
+        let index = self.task_counts.iter().rposition(|count| *count > 0);
+        let previous_time = std::mem::replace(&mut self.updated_at, Instant::now());
+        self.durations[index.unwrap_or(Activity::WaitingForHolders as usize)] +=
+            self.updated_at - previous_time;
+    }
+}
+
+impl Default for ActivityTimes {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(State {
+            task_counts: Default::default(),
+            durations: Default::default(),
+            updated_at: Instant::now(),
+        })))
+    }
+}
+
+/// Ends its activity when it is dropped.
+pub(super) struct ActivityGuard(ActivityTimes, Activity);
+
+impl Drop for ActivityGuard {
+    fn drop(&mut self) {
+        self.0.change_task_count(self.1, -1);
+    }
+}
+
+impl ActivityTimes {
+    pub fn start_activity(&self, activity: Activity) -> ActivityGuard {
+        self.change_task_count(activity, 1);
+        ActivityGuard(self.clone(), activity)
+    }
+
+    pub async fn run_activity<T>(&self, activity: Activity, task: impl Future<Output = T>) -> T {
+        let _guard = self.start_activity(activity);
+        task.await
+    }
+
+    fn change_task_count(&self, activity: Activity, change: isize) {
+        let mut state = self.0.lock();
+        state.update_durations();
+        let count = &mut state.task_counts[activity as usize];
+        *count = count.strict_add_signed(change);
+    }
+
+    fn reset_durations(&self) {
+        let mut state = self.0.lock();
+        (state.durations, state.updated_at) = (Default::default(), Instant::now());
+    }
+
+    fn format_durations(&self) -> String {
+        let mut state = self.0.lock();
+        state.update_durations();
+        let parts = ACTIVITY_NAMES.iter().zip(state.durations);
+        Vec::from_iter(parts.map(|(name, duration)| format!("{name}_ms={}", duration.as_millis())))
+            .join(" ")
+    }
+}
+
+/// Logs the first catch-up, and each later one that lasts `FIRST_REPORT_DELAY`.
+pub(super) async fn log_catch_ups(replication: Arc<Replication>) {
+    let times = &replication.activity_times;
+    let is_complete =
+        |slice: &Slice| slice.get_lowest_state(slice.range()) == Some(ChunkState::Complete);
+    let mut slice_changes = replication.slice.watch_reported_slice();
+    let mut neighborhood_changes = replication.membership.watch_neighborhood();
+    let mut opening_duration = Some(replication.opening_duration);
+    loop {
+        let (started_at, initial_status) = (Instant::now(), replication.get_status());
+        let log_progress = |message| {
+            let (status, opening) = (
+                replication.get_status(),
+                opening_duration.unwrap_or_default(),
+            );
+            tracing::info!(
+                "{message}: total_ms={} opening_ms={} {} records={} rounds={} failed_rounds={}",
+                (opening + started_at.elapsed()).as_millis(),
+                opening.as_millis(),
+                times.format_durations(),
+                status.records_received - initial_status.records_received,
+                status.round_count - initial_status.round_count,
+                status.failed_round_count - initial_status.failed_round_count,
+            );
+        };
+        let mut completion = std::pin::pin!(async {
+            let joining = neighborhood_changes.wait_for(|neighborhood| neighborhood.is_known);
+            drop(times.run_activity(Activity::Joining, joining).await);
+            drop(slice_changes.wait_for(is_complete).await);
+        });
+        let get_delay = || started_at.elapsed().max(FIRST_REPORT_DELAY);
+        while timeout(get_delay(), &mut completion).await.is_err() {
+            log_progress("still catching up");
+        }
+        if opening_duration.is_some() || started_at.elapsed() >= FIRST_REPORT_DELAY {
+            log_progress("caught up");
+        }
+        opening_duration = None;
+        let mut slice_changes = replication.slice.watch_reported_slice();
+        drop(
+            slice_changes
+                .wait_for(|slice| !is_complete(slice) && !slice.range().is_empty())
+                .await,
+        );
+        times.reset_durations();
+    }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn overlapping_activities_count_once() {
+    let times = ActivityTimes::default();
+    let sleep_ms = |duration_ms| tokio::time::sleep(Duration::from_millis(duration_ms));
+    let ingest = async {
+        sleep_ms(10).await;
+        times.run_activity(Activity::Fsync, sleep_ms(88)).await;
+    };
+    tokio::join!(times.run_activity(Activity::Transfer, sleep_ms(50)), ingest);
+    sleep_ms(5).await;
+    assert_eq!(
+        times.format_durations(),
+        "waiting_for_holders_ms=5 joining_ms=0 dialing_ms=0 checks_ms=0 discovery_ms=0 \
+         transfer_ms=10 verification_ms=0 fsync_ms=88"
+    );
+}
