@@ -130,13 +130,14 @@ impl Loader {
         self.barrier.wait().await;
         peer.set_clock_lag(Duration::ZERO);
         peer.change_address()?;
-        let contacts = contacts.map_or_else(
-            || StateFileCopy::read_from(peer.directory(), CONTACTS_FILE),
-            Ok,
-        )?;
-        let slice_state = StateFileCopy::read_from(peer.directory(), SLICE_FILE)?;
+        // A peer that has not joined yet has no slice.
+        let read_file = |name| StateFileCopy::read_from(peer.directory(), name).ok();
+        let files = [
+            contacts.or_else(|| read_file(CONTACTS_FILE)),
+            read_file(SLICE_FILE),
+        ];
         sleep_until(restart_time).await;
-        Ok(vec![contacts, slice_state])
+        Ok(files.into_iter().flatten().collect())
     }
 
     async fn fill_stores(&self, plan: &Plan, deadline: Timestamp) -> anyhow::Result<()> {
