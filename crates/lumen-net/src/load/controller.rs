@@ -53,18 +53,25 @@ pub enum Priority {
     CatchUp,
     /// A join, a repair or gossip round, or a probe of an absent peer.
     Maintenance,
+    /// A step of a client's listing.
+    Listing,
 }
 
 impl Priority {
-    pub(super) const ALL: [Self; 4] =
-        [Self::Write, Self::Request, Self::CatchUp, Self::Maintenance];
+    pub(super) const ALL: [Self; 5] = [
+        Self::Write,
+        Self::Request,
+        Self::CatchUp,
+        Self::Maintenance,
+        Self::Listing,
+    ];
 
     /// The delay above which this work slows down.
     fn get_target_seconds(self) -> f64 {
         match self {
             Self::Write | Self::Request => 0.25,
             Self::CatchUp => 0.125,
-            Self::Maintenance => 0.0625,
+            Self::Maintenance | Self::Listing => 0.0625,
         }
     }
 
@@ -75,7 +82,7 @@ impl Priority {
             Self::Write => 2.0,
             Self::Request => 1.0,
             Self::CatchUp => 32.0,
-            Self::Maintenance => 16.0,
+            Self::Maintenance | Self::Listing => 16.0,
         }
     }
 }
@@ -241,7 +248,7 @@ impl LoadController {
             Priority::Write | Priority::Request => self.peak_seconds * self.write_attribution,
             // A transfer keeps the disk and the link busy by design, and its checks follow at once.
             Priority::CatchUp => self.get_queuing_delay().as_secs_f64(),
-            Priority::Maintenance => self.peak_seconds,
+            Priority::Maintenance | Priority::Listing => self.peak_seconds,
         }
     }
 }

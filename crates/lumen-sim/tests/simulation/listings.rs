@@ -1,7 +1,9 @@
 //! Incremental listings, and listings by author and filter: exact, at a cost that follows the result.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use futures::future::join_all;
 use lumen_core::{AddressRange, IdPrefix, RecordId, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::reads::ListQuery;
 use lumen_query::{Filter, FilterOptions};
@@ -10,7 +12,7 @@ use lumen_sim::{
 };
 use lumen_store::{Origin, compute_author_tag};
 use rand::RngExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::reads::get_sorted_ids;
 
@@ -249,5 +251,39 @@ fn slow_own_disk_leaves_only_the_range_of_its_unique_record_uncovered() {
         assert_eq!(ids, get_sorted_ids(&records));
         assert_eq!(uncovered_ranges.len(), 1);
         assert!(uncovered_ranges[0].contains(unique_record[0].address()));
+    });
+}
+
+/// The listings would saturate the reader's machine with their probes.
+#[test]
+fn listings_yield_to_writes() {
+    run_simulation(7, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        sleep(Duration::from_secs(60)).await;
+        let reader = &peers[11];
+        (simulation.network()).set_machine_capacity(reader.machine(), 200.0);
+        let listing_count = Cell::new(0);
+        let repeat_listing = async |_| loop {
+            list_all_pages(reader, create_query(&[])).await;
+            listing_count.set(listing_count.get() + 1);
+        };
+        let measure_writes = async {
+            let mut durations = Vec::new();
+            for _ in 0..30 {
+                sleep(Duration::from_secs(2)).await;
+                let started_at = Instant::now();
+                reader.save_records(&create_records(&simulation, 1)).await;
+                durations.push(started_at.elapsed());
+            }
+            durations.sort();
+            durations
+        };
+        let durations = tokio::select! {
+            biased;
+            durations = measure_writes => durations,
+            _ = join_all((0..12).map(repeat_listing)) => unreachable!("the listings repeat"),
+        };
+        assert!(durations[15] < Duration::from_millis(200), "{durations:?}");
+        assert!(listing_count.get() > 50, "{listing_count:?}");
     });
 }

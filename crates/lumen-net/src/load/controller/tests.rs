@@ -70,8 +70,10 @@ fn background_work_yields_to_writes_in_the_order_of_its_priority() {
         request_count,
         catch_up_count,
         maintenance_count,
+        listing_count,
     ] = counts;
     assert!(write_count > 900 && request_count > 900, "{counts:?}");
+    assert_eq!(listing_count, maintenance_count);
     assert!(
         catch_up_count < 30 && catch_up_count > maintenance_count,
         "{counts:?}"
