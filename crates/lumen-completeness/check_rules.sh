@@ -68,6 +68,7 @@ check_rule "answers are revised" rules machine/queries.rs 'if !is_intact' 'if fa
 check_rule "version conflict" 6,1,1,1:VersionSplit machine/queries.rs 'if self.view.has_version_conflict' 'if false'
 check_rule "a reader needs an intact view" rules machine/queries.rs 'self.disrupted_at <= version' 'true'
 check_rule "upload before withdrawal" rules merge.rs 'MERGED_HOLDER_COUNT: usize = 2' 'MERGED_HOLDER_COUNT: usize = 0'
+check_rule "required answers" rules absence.rs 'self.required_ids.is_empty()' 'true'
 check_rule "three confirmations" rules absence.rs '>= required_count' '>= 1'
 check_rule "a lagging store forgets no holder" 5,2,2,1:Departure+FullDisk holders.rs 'time >= min_end_time' 'false'
 check_rule "former holders of lagging stores" 5,2,2,1:Departure+FullDisk evidence.rs 'missing.len() >= WRITE_QUORUM' 'false'

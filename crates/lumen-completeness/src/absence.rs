@@ -1,6 +1,6 @@
 //! Whether the holders' answers prove that a range has no further saved record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lumen_core::PeerId;
@@ -75,22 +75,35 @@ impl Answer {
 
 /// All online holders of a range, each with its machine ID and its answer so far.
 #[derive(Clone, Debug, Default)]
-pub struct Tally(BTreeMap<PeerId, (Arc<str>, Option<Answer>)>);
+pub struct Tally {
+    holders: BTreeMap<PeerId, (Arc<str>, Option<Answer>)>,
+    /// The silent holders that no proof may omit.
+    required_ids: BTreeSet<PeerId>,
+}
 
 impl Tally {
     /// Adds a holder, which is silent until it has an answer.
     pub fn add_holder(&mut self, peer_id: PeerId, machine_id: &Arc<str>) {
-        self.0.insert(peer_id, (machine_id.clone(), None));
+        self.holders.insert(peer_id, (machine_id.clone(), None));
+    }
+
+    /// Keeps a holder from being among the silent ones that a proof omits.
+    pub fn require_answer(&mut self, peer_id: PeerId) {
+        self.required_ids.insert(peer_id);
     }
 
     /// Records the answer of a holder that has been added.
     pub fn set_answer(&mut self, peer_id: PeerId, answer: Answer) {
-        (self.0.entry(peer_id)).and_modify(|(_, slot)| *slot = Some(answer));
+        self.required_ids.remove(&peer_id);
+        (self.holders.entry(peer_id)).and_modify(|(_, slot)| *slot = Some(answer));
     }
 
     /// The holders that have not answered, with their machine IDs.
     pub fn iter_silent_holders(&self) -> impl Iterator<Item = (PeerId, &str)> {
-        let silent = self.0.iter().filter(|(_, (_, answer))| answer.is_none());
+        let silent = self
+            .holders
+            .iter()
+            .filter(|(_, (_, answer))| answer.is_none());
         silent.map(|(peer_id, (machine_id, _))| (*peer_id, &**machine_id))
     }
 
@@ -115,12 +128,14 @@ impl Tally {
                 || (confirmations.iter())
                     .any(|(_, answer)| answer.iter_lineages().all(|it| it.descends_from(lineage)))
         };
-        intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
+        self.required_ids.is_empty()
+            && intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
             && count_machines(confirmations.iter().map(|(id, _)| *id)) >= required_count
             && (self.iter_answers()).all(|(_, answer)| answer.iter_lineages().all(is_continued))
     }
 
     fn iter_answers(&self) -> impl Iterator<Item = (&str, &Answer)> {
-        (self.0.values()).filter_map(|(machine_id, answer)| Some((&**machine_id, answer.as_ref()?)))
+        (self.holders.values())
+            .filter_map(|(machine_id, answer)| Some((&**machine_id, answer.as_ref()?)))
     }
 }

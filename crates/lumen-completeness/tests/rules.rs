@@ -576,3 +576,24 @@ fn new_range_is_compared_by_no_check_and_waits_for_the_stored_one() {
     assert_eq!(peer.get_state(u32::MAX), Some(ChunkState::Partial));
     assert_eq!(peer.machine.find_compared_range(FULL), FULL);
 }
+
+#[test]
+fn required_answer_is_never_omitted() {
+    let verdict = Verdict::Confirmed {
+        recorded_machine_count: 1,
+    };
+    let answer = Answer {
+        verdict,
+        lineages: Vec::new(),
+    };
+    let mut tally = Tally::default();
+    for number in [0, 1] {
+        tally.add_holder(get_id(number), &get_machine_id(number));
+    }
+    tally.set_answer(get_id(0), answer.clone());
+    assert!(tally.is_proven());
+    tally.require_answer(get_id(1));
+    assert!(!tally.is_proven());
+    tally.set_answer(get_id(1), answer);
+    assert!(tally.is_proven());
+}

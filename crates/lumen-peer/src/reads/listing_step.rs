@@ -21,7 +21,7 @@ use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
 use super::message::{Mismatch, ScanScope};
 use super::scan::{get_last_address, get_last_id};
 use super::scan_source::{Source, SourcePage, StepQuery};
-use super::{LAST_ANSWERS_TIMEOUT, Reads};
+use super::{LAST_ANSWERS_TIMEOUT, Reads, create_tally};
 use crate::holder_selection::{get_hedge_delay, rank_holders, report_failure};
 use crate::membership::{Freshness, Holders, PeerRecord};
 
@@ -67,11 +67,7 @@ pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, 
     holders.retain(|holder| holder.slice.get_state_at(address).is_some());
 
     let own_id = reads.identity.peer_key.peer_id();
-    let mut tally = Tally::default();
-    for holder in &holders {
-        tally.add_holder(holder.peer_id(), &holder.machine_id);
-    }
-    tally.add_holder(own_id, &reads.config.machine_id);
+    let mut tally = create_tally(reads, &holders, address);
 
     let mut scan = Scan {
         last_id: query.scope.last_id,
@@ -102,17 +98,9 @@ pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, 
         report_failure(reads, peer_id, &NetError::Timeout);
     }
     // After a failed look-up, no other holder was asked.
-    let is_proven = last_address.is_some()
-        && reads.slice.is_view_intact_since(version)
-        && is_whole(reads, &tally);
+    let is_proven =
+        last_address.is_some() && reads.slice.is_view_intact_since(version) && tally.is_proven();
     (scan, is_proven)
-}
-
-/// The own store is never among the silent machines that a proof omits: it can have the only copy,
-/// and it is silent only if it has records that it cannot read in time.
-fn is_whole(reads: &Reads, tally: &Tally) -> bool {
-    let own_id = reads.identity.peer_key.peer_id();
-    tally.is_proven() && tally.iter_silent_holders().all(|(id, _)| id != own_id)
 }
 
 /// The last address from `address` on that has the same holders in the same states.
@@ -196,7 +184,7 @@ impl Comparison<'_> {
         }
         loop {
             // A holder that is known to differ is awaited also after the proof.
-            let duration = match is_whole(reads, tally) && transfers.is_empty() {
+            let duration = match tally.is_proven() && transfers.is_empty() {
                 true => LAST_ANSWERS_TIMEOUT,
                 false => COMPARISON_TIMEOUT,
             };

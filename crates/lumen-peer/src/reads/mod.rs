@@ -14,8 +14,10 @@ mod server;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lumen_completeness::Tally;
 use lumen_core::{
-    Address, AddressRange, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp, VerifiedRecord,
+    Address, AddressRange, ChunkState, IdPrefix, MAX_FUTURE_OFFSET, PublicKey, Timestamp,
+    VerifiedRecord,
 };
 use lumen_query::Filter;
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,7 @@ pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;
+use crate::membership::PeerRecord;
 use crate::services::{Services, deref_to_services};
 use crate::slice::SliceManager;
 
@@ -141,4 +144,21 @@ impl Reads {
 fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
     let admission_limit = reads.membership.get_admission_limit();
     record.timestamp() > admission_limit.saturating_add(MAX_FUTURE_OFFSET)
+}
+
+/// The tally of `holders` and the own store, which may have records or claims outside its slice.
+///
+/// A proof omits neither of two kinds of silent store. The own one is silent only while it reads
+/// records. A `partial` holder may be the only one to know that the complete ones are outdated.
+fn create_tally(reads: &Reads, holders: &[Arc<PeerRecord>], address: Address) -> Tally {
+    let (mut tally, own_id) = (Tally::default(), reads.identity.peer_key.peer_id());
+    tally.add_holder(own_id, &reads.config.machine_id);
+    tally.require_answer(own_id);
+    for holder in holders {
+        tally.add_holder(holder.peer_id(), &holder.machine_id);
+        if holder.slice.get_state_at(address) == Some(ChunkState::Partial) {
+            tally.require_answer(holder.peer_id());
+        }
+    }
+    tally
 }

@@ -19,7 +19,7 @@ use super::hedging::ask_hedged;
 use super::is_future_record;
 use super::message::{Absence, GetResponse, REQUEST_TIMEOUT, Request, send_request};
 use super::server::read_local_record;
-use super::{LAST_ANSWERS_TIMEOUT, LOCAL_READ_TIMEOUT, ReadError};
+use super::{LAST_ANSWERS_TIMEOUT, LOCAL_READ_TIMEOUT, ReadError, create_tally};
 use crate::holder_selection::{get_saturation_margin, rank_holders, report_failure};
 use crate::membership::{Freshness, PeerRecord};
 
@@ -160,10 +160,11 @@ async fn ask_all_holders(
         holders = poll_requests => holders,
     };
     let holders = holders.ok_or(ReadError::Unavailable)?;
-    let (mut tally, mut requests) = (Tally::default(), FuturesUnordered::new());
-    // The own store answers outside its slice too: it may know of a lineage that the holders lack.
+    let (mut tally, mut requests) = (
+        create_tally(reads, &holders, id.address()),
+        FuturesUnordered::new(),
+    );
     let own_id = reads.identity.peer_key.peer_id();
-    tally.add_holder(own_id, &reads.config.machine_id);
     requests.push(
         read_local_record(reads, id)
             .map(move |result| (own_id, result))
@@ -171,7 +172,6 @@ async fn ask_all_holders(
     );
     for holder in holders {
         let peer_id = holder.peer_id();
-        tally.add_holder(peer_id, &holder.machine_id);
         let mut request =
             match (early_requests.iter()).position(|(address, _)| *address == holder.address) {
                 Some(index) => early_requests.swap_remove(index).1,
@@ -184,12 +184,8 @@ async fn ask_all_holders(
         requests.push(request.right_future());
     }
     drop(early_requests);
-    // The own store is silent only if its index has the record, which a slow disk has yet to return.
-    let is_not_found = |tally: &Tally| {
-        tally.is_proven()
-            && tally.iter_silent_holders().all(|(id, _)| id != own_id)
-            && reads.slice.is_view_intact_since(version)
-    };
+    let is_not_found =
+        |tally: &Tally| tally.is_proven() && reads.slice.is_view_intact_since(version);
     let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT + get_saturation_margin(reads);
     let mut settled_positions = BTreeSet::new();
     let mut proven_at = None;

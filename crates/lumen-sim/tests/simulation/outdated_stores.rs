@@ -328,6 +328,11 @@ fn founder_image_with_new_invitees_does_not_complete_a_newer_store() {
             sleep(delay).await;
             assert_read_error(returning, records[0].id(), ReadError::Unavailable).await;
         }
+        // The only store with evidence is still listed, so its silence proves nothing.
+        returning[0].suspend();
+        let result = founder.peer().read_record(records[0].id()).await;
+        assert_eq!(result, Err(ReadError::Unavailable));
+        returning[0].resume();
         assert_recovery(returning, holders, &records[0]).await;
     });
 }
