@@ -88,7 +88,7 @@ struct AbsenceClaim<'a> {
     interval: Interval,
     id: &'a RecordId,
     save: &'a Save<'a>,
-    /// The history does not show when the rings of a healed partition merge, so both cases are judged.
+    /// The history does not show when two rings merge after a heal or a new address, so both cases are judged.
     assumes_merge: bool,
 }
 
@@ -339,13 +339,16 @@ impl AbsenceClaim<'_> {
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
         (self.timeline.get_partitions(self.interval))
             .any(|partition| partition.separates(self.reader, peer) && !self.is_merged(partition))
+            || (!self.assumes_merge && self.reader.is_disconnected_from(peer, self.interval))
     }
 
-    /// Whether `partition` is assumed to have no further effect. One that hides an online copy has.
+    /// Whether `partition` is assumed to have no further effect. One that hides a copy has, unless that
+    /// has just returned.
     fn is_merged(&self, partition: &Partition) -> bool {
         let is_hidden = |peer_id: &PeerId| {
             let peer = self.timeline.get_peer(peer_id);
-            partition.separates(self.reader, peer) && peer.is_online_during(self.interval)
+            partition.separates(self.reader, peer)
+                && peer.is_online_throughout(self.interval.extend_backward(RING_MERGE_TIME))
         };
         self.assumes_merge
             && partition.has_healed_by(self.interval.end)
@@ -354,23 +357,30 @@ impl AbsenceClaim<'_> {
 
     /// Whether a partition separates the reader from the peer, or has healed so recently that they
     /// have not yet shared a ring, or one has no neighbor beyond it. Until then, the heal cannot be
-    /// observed.
+    /// observed. Neither can a peer in another ring to which no address leads.
     fn is_unaware_of(&self, peer_id: &PeerId) -> bool {
         let peer = self.timeline.get_peer(peer_id);
         let latest_time = self.interval.start.saturating_sub(RECONNECTION_DELAY);
-        self.timeline
-            .get_partitions(self.interval)
-            .any(|partition| {
-                let has_reconnected = |side: &PeerTimeline| {
-                    (side.reconnection_times.iter())
-                        .any(|time| (partition.interval.start..latest_time).contains(time))
-                };
-                let interval = Interval::new(partition.interval.start, latest_time);
-                let has_shared_ring = (self.timeline.get_rings(self.reader_id, interval))
-                    .any(|ring| ring.contains(peer_id));
-                partition.separates(self.reader, peer)
-                    && !(has_shared_ring && has_reconnected(self.reader) && has_reconnected(peer))
-            })
+        let has_shared_ring = |start| {
+            (self
+                .timeline
+                .get_rings(self.reader_id, Interval::new(start, latest_time)))
+            .any(|ring| ring.contains(peer_id))
+        };
+        (self.reader.is_disconnected_from(peer, self.interval) && !has_shared_ring(latest_time))
+            || self
+                .timeline
+                .get_partitions(self.interval)
+                .any(|partition| {
+                    let has_reconnected = |side: &PeerTimeline| {
+                        (side.reconnection_times.iter())
+                            .any(|time| (partition.interval.start..latest_time).contains(time))
+                    };
+                    partition.separates(self.reader, peer)
+                        && !(has_shared_ring(partition.interval.start)
+                            && has_reconnected(self.reader)
+                            && has_reconnected(peer))
+                })
     }
 
     fn is_complete_holder_reachable(&self) -> bool {

@@ -299,10 +299,16 @@ impl Tracer<'_> {
         );
         let is_holder = |id: &PeerId| peer_ids.contains(id) && self.online_states[id].is_some();
         let mut ancestry = Ancestry::new();
-        for (peer_id, lineage) in &mut self.lineages {
-            if !is_holder(peer_id) {
-                continue;
-            }
+        for peer_id in peer_ids {
+            // The holders also ask a store that has withdrawn, but its lineage stays broken.
+            let mut withdrawn_lineage;
+            let lineage = match self.lineages.get_mut(peer_id) {
+                Some(lineage) if is_holder(peer_id) => lineage,
+                lineage => {
+                    withdrawn_lineage = lineage.cloned().unwrap_or_default();
+                    &mut withdrawn_lineage
+                }
+            };
             for holders in &mut lineage.last_holders {
                 let has_withdrawn = |id| {
                     withdrawals
@@ -321,8 +327,10 @@ impl Tracer<'_> {
             }
             // A store that awaits a holder lacks that holder's last records, like its descendants.
             if lineage.is_unbroken() && !lineage.is_awaiting_holders() {
+                // A withdrawn store descends from nothing after its withdrawal.
                 let store_id = (*peer_id, lineage.restore_count);
-                for (ancestor_id, time) in lineage.ancestry.iter().chain([(&store_id, &time)]) {
+                let own_entry = is_holder(peer_id).then_some((&store_id, &time));
+                for (ancestor_id, time) in lineage.ancestry.iter().chain(own_entry) {
                     let latest_time = ancestry.entry(*ancestor_id).or_insert(*time);
                     *latest_time = *time.max(latest_time);
                 }

@@ -153,12 +153,9 @@ fn has_address(cluster: &Cluster<'_>, ring: &[SimulatedPeer], other: &[Simulated
         || should_have_address(cluster, ring, other)
 }
 
-/// Records a change of the peers that each ring cannot find, except during a partition.
+/// Records a change of the peers that each ring cannot find.
 fn record_reachability(cluster: &Cluster<'_>) {
-    let rings = match cluster.simulation.network().list_partitions().is_empty() {
-        true => find_rings(cluster),
-        false => Vec::new(),
-    };
+    let rings = find_rings(cluster);
     let find_unreachable_ids = |(index, ring): (usize, &Vec<SimulatedPeer>)| {
         let mut others = Vec::from_iter(&rings);
         let mut unvisited = vec![others.remove(index)];

@@ -260,3 +260,18 @@ fn store_that_had_withdrawn_needs_only_the_holders_of_that_time() {
     assert!(!is_miss_wrong(restart_network(&[4, 5, 6, 7, 8, 9])));
     assert!(is_miss_wrong(restart_network(&[5, 6, 7, 8, 9])));
 }
+
+#[test]
+fn copy_to_which_no_address_leads_is_unreachable() {
+    let history = || create_history().start_peers(SAVE_SECONDS + 100, &[0]);
+    assert!(!is_miss_wrong(history().add_unreachable_peers(
+        SAVE_SECONDS + 101,
+        &[9],
+        &[0]
+    )));
+    assert!(is_miss_wrong(history().add_unreachable_peers(
+        SAVE_SECONDS + 101,
+        &[0],
+        &[9]
+    )));
+}
