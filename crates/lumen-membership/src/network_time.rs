@@ -75,7 +75,9 @@ pub(super) struct NetworkTime {
     samples: BTreeMap<MachineHash, Sample>,
     /// The offsets of `samples`, in ascending order.
     sample_offsets_us: Vec<i64>,
-    /// The offsets of the other machines in the view, in ascending order.
+    /// The clocks of the other machines in the view, and of those behind a suspected partition.
+    view_clocks: Vec<(MachineHash, ClockReading)>,
+    /// The offsets of `view_clocks`, in ascending order.
     view_offsets_us: Vec<i64>,
     /// The response to an earlier request may predate a suspend.
     last_jump_at: Instant,
@@ -89,6 +91,7 @@ impl NetworkTime {
             own_offset_us: wall_time.0,
             samples: BTreeMap::new(),
             sample_offsets_us: Vec::new(),
+            view_clocks: Vec::new(),
             view_offsets_us: Vec::new(),
             last_jump_at: now,
             jump: None,
@@ -117,6 +120,7 @@ impl NetworkTime {
             }
             self.samples.clear();
             self.sample_offsets_us.clear();
+            self.view_clocks.clear();
             self.last_jump_at = now;
         }
         self.own_offset_us = offset_us;
@@ -163,14 +167,21 @@ impl NetworkTime {
         Some(reading)
     }
 
-    /// Replaces the clocks of the view's other machines. The newest reading of each one counts.
-    pub fn set_view_clocks(&mut self, mut clocks: Vec<(MachineHash, ClockReading)>) {
+    /// Replaces the clocks of the view's other machines, except for those that satisfy `is_retained`.
+    /// The newest reading of each machine counts.
+    pub fn set_view_clocks(
+        &mut self,
+        clocks: impl IntoIterator<Item = (MachineHash, ClockReading)>,
+        is_retained: impl Fn(MachineHash) -> bool,
+    ) {
+        let retained = (self.view_clocks.drain(..)).filter(|(machine, _)| is_retained(*machine));
+        let mut clocks = Vec::from_iter(retained.chain(clocks));
         clocks.sort_unstable_by_key(|(machine, reading)| (*machine, Reverse(reading.read_at)));
         clocks.dedup_by_key(|(machine, _)| *machine);
-        let readings = clocks.into_iter().map(|(_, reading)| reading);
+        let readings = clocks.iter().map(|(_, reading)| *reading);
         let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
         offsets.sort_unstable();
-        self.view_offsets_us = offsets;
+        (self.view_clocks, self.view_offsets_us) = (clocks, offsets);
         let is_view_sampled = (2..=self.samples.len()).contains(&self.view_offsets_us.len());
         if is_view_sampled || self.samples.len() >= SAMPLES_AFTER_JUMP {
             self.jump = None;
@@ -249,7 +260,7 @@ mod tests {
     fn add_sample(time: &mut NetworkTime, machine_index: usize, clock_us: i64, now: Instant) {
         let machine = MachineHash::from_machine_id(&machine_index.to_string());
         time.add_sample(machine, Timestamp(clock_us), now, now);
-        time.set_view_clocks(Vec::new());
+        time.set_view_clocks([], |_| false);
     }
 
     /// Each combination of a suspend, an own clock error before and after it, and one wrong sample.

@@ -220,6 +220,12 @@ impl PartitionDetector {
         });
     }
 
+    /// Whether `machine` is behind the suspected partition.
+    pub fn is_missing(&self, machine: MachineHash) -> bool {
+        (self.suspicion.as_ref())
+            .is_some_and(|(suspicion, _)| suspicion.missing_machines.contains_key(&machine))
+    }
+
     pub fn is_partition_suspected(&self) -> bool {
         self.suspicion.is_some()
     }

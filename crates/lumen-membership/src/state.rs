@@ -182,12 +182,13 @@ impl State {
         }
     }
 
-    /// Passes the clocks of the online members to network time.
+    /// Passes the clocks of the members to network time. Failed ones keep their vote, or each side of
+    /// a partition would have its own median, and refuse the other's records after the heal.
     pub fn update_view_clocks(&mut self) {
-        let clocks = (self.view.iter_online())
+        let clocks = (self.view.iter())
             .filter(|member| member.machine != self.own.machine)
             .map(|member| (member.machine, member.clock));
-        self.time.set_view_clocks(clocks.collect());
+        (self.time).set_view_clocks(clocks, |machine| self.partition.is_missing(machine));
     }
 
     /// Starts an epoch with an empty view.

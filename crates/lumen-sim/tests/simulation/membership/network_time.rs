@@ -1,6 +1,7 @@
 //! Network time under wrong, stepped and stopped clocks.
 
 use lumen_core::Timestamp;
+use lumen_sim::Direction;
 use lumen_sim::scale::{MembershipPeer, MembershipRing};
 
 use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
@@ -131,5 +132,29 @@ fn every_peer_has_the_median_of_all_clocks_also_after_steps() {
             clock.set_offset_us(-DAY_US);
         }
         assert_median(-2 * MINUTE_US).await;
+    });
+}
+
+/// Otherwise the faster side saves records that P4 forbids to everybody for minutes after the heal.
+#[test]
+fn both_sides_of_a_long_partition_keep_the_median_of_all_clocks() {
+    const SLOW_US: i64 = -240_000_000;
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 14).await;
+        let machines = Vec::from_iter(ring.peers.iter().map(|peer| peer.setup.machine));
+        // The first 7 machines, which are cut off, have 2 of the 8 slow clocks.
+        for machine in &machines[5..13] {
+            simulation.get_clock(*machine).set_offset_us(SLOW_US);
+        }
+        sleep_seconds(60).await;
+        (simulation.network()).partition_machines(machines[..7].to_vec(), Direction::Both);
+        for _ in 0..60 {
+            sleep_seconds(30).await;
+            let expected_us = simulation.get_true_time().0 + SLOW_US;
+            for peer in &ring.peers {
+                let error_us = peer.membership.get_network_time().0 - expected_us;
+                assert!(error_us.abs() < 1_000_000, "the error is {error_us} us");
+            }
+        }
     });
 }
