@@ -2,12 +2,13 @@
 //! few machines.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use lumen_core::{Address, AddressRange, PeerId, RING_LENGTH};
-use lumen_net::{PeerAddress, Service};
+use lumen_net::{PeerAddress, Priority, Service};
 use rand::RngExt;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -15,13 +16,11 @@ use tokio::time::{sleep, timeout};
 use super::Membership;
 use super::contacts::SEED_BATCH_SIZE;
 use super::extent::find_missing_address;
-use super::message::{Entry, Query, Reply, Request, Scope};
+use super::message::{Entry, Query, Request, Response, Scope};
 use super::persistence::repair_contacts;
 use super::probes::copy_lost_contacts;
 use super::public_contacts::FIRST_PUBLIC_SEEDS;
-use super::record::is_address_bounded;
-use super::search::{Referrer, Search, SeedResponse};
-use super::server::MAX_NEAREST_CONTACTS;
+use super::search::{Search, iter_nearest_peers};
 use super::state::{Source, State};
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP};
 use super::view::JOINING_PERIOD;
@@ -151,6 +150,16 @@ async fn search_range(
     failure_count: u32,
     responder_ids: &mut Vec<PeerId>,
 ) -> Option<(AddressRange, Vec<Entry>)> {
+    let _permit = match failure_count {
+        0 => None,
+        _ => Some(
+            (membership
+                .network
+                .load()
+                .acquire_permit(Priority::Maintenance))
+            .await,
+        ),
+    };
     let scope = Scope::View {
         excluded_range: known_range,
     };
@@ -192,7 +201,7 @@ async fn search_range(
         });
         return Some((answer.range, answer.entries));
     }
-    let gap = find_unclaimed_range(target, known_range, &search.referrers)?;
+    let gap = find_unclaimed_range(target, known_range, &search.claimed_ranges)?;
     let mut referrers = search.referrers;
     referrers.retain(|referrer| referrer.entry.signed.verify_record().is_ok());
     let may_claim = if gap == AddressRange::FULL {
@@ -223,32 +232,35 @@ fn may_form_ring(state: &State) -> bool {
 fn find_unclaimed_range(
     target: Address,
     known_range: AddressRange,
-    referrers: &[Referrer],
+    claimed_ranges: &[AddressRange],
 ) -> Option<AddressRange> {
-    referrers
-        .iter()
-        .try_fold(known_range.complement(), |gap, referrer| {
-            gap.subtract(referrer.known_range)
-                .find(|part| part.contains(target))
-        })
+    (claimed_ranges.iter()).try_fold(known_range.complement(), |gap, range| {
+        gap.subtract(*range).find(|part| part.contains(target))
+    })
 }
 
 /// Contacts `seeds` in batches and yields each response, so that no query waits for an offline
 /// peer. Dropping the stream cancels the batches that have not started.
 ///
 /// With `is_first_attempt`, each seed also names the peers nearest to `target`. The likely sources of
-/// the catch-up are dialed, so that their handshakes overlap the transfer of the view.
+/// the catch-up are dialed, so that their handshakes overlap the transfer of the view. Once a seed with
+/// a ring has responded, further batches would only add to the delay that holds up the search.
 fn contact_seeds(
     membership: &Arc<Membership>,
     seeds: Vec<PeerAddress>,
     target: Address,
     is_first_attempt: bool,
-) -> impl Stream<Item = SeedResponse> {
+) -> impl Stream<Item = (PeerAddress, Response)> {
     let contacts = FuturesUnordered::new();
+    // Whether a seed had a ring, and whether one knew `target`.
+    let flags = Arc::new([false; 2].map(AtomicBool::new));
     for (index, address) in seeds.into_iter().enumerate() {
+        let flags = flags.clone();
         contacts.push(async move {
+            let [is_ring_found, is_target_known] = &*flags;
             if index >= SEED_BATCH_SIZE {
                 sleep(SLOW_ROUND_TRIP * (index / SEED_BATCH_SIZE) as u32).await;
+                (!is_first_attempt || !is_ring_found.load(Ordering::Relaxed)).then_some(())?;
             }
             let (sender, receiver) = oneshot::channel();
             let contact = contact_seed(
@@ -259,10 +271,26 @@ fn contact_seeds(
                 sender,
             );
             membership.environment.executor.spawn_detached(contact);
-            receiver.await.ok()
+            let (address, response) = receiver.await.ok()?;
+            is_ring_found.fetch_or(!response.known_range.is_empty(), Ordering::Relaxed);
+            if response.known_range.contains(target)
+                && !is_target_known.swap(true, Ordering::Relaxed)
+            {
+                iter_nearest_peers(&response).for_each(|named| sample_clock(membership, named));
+            }
+            Some((address, response))
         });
     }
     contacts.filter_map(std::future::ready)
+}
+
+/// The catch-up waits until the own samples support the median of the view.
+fn sample_clock(membership: &Arc<Membership>, address: &PeerAddress) {
+    let executor = &membership.environment.executor;
+    let (membership, address) = (membership.clone(), address.clone());
+    executor.spawn_detached(async move {
+        drop((membership.send_request(&address, &Request::Ping, SLOW_ROUND_TRIP)).await)
+    });
 }
 
 async fn contact_seed(
@@ -270,7 +298,7 @@ async fn contact_seed(
     address: PeerAddress,
     target: Address,
     is_first_attempt: bool,
-    mut sender: oneshot::Sender<SeedResponse>,
+    mut sender: oneshot::Sender<(PeerAddress, Response)>,
 ) {
     let dial_peer = |address: &PeerAddress| {
         let (network, address) = (membership.network.clone(), address.clone());
@@ -300,28 +328,11 @@ async fn contact_seed(
         Ok(response) = membership.send_request(&address, &request, REQUEST_TIMEOUT) => response,
         _ = timeout(REQUEST_TIMEOUT, cancellation) => return,
     };
-    let mut addresses = Vec::new();
-    if let Reply::Contacts(contacts) = response.reply {
-        addresses.extend(
-            contacts
-                .into_iter()
-                .take(MAX_NEAREST_CONTACTS)
-                .map(|contact| contact.address),
-        );
-    }
-    let knows_target = response.known_range.contains(target);
-    if is_likely_source {
+    if is_likely_source && !response.known_range.is_empty() {
         dial_peer(&address);
     }
-    if knows_target {
-        addresses
-            .iter()
-            .filter(|address| is_address_bounded(address))
-            .for_each(dial_peer);
+    if response.known_range.contains(target) {
+        iter_nearest_peers(&response).for_each(dial_peer);
     }
-    addresses.push(address);
-    let _ = sender.send(SeedResponse {
-        addresses,
-        knows_target,
-    });
+    let _ = sender.send((address, response));
 }

@@ -23,6 +23,14 @@ pub(super) enum Side {
 impl Side {
     pub const BOTH: [Self; 2] = [Self::Clockwise, Self::Counterclockwise];
 
+    /// The direction of the shorter way from `origin` to `address`.
+    pub fn find_nearer(origin: Address, address: Address) -> Self {
+        match address.wrapping_sub(origin).cast_signed() {
+            0.. => Self::Clockwise,
+            _ => Self::Counterclockwise,
+        }
+    }
+
     /// The distance from `origin` to `address` in this direction.
     pub fn get_distance(self, origin: Address, address: Address) -> u32 {
         match self {
@@ -101,12 +109,17 @@ pub(super) fn find_missing_address(view: &View, own: &Member, replication: u8) -
     }
 }
 
+/// The range that extends `before` and `after` the address `position`.
+pub(super) fn join_extents(position: Address, before: u32, after: u32) -> AddressRange {
+    let length = (u64::from(before) + u64::from(after) + 1).min(RING_LENGTH);
+    AddressRange::new(position.wrapping_sub(before), length)
+}
+
 /// The part of the known range that has the required and the spare machines.
 pub(super) fn compute_retained_range(view: &View, own: &Member, replication: u8) -> AddressRange {
     let [after, before] = Side::BOTH.map(|side| {
         find_sufficient_extent(view, own, replication, side, SPARE_MACHINES)
             .unwrap_or_else(|| side.get_extent(own.position, view.known_range()))
     });
-    let length = (u64::from(before) + u64::from(after) + 1).min(RING_LENGTH);
-    AddressRange::new(own.position.wrapping_sub(before), length)
+    join_extents(own.position, before, after)
 }

@@ -13,12 +13,13 @@ use super::pacing::{Pacer, compute_saturation_delay};
 use super::probes::start_probes;
 use super::record::{Fingerprint, create_connected_address, truncate_address};
 use super::state::{Source, State};
-use super::timing::{REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP};
+use super::timing::{
+    HEARTBEAT_INTERVAL, REQUEST_TIMEOUT, SUSPICION_TIMEOUT, TICK_INTERVAL, TYPICAL_ROUND_TRIP,
+};
 use super::view::Liveness;
 
-/// A heartbeat and its response, and during a burst of changes also a comparison.
-const DATAGRAMS_PER_HEARTBEAT: usize = 4;
-const ENTRIES_PER_DATAGRAM: usize = 7;
+const DATAGRAMS_PER_HEARTBEAT: usize = 2;
+const ENTRIES_PER_DATAGRAM: usize = 4;
 const MAX_PUSH_BYTES: usize = 8800;
 
 /// Applies timeouts, follows the own address, and starts the heartbeats, pushes and probes that are due.
@@ -32,9 +33,11 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
         let queuing_delay = membership.network.get_queuing_delay();
         let (heartbeat_ids, pushes, deselected_ids) = membership.update_state(|state| {
             let previous = &state.own.signed.record.address;
-            if previous.socket_addresses.first() != address.socket_addresses.first() {
-                // A link's NAT drops the push from the new address. Heartbeats are retransmitted
-                // through its introducers, and the comparison that follows delivers the record.
+            if previous.socket_addresses.first() != address.socket_addresses.first()
+                || (previous.introducers.iter()).any(|old| !address.introducers.contains(old))
+            {
+                // A link's NAT drops the push from a new address, and a failed introducer drops pushes
+                // both ways. Heartbeats are retransmitted on every route, and the comparison that follows delivers the record.
                 state.links.request_heartbeats();
             }
             if state.own.signed.record.address != address {
@@ -45,7 +48,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             // A link that is about to be dropped still gets what its comparison found.
             let pushes = (state.links).start_pushes(state.own.peer_id(), &state.view, state.now);
             let deselected_ids =
-                (state.links).select_links(state.own.position, &state.view, state.now);
+                (state.links).select_links(state.own.peer_id(), &state.view, state.now);
             (
                 state.links.start_heartbeats(state.now),
                 pushes,
@@ -82,7 +85,7 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
             () = sleep(TICK_INTERVAL) => continue,
         }
         // The delay lets one run send several changes.
-        sleep_until(resume_at.max(Instant::now() + TYPICAL_ROUND_TRIP / 2)).await;
+        sleep_until(resume_at.max(Instant::now() + TYPICAL_ROUND_TRIP / 4)).await;
     }
 }
 
@@ -134,8 +137,10 @@ async fn send_heartbeat(
     membership: &Membership,
     address: &PeerAddress,
 ) -> Result<Option<AddressRange>, NetError> {
-    let known_range = membership.update_state(|state| state.view.known_range());
-    let request = Request::Heartbeat { known_range };
+    let request = membership.update_state(|state| Request::Heartbeat {
+        known_range: state.view.known_range(),
+        covered_range: (state.links).announce_covered_range(address.peer_id, state.own.position),
+    });
     let response = membership
         .send_request(address, &request, REQUEST_TIMEOUT)
         .await?;
@@ -158,13 +163,22 @@ async fn compare_views(
 ) -> Result<(), NetError> {
     // The timeout bounds how long a stalled link delays the comparisons with the others.
     let _guard = timeout(REQUEST_TIMEOUT, membership.comparison_lock.lock()).await;
-    let request = membership.update_state(|state| Request::Compare {
-        known_range: state.view.known_range(),
-        fingerprints: state
-            .iter_shared(remote_range)
-            .map(|member| member.fingerprint())
-            .collect(),
+    let request = membership.update_state(|state| {
+        if !state.links.try_start_comparison(address.peer_id, state.now) {
+            if state.now - state.own.changed_at < HEARTBEAT_INTERVAL {
+                (state.links).queue_for_link(address.peer_id, state.own.peer_id());
+            }
+            return None;
+        }
+        let shared = state.iter_shared(remote_range);
+        Some(Request::Compare {
+            known_range: state.view.known_range(),
+            fingerprints: shared.map(|member| member.fingerprint()).collect(),
+        })
     });
+    let Some(request) = request else {
+        return Ok(());
+    };
     let response = membership
         .send_request(address, &request, SUSPICION_TIMEOUT)
         .await?;
@@ -224,7 +238,7 @@ pub(super) async fn push_entries(
     address: &PeerAddress,
     mut entries: Vec<Entry>,
 ) -> Result<(), NetError> {
-    while !entries.is_empty() {
+    while !entries.is_empty() && membership.network.has_datagram_path(address) {
         let (mut byte_count, mut entry_count) = (0, 0);
         for entry in &entries {
             byte_count += encode_message(entry)?.len();

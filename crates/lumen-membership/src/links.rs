@@ -1,4 +1,8 @@
 //! Links: the few neighbors with which a peer exchanges heartbeats and changed entries. No I/O.
+//!
+//! The links form a skip graph. At each level, the IDs divide the peers into classes, and a peer links
+//! to the nearest one of its class on each side. So both ends choose each other, and a join or a
+//! departure changes only the links that end at that peer or span it within its own classes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,15 +10,19 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, PeerId};
 use tokio::time::Instant;
 
-use super::extent::Side;
+use super::extent::{Side, join_extents};
 use super::message::MAX_PUSH_ENTRIES;
-use super::timing::{DETECTION_TIME, HEARTBEAT_INTERVAL, REFRESH_INTERVAL, TYPICAL_ROUND_TRIP};
+use super::timing::{
+    DETECTION_TIME, HEARTBEAT_INTERVAL, REFRESH_INTERVAL, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP,
+};
 use super::view::{Liveness, Member, View};
 
 /// The heartbeat interval of the links beyond the nearest, which shorten the paths of pushes.
 const SHORTCUT_INTERVAL: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
-/// Which online peers on each side are links, counted from 1. Both ends choose each other.
-const LINK_RANKS: [usize; 3] = [1, 3, 9];
+/// The number of classes at each level, which is also the mean rank of that level's link.
+const CLASS_COUNTS: [u16; 3] = [1, 3, 9];
+/// Links that only cover the known range lie beyond this rank.
+const MIN_COVERING_RANK: usize = 9;
 /// How long a peer that was not selected receives pushes after its last heartbeat.
 const SUBSCRIPTION_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 /// Each adjacent failure adds this many monitored peers, so that a run of n failed peers is
@@ -25,13 +33,27 @@ const UNRESPONSIVE_LINK_TIMEOUT: Duration = TYPICAL_ROUND_TRIP.saturating_mul(6)
 /// The bound on links, beyond which further subscriptions are ignored.
 const MAX_LINKS: usize = 96;
 
+/// The highest level at which two peers are in the same class.
+fn get_shared_level(peer_ids: [PeerId; 2]) -> usize {
+    let [first, second] = peer_ids.map(|PeerId([low, high, ..])| u16::from_le_bytes([low, high]));
+    let is_shared = |class_count: &u16| first % class_count == second % class_count;
+    CLASS_COUNTS.iter().rposition(is_shared).unwrap_or(0)
+}
+
 #[derive(Default)]
 struct Link {
     /// `None` for a subscriber that this peer did not select.
     heartbeat_interval: Option<Duration>,
+    /// The lowest level of the skip graph that has this link.
+    level: Option<usize>,
+    /// The `covered_range` of the latest heartbeats to and from the remote side.
+    sent_covered_range: Option<AddressRange>,
+    received_covered_range: Option<AddressRange>,
     /// The remote known range; `None` before the first heartbeat.
     known_range: Option<AddressRange>,
     heard_at: Option<Instant>,
+    /// When the remote side last pushed. That shows that it is alive, but replaces no heartbeat.
+    pushed_at: Option<Instant>,
     /// When the remote side last asked for pushes.
     subscribed_at: Option<Instant>,
     /// `None` if a heartbeat is due at once.
@@ -39,6 +61,8 @@ struct Link {
     /// When the first heartbeat after `heard_at` was sent.
     unanswered_since: Option<Instant>,
     is_probe_requested: bool,
+    /// The digests differed during a burst of changes, after which another heartbeat is due.
+    is_comparison_deferred: bool,
     is_heartbeat_running: bool,
     is_push_running: bool,
     /// The peers whose entries the remote side may lack.
@@ -50,9 +74,14 @@ impl Link {
         self.heard_at.is_some_and(|time| now - time < period)
     }
 
+    fn is_unanswered_for(&self, period: Duration, now: Instant) -> bool {
+        self.unanswered_since
+            .is_some_and(|time| now - time >= period)
+    }
+
     /// `member` is the remote side's entry in the view.
     fn is_unresponsive(&self, member: Option<&Member>, now: Instant) -> bool {
-        (self.unanswered_since).is_some_and(|time| now - time >= UNRESPONSIVE_LINK_TIMEOUT)
+        self.is_unanswered_for(UNRESPONSIVE_LINK_TIMEOUT, now)
             || (member.is_some_and(Member::has_failed)
                 && !self.was_heard_within(HEARTBEAT_INTERVAL, now)
                 && self.heard_at < member.map(|member| member.changed_at))
@@ -73,6 +102,10 @@ impl Link {
 #[derive(Default)]
 pub(super) struct Links {
     links: BTreeMap<PeerId, Link>,
+    /// On each side, how far the known range of the nearest link extends.
+    covered_extents: [u32; 2],
+    /// When the latest comparison of views started.
+    compared_at: Option<Instant>,
     /// Whether the maintenance loop should run before its next tick.
     pub has_pending_work: bool,
 }
@@ -84,23 +117,29 @@ impl Links {
 
     /// Chooses the links for the current view, and drops expired subscribers. Returns the peers
     /// whose pushes this one no longer needs.
-    pub fn select_links(
-        &mut self,
-        own_position: Address,
-        view: &View,
-        now: Instant,
-    ) -> Vec<PeerId> {
+    pub fn select_links(&mut self, own_id: PeerId, view: &View, now: Instant) -> Vec<PeerId> {
+        let own_position = own_id.position();
         for link in self.links.values_mut() {
-            link.heartbeat_interval = None;
+            (link.heartbeat_interval, link.level) = (None, None);
         }
         for side in Side::BOTH {
             let mut members = side.list_members(own_position, view);
             self.select_monitored_peers(&members, now);
             members.retain(|member| member.is_online());
-            self.select_shortcuts(own_position, side, view.known_range(), &members);
+            self.select_shortcuts(own_id, side, view, &members, now);
         }
+        let covered_range = self.get_covered_range(own_position);
+        let uncovered_ranges = Vec::from_iter(view.known_range().subtract(covered_range));
         let mut deselected_ids = Vec::new();
         self.links.retain(|peer_id, link| {
+            // The link must learn that the nearest ones no longer report a part of the known range.
+            if let Some((sent, remote)) = link.sent_covered_range.zip(link.known_range)
+                && link.heartbeat_interval == Some(SHORTCUT_INTERVAL)
+                && (uncovered_ranges.iter())
+                    .any(|range| range.overlaps(sent) && range.overlaps(remote))
+            {
+                link.heartbeat_sent_at = None;
+            }
             let is_needed = link.heartbeat_interval.is_some()
                 || link.is_probe_requested
                 || link.is_heartbeat_running;
@@ -118,8 +157,9 @@ impl Links {
         deselected_ids
     }
 
-    fn select_link(&mut self, member: &Member, interval: Duration) -> &Link {
+    fn select_link(&mut self, member: &Member, interval: Duration, level: Option<usize>) -> &Link {
         let link = self.links.entry(member.peer_id()).or_default();
+        link.level = link.level.into_iter().chain(level).min();
         link.heartbeat_interval = Some(
             link.heartbeat_interval
                 .map_or(interval, |other| other.min(interval)),
@@ -132,7 +172,7 @@ impl Links {
         let mut remaining_count = 1;
         for member in members {
             if member.liveness == Liveness::Alive {
-                let link = self.select_link(member, HEARTBEAT_INTERVAL);
+                let link = self.select_link(member, HEARTBEAT_INTERVAL, Some(0));
                 remaining_count -= 1;
                 if remaining_count == 0 || link.was_heard_within(HEARTBEAT_INTERVAL * 3 / 2, now) {
                     return;
@@ -146,47 +186,87 @@ impl Links {
         }
     }
 
-    /// Links to the peers at [`LINK_RANKS`], and further out until the links' known ranges cover
-    /// the own one: nobody would report a change in an uncovered part.
+    /// Links to the nearest peer of each level, and further out until the known ranges of two links
+    /// cover the own one: nobody would report a change in an uncovered part.
     fn select_shortcuts(
         &mut self,
-        own_position: Address,
+        own_id: PeerId,
         side: Side,
-        known_range: AddressRange,
+        view: &View,
         online_members: &[&Member],
+        now: Instant,
     ) {
-        let extent = match known_range {
+        let own_position = own_id.position();
+        let extent = match view.known_range() {
             AddressRange::FULL => u32::MAX / 2,
             range => side.get_extent(own_position, range),
         };
-        let mut covered_extent = u32::MAX;
+        let mut next_level = 0;
+        let mut longest_extents = [0; 2];
         for (rank, member) in (1..).zip(online_members) {
             let distance = side.get_distance(own_position, member.position);
             // The last covered peer is chosen, so that another link reports its own failure.
             let next_distance = online_members.get(rank).map_or(extent, |next| {
                 side.get_distance(own_position, next.position).min(extent)
             });
-            let is_needed =
-                rank > LINK_RANKS[LINK_RANKS.len() - 1] && covered_extent < next_distance;
-            if is_needed || LINK_RANKS.contains(&rank) {
-                // Further links wait until this one has reported its range.
-                let remote_range = self.select_link(member, SHORTCUT_INTERVAL).known_range;
-                let remote_extent =
-                    remote_range.map_or(u32::MAX, |range| side.get_extent(member.position, range));
-                // A suspected link is kept, so that it learns of the suspicion, but not relied on.
-                covered_extent = if member.has_failed() {
-                    0
-                } else {
-                    distance.saturating_add(remote_extent)
-                };
+            // An existing link is preferred to the last covered peer, which changes with each join.
+            let is_linked = self.links.contains_key(&member.peer_id());
+            let required_extent = if is_linked { extent } else { next_distance };
+            let shared_level = get_shared_level([own_id, member.peer_id()]);
+            let level = (rank == 1 || (shared_level >= next_level && distance <= extent))
+                .then(|| std::mem::replace(&mut next_level, shared_level + 1));
+            if level.is_none()
+                && (rank <= MIN_COVERING_RANK || longest_extents[0] >= required_extent)
+            {
+                continue;
             }
+            let link = self.select_link(member, SHORTCUT_INTERVAL, level);
+            let timeout = UNRESPONSIVE_LINK_TIMEOUT + view.saturation_delay;
+            let covered_extent = match link.known_range {
+                // A failing link is kept, so that it learns of a suspicion, but not relied on.
+                _ if member.has_failed() || link.is_unanswered_for(timeout, now) => 0,
+                Some(range) => distance.saturating_add(side.get_extent(member.position, range)),
+                // Further links wait until this one has reported its range.
+                None => u32::MAX,
+            };
+            if rank == 1 {
+                self.covered_extents[side as usize] = covered_extent;
+            }
+            longest_extents[0] = longest_extents[0].max(covered_extent);
+            longest_extents.sort_unstable();
         }
     }
 
+    /// The range whose changes the nearest link on each side reports.
+    fn get_covered_range(&self, own_position: Address) -> AddressRange {
+        let [after, before] = self.covered_extents;
+        join_extents(own_position, before, after)
+    }
+
+    /// Returns the `covered_range` of a heartbeat to `peer_id`.
+    pub fn announce_covered_range(
+        &mut self,
+        peer_id: PeerId,
+        own_position: Address,
+    ) -> AddressRange {
+        let covered_range = self.get_covered_range(own_position);
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            link.sent_covered_range = Some(covered_range);
+        }
+        covered_range
+    }
+
     /// Records a heartbeat from `peer_id`, and subscribes it to pushes.
-    pub fn record_heartbeat(&mut self, peer_id: PeerId, known_range: AddressRange, now: Instant) {
+    pub fn record_heartbeat(
+        &mut self,
+        peer_id: PeerId,
+        known_range: AddressRange,
+        covered_range: AddressRange,
+        now: Instant,
+    ) {
         if self.links.len() < MAX_LINKS || self.links.contains_key(&peer_id) {
-            self.links.entry(peer_id).or_default().subscribed_at = Some(now);
+            let link = self.links.entry(peer_id).or_default();
+            (link.subscribed_at, link.received_covered_range) = (Some(now), Some(covered_range));
             self.record_response(peer_id, known_range, now);
         }
     }
@@ -201,9 +281,15 @@ impl Links {
         }
     }
 
+    pub fn record_push(&mut self, peer_id: PeerId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            link.pushed_at = Some(now);
+        }
+    }
+
     pub fn cancel_subscription(&mut self, peer_id: PeerId) {
         if let Some(link) = self.links.get_mut(&peer_id) {
-            link.subscribed_at = None;
+            (link.subscribed_at, link.received_covered_range) = (None, None);
         }
     }
 
@@ -226,19 +312,42 @@ impl Links {
 
     /// Returns the peers whose heartbeat is due. Each needs a call of [`Self::finish_heartbeat`].
     pub fn start_heartbeats(&mut self, now: Instant) -> Vec<PeerId> {
-        let due_links = self
-            .links
-            .iter_mut()
-            .filter(|(_, link)| link.is_heartbeat_due(now));
+        let is_view_changing = self.is_view_changing(now);
+        let due_links = self.links.iter_mut().filter(|(_, link)| {
+            link.is_heartbeat_due(now)
+                || (link.is_comparison_deferred && !is_view_changing && !link.is_heartbeat_running)
+        });
         due_links
             .map(|(peer_id, link)| {
                 link.is_heartbeat_running = true;
-                link.is_probe_requested = false;
+                (link.is_probe_requested, link.is_comparison_deferred) = (false, false);
                 link.heartbeat_sent_at = Some(now);
                 link.unanswered_since.get_or_insert(now);
                 *peer_id
             })
             .collect()
+    }
+
+    fn is_view_changing(&self, now: Instant) -> bool {
+        let mut push_times = self.links.values().filter_map(|link| link.pushed_at);
+        push_times.any(|time| now - time < SLOW_ROUND_TRIP)
+    }
+
+    /// Returns whether to compare views with `peer_id` now. During a burst of changes every digest
+    /// differs, mostly by entries in transit, so most comparisons wait for its end.
+    pub fn try_start_comparison(&mut self, peer_id: PeerId, now: Instant) -> bool {
+        let is_deferred = self.is_view_changing(now)
+            && (self.compared_at).is_some_and(|time| now - time < HEARTBEAT_INTERVAL / 2);
+        match self.links.get_mut(&peer_id) {
+            Some(link) if is_deferred && link.heartbeat_interval.is_some() => {
+                link.is_comparison_deferred = true;
+                false
+            }
+            _ => {
+                self.compared_at = Some(now);
+                true
+            }
+        }
     }
 
     pub fn finish_heartbeat(&mut self, peer_id: PeerId) {
@@ -251,7 +360,7 @@ impl Links {
     pub fn was_heard_since(&self, peer_id: PeerId, time: Instant) -> bool {
         self.links
             .get(&peer_id)
-            .is_some_and(|link| link.heard_at > Some(time))
+            .is_some_and(|link| link.heard_at.max(link.pushed_at) > Some(time))
     }
 
     pub fn list_peers(&self) -> Vec<PeerId> {
@@ -271,6 +380,28 @@ impl Links {
             if link
                 .known_range
                 .is_none_or(|range| member.is_relevant_to(range))
+            {
+                self.has_pending_work |= link.queued_peers.insert(member.peer_id());
+            }
+        }
+    }
+
+    /// Queues the entry of `member`, which came from `sender_id`, for the links that continue its way:
+    /// onward up to the level of its arrival, and back at the lower levels, into the gap that it skipped.
+    /// A link also gets what its own nearest links do not know.
+    pub fn queue_onward(&mut self, member: &Member, sender_id: PeerId, own: &Member) {
+        let get_side = |peer_id: PeerId| Side::find_nearer(own.position, peer_id.position());
+        let arrival_side = get_side(sender_id);
+        let arrival_level = get_shared_level([own.peer_id(), sender_id]);
+        for (&link_id, link) in &mut self.links {
+            let is_on_way = link.level.is_some_and(|level| {
+                level < arrival_level.max(1)
+                    || (level == arrival_level && get_side(link_id) != arrival_side)
+            });
+            let is_uncovered =
+                (link.received_covered_range).is_some_and(|range| !member.is_relevant_to(range));
+            if (is_on_way || is_uncovered)
+                && (link.known_range).is_none_or(|range| member.is_relevant_to(range))
             {
                 self.has_pending_work |= link.queued_peers.insert(member.peer_id());
             }

@@ -66,7 +66,11 @@ pub(super) enum Request {
     /// Answered by [`Reply::Pong`].
     Ping,
     /// Subscribes to changes relevant to `known_range`. Answered by [`Reply::Digest`].
-    Heartbeat { known_range: AddressRange },
+    Heartbeat {
+        known_range: AddressRange,
+        /// The range whose changes the sender's nearest links report.
+        covered_range: AddressRange,
+    },
     /// Lists the records behind a digest that differed. Answered by [`Reply::Difference`].
     Compare {
         known_range: AddressRange,
@@ -83,7 +87,8 @@ pub(super) enum Request {
     Unsubscribe,
     /// Answered by [`Reply::LostContacts`].
     LostContacts,
-    /// Asks for the public peers nearest to an address. Answered by [`Reply::Contacts`].
+    /// Asks for the public peers nearest to an address. Answered by [`Reply::Contacts`], or without a
+    /// known range by [`Reply::Referral`].
     Nearest(Address),
     /// Asks for a [`Request::ProbeReply`]. Unlike a ping, it is never retransmitted.
     Probe,

@@ -19,6 +19,9 @@ use crate::timing::{DETECTION_TIME, REFRESH_INTERVAL, SUSPICION_TIMEOUT, TICK_IN
 const MAX_PROBE_INTERVAL: Duration = SUSPICION_TIMEOUT.saturating_mul(10);
 /// A contact that is online in the own ring, outside the known range, has this many times the interval.
 const CONFIRMED_INTERVAL_FACTOR: u32 = 8;
+/// The intervals of a contact behind NAT are this many times longer unless the ring is one known range. Its
+/// probes cost 3 times the bytes, and succeed only if a public peer of its ring, its introducer, is reachable too.
+const INTRODUCED_INTERVAL_FACTOR: u32 = 4;
 /// In a ring of more known ranges than this, many peers share each contact. The intervals then grow
 /// with the ring, so that the load on a ticket's contacts does not.
 const MAX_UNSCALED_RANGE_COUNT: u64 = 4;
@@ -138,7 +141,14 @@ impl ProbeScheduler {
             PROBES_PER_TICK
         });
         Vec::from_iter(due_schedules.into_iter().map(|schedule| {
-            schedule.interval = self.max_interval.min(2 * schedule.interval);
+            let is_redundant =
+                known_length < RING_LENGTH && !schedule.address.introducers.is_empty();
+            let factor = if is_redundant {
+                INTRODUCED_INTERVAL_FACTOR
+            } else {
+                1
+            };
+            schedule.interval = factor * self.max_interval.min(2 * schedule.interval);
             // Without jitter, all peers lost in one partition would be probed at the same time.
             schedule.due_at = now + schedule.interval.mul_f64(rng.random_range(0.5..1.0));
             schedule.pinged_at = Some(now);
@@ -173,6 +183,18 @@ impl ProbeScheduler {
         if is_in_own_ring && let Some(schedule) = self.schedules.get_mut(&peer_id) {
             schedule.due_at = now + self.max_interval * CONFIRMED_INTERVAL_FACTOR;
         }
+    }
+
+    /// Postpones the first probe of a peer that was online in the view until the known range shrank.
+    pub fn add_confirmed_contact(&mut self, address: PeerAddress, now: Instant) {
+        let schedule = Schedule {
+            address,
+            is_unlisted: false,
+            interval: self.max_interval,
+            due_at: now + self.max_interval * CONFIRMED_INTERVAL_FACTOR,
+            pinged_at: None,
+        };
+        self.schedules.insert(schedule.address.peer_id, schedule);
     }
 
     /// Returns all `sectors` in a new `epoch` or once the density of peers has changed by half, and

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lumen_core::{AddressRange, PeerId};
-use lumen_net::{PeerAddress, Service};
+use lumen_net::{PeerAddress, Priority, Service};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Membership;
@@ -105,6 +105,11 @@ fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentCon
 
 /// Looks up the own position through `address` alone, and merges the view that this finds.
 async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
+    let _permit = (membership
+        .network
+        .load()
+        .acquire_permit(Priority::Maintenance))
+    .await;
     let query = Query {
         target: membership.get_own_record().position(),
         scope: Scope::View {
@@ -128,7 +133,12 @@ async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
             // Each ring may hold recent tombstones for the other. The link carries them to their
             // subjects as suspicions, and carries the refutations back.
             state.links.request_probe(answer.responder_id, state.now);
-            (state.links).record_heartbeat(answer.responder_id, answer.range, state.now);
+            (state.links).record_heartbeat(
+                answer.responder_id,
+                answer.range,
+                AddressRange::EMPTY,
+                state.now,
+            );
             // Verified entries cannot fail.
             let _ = state.apply_entries(answer.entries, Source::Peer(answer.responder_id));
         }
@@ -158,6 +168,11 @@ pub(super) async fn copy_lost_contacts(
 
 /// Fetches contacts in `sector` from a peer near its middle, whose table is finer there.
 async fn refresh_sector(membership: &Membership, sector: AddressRange) {
+    let _permit = (membership
+        .network
+        .load()
+        .acquire_permit(Priority::Maintenance))
+    .await;
     let middle = sector.start().wrapping_add((sector.length() / 2) as u32);
     let routed_addresses: Vec<PeerAddress> = membership.update_state(|state| {
         let routes = select_nearest(state.iter_routes(), middle, SAMPLE_SOURCE_COUNT);

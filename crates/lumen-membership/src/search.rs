@@ -14,6 +14,7 @@ use super::message::{Entry, Query, Reply, Request, Response, Scope};
 use super::partition::Departure;
 use super::record::{create_connected_address, is_address_bounded};
 use super::routing::{MAX_REFERRAL_CONTACTS, get_ring_distance, rank_candidate, select_nearest};
+use super::server::MAX_NEAREST_CONTACTS;
 use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, TYPICAL_ROUND_TRIP};
 use super::view::MAX_MEMBERS;
 use super::{Membership, PeerRecord};
@@ -25,6 +26,8 @@ const INITIAL_ROUTE_COUNT: usize = 16;
 const HEDGE_ROUND_TRIPS: u32 = 3;
 /// A hedge that saturation causes adds to the saturation.
 const HEDGE_QUEUING_DELAYS: u32 = 3;
+/// The seeds without a ring that are asked again when no other candidate is left.
+const MAX_REPEATED_SEEDS: usize = 4;
 /// The lowest result of [`rank_candidate`].
 const BEST_RANK: (bool, u32) = (false, 0);
 
@@ -42,15 +45,17 @@ pub(super) struct Answer {
 pub(super) struct Referrer {
     pub entry: Entry,
     pub member_ids: Vec<PeerId>,
-    pub known_range: AddressRange,
 }
 
-/// Candidates from a seed that has responded.
-pub(super) struct SeedResponse {
-    /// The seed and the peers that it named.
-    pub addresses: Vec<PeerAddress>,
-    /// Whether the target is in the seed's known range.
-    pub knows_target: bool,
+/// The valid addresses in a response to [`Request::Nearest`].
+pub(super) fn iter_nearest_peers(response: &Response) -> impl Iterator<Item = &PeerAddress> {
+    let contacts = match &response.reply {
+        Reply::Contacts(contacts) => &contacts[..],
+        _ => &[],
+    };
+    (contacts.iter().take(MAX_NEAREST_CONTACTS))
+        .map(|contact| &contact.address)
+        .filter(|address| is_address_bounded(address))
 }
 
 pub(super) struct Search<'a> {
@@ -69,6 +74,8 @@ pub(super) struct Search<'a> {
     /// Also asks each peer that sends a request during the search.
     pub asks_requesters: bool,
     pub referrers: Vec<Referrer>,
+    /// The known ranges of all responders, also of seeds whose query then failed.
+    pub claimed_ranges: Vec<AddressRange>,
     /// Those that came with the answer to [`Scope::View`].
     pub departures: Vec<Departure>,
 }
@@ -99,6 +106,7 @@ impl<'a> Search<'a> {
             stops_at_neighbor: false,
             asks_requesters: false,
             referrers: Vec::new(),
+            claimed_ranges: Vec::new(),
             departures: Vec::new(),
         }
     }
@@ -177,15 +185,16 @@ impl<'a> Search<'a> {
         self.find_answer_with_seeds(futures::stream::empty()).await
     }
 
-    /// Like [`Self::find_answer`], with further candidates that arrive during the search.
+    /// Like [`Self::find_answer`], with the responses of seeds that arrive during the search.
     pub async fn find_answer_with_seeds(
         &mut self,
-        seeds: impl Stream<Item = SeedResponse>,
+        seeds: impl Stream<Item = (PeerAddress, Response)>,
     ) -> Option<Answer> {
         let mut seeds = std::pin::pin!(seeds.fuse());
         let (membership, request) = (self.membership, &Request::Query(self.query));
         let mut queries = FuturesUnordered::new();
         let mut has_informed_seed = false;
+        let mut ringless_seeds: Vec<PeerAddress> = Vec::new();
         loop {
             while queries.len() < self.parallelism
                 && let Some(address) = self.take_candidate()
@@ -200,7 +209,15 @@ impl<'a> Search<'a> {
                 });
             }
             if queries.is_empty() && seeds.is_terminated() {
-                return None;
+                if ringless_seeds.is_empty() {
+                    return None;
+                }
+                // They may have found or formed a ring while the silent seeds were awaited.
+                for address in ringless_seeds.drain(..).take(MAX_REPEATED_SEEDS) {
+                    self.seen_ids.remove(&address.peer_id);
+                    self.add_candidate(address);
+                }
+                continue;
             }
             let round_trip_time = *membership.round_trip_time.lock();
             let hedge_delay = (round_trip_time * HEDGE_ROUND_TRIPS)
@@ -216,10 +233,19 @@ impl<'a> Search<'a> {
                     }
                 }
                 seed = seeds.next(), if !seeds.is_terminated() => {
-                    let Some(seed) = seed else { continue };
-                    seed.addresses.into_iter().for_each(|address| self.add_candidate(address));
+                    let Some((address, response)) = seed else { continue };
+                    let knows_target = response.known_range.contains(self.query.target);
+                    if matches!(response.reply, Reply::Referral { .. }) {
+                        self.seen_ids.insert(address.peer_id);
+                        self.handle_response(address.peer_id, response);
+                        ringless_seeds.push(address);
+                    } else {
+                        self.claimed_ranges.push(response.known_range);
+                        iter_nearest_peers(&response).for_each(|named| self.add_candidate(named.clone()));
+                        self.add_candidate(address);
+                    }
                     // A running query to a distant seed would only yield a referral.
-                    if seed.knows_target && !std::mem::replace(&mut has_informed_seed, true) {
+                    if knows_target && !std::mem::replace(&mut has_informed_seed, true) {
                         self.parallelism = self.parallelism.max(queries.len() + 1);
                     }
                 }
@@ -232,6 +258,7 @@ impl<'a> Search<'a> {
     }
 
     fn handle_response(&mut self, responder_id: PeerId, response: Response) -> Option<Answer> {
+        self.claimed_ranges.push(response.known_range);
         let expects_holders = matches!(self.query.scope, Scope::Holders);
         match response.reply {
             Reply::Holders { range, records } if expects_holders => {
@@ -271,7 +298,6 @@ impl<'a> Search<'a> {
                 self.referrers.push(Referrer {
                     entry: responder,
                     member_ids,
-                    known_range: response.known_range,
                 });
                 for contact in contacts.into_iter().take(MAX_REFERRAL_CONTACTS) {
                     self.add_candidate(contact.address);

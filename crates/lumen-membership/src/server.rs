@@ -33,10 +33,13 @@ pub(super) fn handle_request(
 ) -> Result<Option<Reply>, NetError> {
     Ok(Some(match request {
         Request::Ping => Reply::Pong,
-        Request::Heartbeat { known_range } => {
+        Request::Heartbeat {
+            known_range,
+            covered_range,
+        } => {
             state
                 .links
-                .record_heartbeat(remote_id, known_range, state.now);
+                .record_heartbeat(remote_id, known_range, covered_range, state.now);
             Reply::Digest(compute_digest(state, known_range))
         }
         Request::Compare {
@@ -51,6 +54,7 @@ pub(super) fn handle_request(
             return Err(NetError::Protocol(message));
         }
         Request::Push(entries) => {
+            state.links.record_push(remote_id, state.now);
             state.apply_entries(entries, Source::Peer(remote_id))?;
             return Ok(None);
         }
@@ -79,7 +83,11 @@ pub(super) fn handle_request(
                 route.public_uptime_seconds.is_some() && route.address.peer_id != remote_id
             });
             let routes = select_nearest(routes, target, MAX_NEAREST_CONTACTS);
-            Reply::Contacts(convert_routes(state, routes))
+            match state.view.known_range() {
+                // It saves the sender a query, with each of its contacts after a mass restart.
+                AddressRange::EMPTY => create_referral(state, routes),
+                _ => Reply::Contacts(convert_routes(state, routes)),
+            }
         }
         // The caller sends the reply.
         Request::Probe => return Ok(None),
@@ -128,11 +136,7 @@ fn answer_query(state: &mut State, query: Query) -> Reply {
     let known_range = state.view.known_range();
     if !known_range.contains(query.target) || should_delegate_query(state, query) {
         let routes = select_nearest(state.iter_routes(), query.target, MAX_REFERRAL_CONTACTS);
-        return Reply::Referral {
-            responder: state.own.to_entry(state.now),
-            member_ids: state.list_joined_peers(),
-            contacts: convert_routes(state, routes),
-        };
+        return create_referral(state, routes);
     }
     match query.scope {
         Scope::Holders => {
@@ -190,6 +194,14 @@ pub(super) fn restrict_to_radius(
         .intersect(range)
         .find(|part| part.contains(center))
         .unwrap_or(range)
+}
+
+fn create_referral(state: &State, routes: Vec<Route<&PeerAddress>>) -> Reply {
+    Reply::Referral {
+        responder: state.own.to_entry(state.now),
+        member_ids: state.list_joined_peers(),
+        contacts: convert_routes(state, routes),
+    }
 }
 
 fn convert_routes(state: &State, routes: Vec<Route<&PeerAddress>>) -> Vec<Contact> {

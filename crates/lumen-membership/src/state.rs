@@ -18,7 +18,7 @@ use super::public_contacts::PublicContact;
 use super::record::{MachineHash, SignedRecord, is_address_bounded};
 use super::routing::{Route, RoutingTable};
 use super::timing::DETECTION_TIME;
-use super::view::{JOINING_PERIOD, Member, Novelty, Transition, Uptime, View};
+use super::view::{JOINING_PERIOD, Liveness, Member, Novelty, Transition, Uptime, View};
 use super::{Neighborhood, PeerRecord, extent};
 
 /// With two, each member that asks learns of one other than itself.
@@ -393,12 +393,25 @@ impl State {
     }
 
     fn insert_entry(&mut self, entry: Entry, source: Source) -> Result<(), NetError> {
+        let previous = self.view.get_member(entry.signed.record.peer_id());
+        // These changes follow a failure, which may have broken links too.
+        let is_urgent = previous.is_some_and(|previous| {
+            entry.is_suspected
+                || previous.liveness == Liveness::Suspected
+                || (entry.seconds_until_established == 0
+                    && previous.signed.record.address != entry.signed.record.address)
+        });
+        let forward_entry = |links: &mut Links, member: &Member| match source {
+            Source::Lookup => {}
+            Source::Peer(_) if is_urgent => links.queue_where_relevant(member),
+            Source::Peer(sender_id) => links.queue_onward(member, sender_id, &self.own),
+        };
         if let Source::Peer(_) = source {
             entry.signed.verify_record()?;
-            // A link must also learn of a slice that no longer overlaps its range.
-            if let Some(previous) = self.view.get_member(entry.signed.record.peer_id()) {
-                self.links.queue_where_relevant(previous);
-            }
+        }
+        // A link must also learn of a slice that no longer overlaps its range.
+        if let Some(previous) = previous {
+            forward_entry(&mut self.links, previous);
         }
         let (transition, member) = self.view.insert_entry(entry, self.now);
         if transition == Transition::StayedOffline {
@@ -419,11 +432,9 @@ impl State {
             };
             self.partition.record_departure(departure, self.now);
         }
-        if let Source::Peer(_) = source {
-            self.links.queue_where_relevant(&member);
-            if transition == Transition::CameOnline {
-                self.detect_merge(&member);
-            }
+        forward_entry(&mut self.links, &member);
+        if matches!(source, Source::Peer(_)) && transition == Transition::CameOnline {
+            self.detect_merge(&member);
         }
         Ok(())
     }
@@ -495,6 +506,7 @@ impl State {
         }
         for member in self.view.restrict_range(range) {
             if member.is_online() {
+                (self.probes).add_confirmed_contact(member.signed.record.address.clone(), self.now);
                 self.add_contact(Contact {
                     address: member.signed.record.address.clone(),
                     age_seconds: 0,

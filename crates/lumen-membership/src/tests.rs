@@ -144,6 +144,7 @@ fn members_and_subscribers_are_bounded() {
         push_entries(&mut state, vec![create_entry(index, 1, false)]).unwrap();
         let heartbeat = Request::Heartbeat {
             known_range: AddressRange::FULL,
+            covered_range: AddressRange::FULL,
         };
         handle_request(&mut state, create_key(index).peer_id(), heartbeat).unwrap();
     }

@@ -61,11 +61,6 @@ impl Registration {
     fn is_working(&self, now: Instant) -> bool {
         self.is_accepted && !self.is_silent_for(now, self.get_failure_timeout())
     }
-
-    fn get_next_send_time(&self) -> Instant {
-        let keep_alive_at = self.sent_at + KEEP_ALIVE_INTERVAL;
-        (self.backoff.next_attempt_at).map_or(keep_alive_at, |time| time.min(keep_alive_at))
-    }
 }
 
 #[derive(Default)]
@@ -82,6 +77,22 @@ pub(super) struct Introducers {
 impl Introducers {
     pub fn schedule_maintenance(&mut self, time: Instant) {
         self.next_maintenance_at = Some(self.next_maintenance_at.map_or(time, |own| own.min(time)));
+    }
+
+    /// The keep-alives of two registrations alternate, which halves the time until a failure of both
+    /// is noticed.
+    fn get_next_send_time(&self, index: usize) -> Instant {
+        let entry = &self.registrations[index];
+        let alternating_at = match &self.registrations[..] {
+            [_, _] => Some(self.registrations[1 - index].sent_at)
+                .filter(|other_sent_at| (*other_sent_at, 1 - index) > (entry.sent_at, index))
+                .map(|other_sent_at| other_sent_at + KEEP_ALIVE_INTERVAL / 2),
+            _ => None,
+        };
+        [alternating_at, entry.backoff.next_attempt_at]
+            .into_iter()
+            .flatten()
+            .fold(entry.sent_at + KEEP_ALIVE_INTERVAL, Instant::min)
     }
 
     pub fn insert_candidate(&mut self, now: Instant, introducer: Introducer) {
@@ -246,23 +257,24 @@ impl Router {
                 });
             self.count_working_introducers(now);
             for index in 0..self.introducers.registrations.len() {
-                if now >= self.introducers.registrations[index].get_next_send_time() {
+                if now >= self.introducers.get_next_send_time(index) {
                     self.send_registration(now, index);
                 }
             }
             self.start_trials(now);
         }
         let introducers = &self.introducers;
-        let registration_times = introducers.registrations.iter().flat_map(|entry| {
-            let failure_at = entry
-                .unanswered_since
-                .map(|time| time + entry.get_failure_timeout());
-            [
-                Some(entry.get_next_send_time()),
-                failure_at,
-                Some(now + MAINTENANCE_INTERVAL),
-            ]
-        });
+        let registration_times =
+            (introducers.registrations.iter().enumerate()).flat_map(|(index, entry)| {
+                let failure_at = entry
+                    .unanswered_since
+                    .map(|time| time + entry.get_failure_timeout());
+                [
+                    Some(introducers.get_next_send_time(index)),
+                    failure_at,
+                    Some(now + MAINTENANCE_INTERVAL),
+                ]
+            });
         let needs_trials =
             !self.is_public() && introducers.working_count < PeerAddress::MAX_INTRODUCERS;
         let trial_times = (introducers.candidates.iter())

@@ -7,7 +7,7 @@ use lumen_core::AddressRange;
 use lumen_peer::NetworkChoice;
 use lumen_peer::membership::Freshness;
 use rand::RngExt;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     HOURLY_CHURN, MembershipPeer, MembershipRing, TrueRing, print_distribution, wait_until_exact,
@@ -237,6 +237,15 @@ async fn measure_single_events(simulation: &Simulation, ring: &mut MembershipRin
 async fn measure_partition(simulation: &Simulation, ring: &MembershipRing) {
     let peers = ring.list_online_peers();
     let (first, second) = peers.split_at(peers.len() / 2);
+    let sum_bytes = || peers.iter().copied().map(get_bytes_sent).sum::<f64>();
+    // Returns the kB per peer since the previous call.
+    let mut previous_bytes = sum_bytes();
+    let mut take_kilobytes = || {
+        let byte_count = sum_bytes();
+        (byte_count - std::mem::replace(&mut previous_bytes, byte_count)) / 1e3 / peers.len() as f64
+    };
+    sleep(2 * MINUTE).await;
+    println!("kB per peer in 2 idle minutes: {:.0}", take_kilobytes());
     let start = Instant::now();
     simulation
         .network()
@@ -247,10 +256,21 @@ async fn measure_partition(simulation: &Simulation, ring: &MembershipRing) {
         "two exact rings after an even partition: {:.1?}",
         start.elapsed()
     );
-    sleep(MINUTE).await;
+    sleep_until(start + 2 * MINUTE).await;
+    println!(
+        "kB per peer in its first 2 minutes: {:.0}",
+        take_kilobytes()
+    );
+    sleep_until(start + 10 * MINUTE).await;
+    println!("kB per peer in its next 8 minutes: {:.0}", take_kilobytes());
     simulation.network().heal_partitions();
     println!(
         "one exact ring after the heal: {:.1?}",
         ring.wait_until_exact(CONVERGENCE_TIMEOUT).await
+    );
+    sleep_until(start + 12 * MINUTE).await;
+    println!(
+        "kB per peer in 2 minutes from the heal: {:.0}",
+        take_kilobytes()
     );
 }

@@ -188,6 +188,7 @@ fn list_contacts_by_design(
             "ticket of version 1",
             neighbors.sample(rng, 8).copied().collect(),
         ),
+        ("every public peer", public.into_iter().copied().collect()),
     ]
 }
 

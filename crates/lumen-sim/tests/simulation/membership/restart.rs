@@ -261,3 +261,20 @@ fn machines_that_departed_returned_and_failed_during_a_downtime_are_losses() {
         assert!(is_partition_suspected(&ring.peers[1]));
     });
 }
+
+/// Under overload, a seed's small response arrives while its view does not.
+#[test]
+fn response_of_a_ring_prevents_a_claim_although_its_view_is_lost() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 12).await;
+        depart_peers(&ring.peers[10..]).await;
+        let peers = [ring.restart_peer(10).await, ring.restart_peer(11).await];
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let machines = peers.iter().map(|peer| peer.setup.machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        sleep_seconds(9).await;
+        assert!(!(peers.iter()).any(|peer| peer.membership.get_neighborhood().is_known));
+        simulation.network().heal_partitions();
+        ring.wait_until_exact(Duration::from_secs(5)).await;
+    });
+}
