@@ -50,6 +50,7 @@ impl Attempt {
             tally: tally.clone(),
             updates: update_sender,
         };
+        let mut neighborhood = writes.membership.watch_neighborhood();
         let task = writes.executor().spawn_task(async move {
             let attempt_count =
                 MAX_ATTEMPT_COUNT - sender.writes.attempt_permits.available_permits();
@@ -59,7 +60,11 @@ impl Attempt {
                 sender.rank_coordinators();
                 sender.send_through_coordinators().boxed()
             };
-            let _ = timeout_at(sender.deadline, sending).await;
+            tokio::select! {
+                biased;
+                _ = timeout_at(sender.deadline, sending) => {}
+                _ = neighborhood.wait_for(|current| current.epoch != sender.epoch) => {}
+            }
         });
         Self {
             tally,

@@ -107,3 +107,19 @@ fn true_time_is_admitted_after_a_suspend_during_which_the_own_clock_was_set() {
         });
     }
 }
+
+#[test]
+fn write_is_repeated_at_once_after_a_clock_step_voids_its_attempt() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        sleep(Duration::from_mins(2)).await;
+        let author = peers[0].peer();
+        let write = author.write_payload(Bytes::from("payload"), None, Duration::from_secs(3));
+        let step = async {
+            sleep(Duration::from_millis(50)).await;
+            (simulation.get_clock(peers[0].machine())).set_offset_us(-DAY_US);
+        };
+        let (result, ()) = tokio::join!(biased; write, step);
+        assert_eq!(result.unwrap().status, WriteStatus::Saved);
+    });
+}
