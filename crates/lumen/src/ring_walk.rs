@@ -15,7 +15,9 @@ use crate::client::{Client, ClientError, retry_while_overloaded};
 const CONCURRENT_REQUEST_COUNT: usize = 12;
 /// Bounds the pages that wait in memory behind a range that was split.
 const MAX_STARTED_REQUEST_COUNT: usize = 3 * CONCURRENT_REQUEST_COUNT;
-/// A walk starts with this length, because each range costs a comparison of its holders.
+/// A walk of all records starts with this length, which keeps its requests concurrent.
+const INITIAL_DENSE_RANGE_LENGTH: u64 = 1 << 22;
+/// A selective walk starts with this length, because each range costs a comparison of its holders.
 const MAX_RANGE_LENGTH: u64 = RING_LENGTH.div_ceil(CONCURRENT_REQUEST_COUNT as u64);
 const MAX_RANGE_GROWTH_FACTOR: u64 = 64;
 /// Below the size at which the peer ends a page, so that most ranges need one request.
@@ -126,9 +128,9 @@ pub(crate) struct RingWalk {
 
 impl RingWalk {
     pub fn new(client: &Client, listing: Listing) -> Self {
-        let cursor = match &listing {
-            Listing::Network(filters) => filters.cursor,
-            Listing::Writes { .. } => None,
+        let (cursor, is_selective) = match &listing {
+            Listing::Network(filters) => (filters.cursor, filters.is_selective()),
+            Listing::Writes { .. } => (None, false),
         };
         Self {
             client: client.clone(),
@@ -136,7 +138,10 @@ impl RingWalk {
             listing,
             ranges: VecDeque::new(),
             known_ids: (Box::new(std::iter::empty()) as IdSource).peekable(),
-            range_length: MAX_RANGE_LENGTH,
+            range_length: match is_selective {
+                true => MAX_RANGE_LENGTH,
+                false => INITIAL_DENSE_RANGE_LENGTH,
+            },
             retry_duration: Duration::ZERO,
         }
     }
@@ -147,6 +152,9 @@ impl RingWalk {
         ids: impl Iterator<Item = io::Result<IdPrefix>> + Send + 'static,
     ) {
         self.known_ids = (Box::new(ids) as IdSource).peekable();
+        if self.known_ids.peek().is_some() {
+            self.range_length = MAX_RANGE_LENGTH;
+        }
     }
 
     /// Returns the next page, whose `next_cursor` is `None` only at the end of the ring.

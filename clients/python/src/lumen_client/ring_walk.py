@@ -20,7 +20,9 @@ PAGE_RECORD_COUNT = 10_000
 # Below the API's limit, which leaves room for further IDs with the last address.
 MAX_KNOWN_ID_COUNT = 258_000
 # The pages of one range that may wait in memory.
-MAX_BUFFERED_BYTES = 4 << 20
+MAX_BUFFERED_BYTES = 1 << 20
+# Limits the effect of a wrong estimate of the density.
+MAX_PART_COUNT = 64
 
 # The first ID in hexadecimal, and the last address.
 IdRange = tuple[str, int]
@@ -50,26 +52,46 @@ def walk_ring(
                 return pages, None
         return pages, (first_id, last_address)
 
+    def read_ranges(id_ranges: Iterator[IdRange]) -> Iterator[httpx.Response]:
+        new_jobs = ((id_range, executor.submit(read_pages, id_range)) for id_range in id_ranges)
+        jobs = deque(itertools.islice(new_jobs, CONCURRENT_RANGE_COUNT))
+        while jobs:
+            (first_id, _), future = jobs.popleft()
+            pages, remainder = future.result()
+            jobs.extend(itertools.islice(new_jobs, 1))
+            yield from pages
+            if remainder is not None:
+                buffered_length = _get_address(remainder[0]) - _get_address(first_id)
+                yield from read_ranges(_split_range(remainder, buffered_length * 3 // 4))
+
     uncovered_ranges: list[AddressRange] = []
     executor = ThreadPoolExecutor(CONCURRENT_RANGE_COUNT)
     try:
-        new_futures = (executor.submit(read_pages, part) for part in _split_ring(known_ids))
-        futures = deque(itertools.islice(new_futures, CONCURRENT_RANGE_COUNT))
-        while futures:
-            pages, remainder = futures.popleft().result()
-            if remainder is None:
-                futures.extend(itertools.islice(new_futures, 1))
-            else:
-                futures.appendleft(executor.submit(read_pages, remainder))
-            for page in pages:
-                yield page.content
-                for fields in json.loads(page.headers["lumen-uncovered-ranges"]):
-                    uncovered_ranges.append(AddressRange(fields["start"], fields["length"]))
+        for page in read_ranges(_split_ring(known_ids)):
+            yield page.content
+            for fields in json.loads(page.headers["lumen-uncovered-ranges"]):
+                uncovered_ranges.append(AddressRange(fields["start"], fields["length"]))
     finally:
         is_closed.set()
         executor.shutdown(wait=False, cancel_futures=True)
     if uncovered_ranges:
         raise IncompleteListingError(uncovered_ranges)
+
+
+def _get_address(id_prefix: str) -> int:
+    return int(id_prefix[:8], 16)
+
+
+def _get_first_id(address: int) -> str:
+    return f"{address:08x}{0:024x}"
+
+
+def _split_range(id_range: IdRange, part_length: int) -> Iterator[IdRange]:
+    first_id, last_address = id_range
+    first_address = _get_address(first_id)
+    part_length = max(part_length, (last_address - first_address) // MAX_PART_COUNT + 1)
+    for address in range(first_address, last_address + 1, part_length):
+        yield max(first_id, _get_first_id(address)), min(address + part_length - 1, last_address)
 
 
 def _count_ids_through(ids: IdList, last_address: int) -> int:
@@ -84,5 +106,5 @@ def _split_ring(known_ids: IdList) -> Iterator[IdRange]:
         if start_index + MAX_KNOWN_ID_COUNT < len(known_ids):
             last_id = known_ids[start_index + MAX_KNOWN_ID_COUNT]
             last_address = min(last_address, int.from_bytes(last_id[:4], "big"))
-        yield f"{first_address:08x}{0:024x}", last_address
+        yield _get_first_id(first_address), last_address
         first_address, start_index = last_address + 1, _count_ids_through(known_ids, last_address)

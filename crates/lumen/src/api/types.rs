@@ -161,6 +161,14 @@ pub struct ListParameters {
     pub limit: Option<usize>,
 }
 
+impl ListParameters {
+    /// Whether an author or a filter restricts the listing.
+    pub(crate) fn is_selective(&self) -> bool {
+        let lists = [&self.species, &self.equalities, &self.ranges];
+        self.author.is_some() || self.area.is_some() || lists.iter().any(|list| !list.is_empty())
+    }
+}
+
 /// The position of one page of the records that were written through this peer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
