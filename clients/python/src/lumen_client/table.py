@@ -8,7 +8,8 @@ import pyarrow.parquet
 
 def join_pages(pages: Iterable[bytes]) -> pyarrow.Table:
     """The peer infers types per page, so a column gets the type that fits all of its pages."""
-    tables = [pyarrow.parquet.ParquetFile(pyarrow.BufferReader(page)).read() for page in pages]
+    files = (pyarrow.parquet.ParquetFile(pyarrow.BufferReader(page)) for page in pages)
+    tables = [file.read(use_threads=False) for file in files]
     # A page without a value for a column says nothing about its type, unless no page has one.
     declared_types: dict[str, pyarrow.DataType] = {}
     value_types: dict[str, set[pyarrow.DataType]] = {}
@@ -21,11 +22,15 @@ def join_pages(pages: Iterable[bytes]) -> pyarrow.Table:
         name: _unify_types(value_types.get(name, {declared_type}))
         for name, declared_type in declared_types.items()
     }
-    schemas = ([(name, types[name]) for name in table.column_names] for table in tables)
-    return pyarrow.concat_tables(
-        (table.cast(pyarrow.schema(schema)) for table, schema in zip(tables, schemas, strict=True)),
-        promote_options="default",
-    )
+    tables = [_cast_columns(table, types) for table in tables]
+    return pyarrow.concat_tables(tables, promote_options="default")
+
+
+def _cast_columns(table: pyarrow.Table, types: dict[str, pyarrow.DataType]) -> pyarrow.Table:
+    for index, field in enumerate(table.schema):
+        if field.type != types[field.name]:
+            table = table.set_column(index, field.name, table[index].cast(types[field.name]))
+    return table
 
 
 def _unify_types(types: set[pyarrow.DataType]) -> pyarrow.DataType:

@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::RawQuery;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use lumen_core::{Address, IdPrefix, Timestamp, append_to_record_stream};
+use lumen_core::{Address, IdPrefix, Timestamp};
 use lumen_peer::reads::{self, ListQuery, MAX_KNOWN_ID_COUNT};
 use lumen_query::{Columns, FilterOptions};
 use serde_json::value::RawValue;
@@ -17,7 +17,7 @@ use super::{
     ApiState, DecodedRecord, ErrorResponse, ListParameters, MAX_PAGE_RECORDS, OWN_AUTHOR,
     PARQUET_MEDIA_TYPE, RECORD_STREAM_MEDIA_TYPE, RecordPage, SharedState, decode_id_prefixes,
 };
-use crate::export::{ExportFormat, Table, write_json_line};
+use crate::export::{self, write_json_line};
 
 const DEFAULT_PAGE_RECORDS: usize = 1000;
 
@@ -163,13 +163,7 @@ fn encode_stream_page(page: reads::RecordPage, _: Option<Columns>) -> Response {
 }
 
 fn encode_parquet_page(page: reads::RecordPage, columns: Option<Columns>) -> Response {
-    let mut table = Table::new(ExportFormat::Parquet, columns).expect("Parquet is a table");
-    let (mut stream, mut body) = (Vec::new(), Vec::new());
-    for record in &page.records {
-        table.add_record(record);
-        append_to_record_stream(&mut stream, record.bytes());
-    }
-    (table.write_rows(&stream[..], &mut body)).expect("valid records are written to memory");
+    let body = export::encode_parquet_page(page.records.iter().map(|record| &**record), columns);
     encode_binary_page(
         PARQUET_MEDIA_TYPE,
         body,

@@ -71,12 +71,25 @@ impl ColumnValues {
     }
 }
 
-/// The rows of a row group are parsed in parallel, and then its columns are encoded in parallel.
+/// How much work a table is worth.
+#[derive(Clone, Copy)]
+pub(super) enum Destination {
+    /// The rows of a row group are parsed in parallel, and its columns are then compressed in parallel.
+    File,
+    /// One thread and no compression, whose setup would take most of a small page's CPU time.
+    ApiPage,
+}
+
 pub(super) fn write_table(
     table: &Table,
     mut records: impl BufRead,
     output: &mut (impl Write + Send),
+    destination: Destination,
 ) -> anyhow::Result<()> {
+    let (compression, min_items_per_thread) = match destination {
+        Destination::File => (Compression::ZSTD(Default::default()), 1),
+        Destination::ApiPage => (Compression::UNCOMPRESSED, usize::MAX),
+    };
     let header = table.build_header(|name: Cow<str>| name);
     let types = Vec::from_iter(header.values().copied());
     let fields = (header.iter().enumerate())
@@ -85,7 +98,7 @@ pub(super) fn write_table(
         .with_fields(fields.collect::<Result<_, _>>()?)
         .build()?;
     let properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(Default::default()))
+        .set_compression(compression)
         .build();
     let mut writer = SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties))?;
     loop {
@@ -94,13 +107,18 @@ pub(super) fn write_table(
             return Ok(writer.close().map(drop)?);
         }
         let parse_job = |entries| parse_rows(table, &types, entries);
-        let jobs: anyhow::Result<Vec<_>> = jobs.into_par_iter().map(parse_job).collect();
+        let jobs: anyhow::Result<Vec<_>> = jobs
+            .into_par_iter()
+            .with_min_len(min_items_per_thread)
+            .map(parse_job)
+            .collect();
         let mut columns = vec![Vec::new(); types.len()];
         for job in jobs? {
             std::iter::zip(&mut columns, job).for_each(|(parts, values)| parts.push(values));
         }
         let (descriptors, properties) = (writer.schema_descr().columns(), writer.properties());
         let chunks: anyhow::Result<Vec<_>> = (columns.into_par_iter().zip(descriptors))
+            .with_min_len(min_items_per_thread)
             .map(|(parts, descriptor)| encode_chunk(parts, descriptor, properties))
             .collect();
         let mut row_group = writer.next_row_group()?;

@@ -5,11 +5,12 @@ use std::io::{BufRead, Write};
 
 use bytes::Bytes;
 use indexmap::IndexMap;
-use lumen_core::Record;
+use lumen_core::{Record, append_to_record_stream};
 use lumen_query::{ColumnType, Columns, Members, TypeInference};
 
 use super::encoding::encode_opaque_payload;
-use super::{ExportFormat, csv_table, parquet_table};
+use super::parquet_table::{self, Destination};
+use super::{ExportFormat, csv_table};
 use crate::record_file::read_entry;
 
 /// The first columns of a table. With chosen columns, it lacks the last two.
@@ -39,12 +40,28 @@ struct Column {
 }
 
 /// The columns of a CSV or Parquet file.
-pub(crate) struct Table {
+pub(super) struct Table {
     is_parquet: bool,
     choice: Option<Columns>,
     /// The chosen columns, or else the payload fields in the order of their first occurrence.
     columns: IndexMap<String, Column, foldhash::fast::RandomState>,
     row_count: usize,
+}
+
+/// Encodes one page of a listing as a Parquet file.
+pub(crate) fn encode_parquet_page<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+    choice: Option<Columns>,
+) -> Vec<u8> {
+    let mut table = Table::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
+    let (mut stream, mut content) = (Vec::new(), Vec::new());
+    for record in records {
+        table.add_record(record);
+        append_to_record_stream(&mut stream, record.bytes());
+    }
+    parquet_table::write_table(&table, &stream[..], &mut content, Destination::ApiPage)
+        .expect("valid records are written to memory");
+    content
 }
 
 impl Table {
@@ -114,7 +131,7 @@ impl Table {
         output: &mut (impl Write + Send),
     ) -> anyhow::Result<()> {
         match self.is_parquet {
-            true => parquet_table::write_table(self, records, output),
+            true => parquet_table::write_table(self, records, output, Destination::File),
             false => csv_table::write_table(self, records, output),
         }
     }
