@@ -70,12 +70,20 @@ def walk_ring(
         for page in read_ranges(_split_ring(known_ids)):
             yield page.content
             for fields in json.loads(page.headers["lumen-uncovered-ranges"]):
-                uncovered_ranges.append(AddressRange(fields["start"], fields["length"]))
+                _append_range(uncovered_ranges, fields["start"], fields["length"])
     finally:
         is_closed.set()
         executor.shutdown(wait=False, cancel_futures=True)
     if uncovered_ranges:
         raise IncompleteListingError(uncovered_ranges)
+
+
+def _append_range(ranges: list[AddressRange], start: int, length: int) -> None:
+    """Joins adjacent ranges. Two pages can share an address."""
+    end = start + length
+    if ranges and start <= ranges[-1].start + ranges[-1].length:
+        start = ranges.pop().start
+    ranges.append(AddressRange(start, end - start))
 
 
 def _get_address(id_prefix: str) -> int:
