@@ -120,6 +120,7 @@ impl Drop for CursorFile {
         {
             std::fs::remove_file(&self.update_path).ok();
         }
+        self.update_file.unlock().ok();
     }
 }
 

@@ -198,13 +198,23 @@ async fn check_disk_quota(
     Ok(())
 }
 
-fn lock_imports(data_directory: &Path) -> anyhow::Result<File> {
+struct ImportLock(File);
+
+impl Drop for ImportLock {
+    /// Closing would not release the lock while a child process that another thread is starting has
+    /// a copy of the descriptor.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+fn lock_imports(data_directory: &Path) -> anyhow::Result<ImportLock> {
     let file = File::create(data_directory.join(LOCK_FILE))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => {
             bail!("another import is running on this peer: wait until it ends")
         }
-        result => Ok(result.map(|()| file)?),
+        result => Ok(result.map(|()| ImportLock(file))?),
     }
 }
 
@@ -252,4 +262,14 @@ impl RowSigner {
             .map(|record| record.bytes().clone())
             .collect())
     }
+}
+
+#[test]
+fn lock_is_released_although_a_copy_of_its_descriptor_is_open() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let lock = lock_imports(directory.path())?;
+    let _copy = lock.0.try_clone()?;
+    assert!(lock_imports(directory.path()).is_err());
+    drop(lock);
+    lock_imports(directory.path()).map(drop)
 }

@@ -135,6 +135,7 @@ async fn name_of_an_upload_identifies_only_an_unchanged_file() -> Result<()> {
         )
         .await
         .map(|result| result.report.unwrap().new_count)
+        .inspect_err(|error| eprintln!("{error:#}"))
         .map_err(|error| Question::from_error(&error).kind)
     };
     for (species, modified_ms) in [("Heron", Some(1)), ("Stork", None)] {
