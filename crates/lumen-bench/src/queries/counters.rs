@@ -70,7 +70,7 @@ pub fn read_pid(data_directory: &Path) -> anyhow::Result<i32> {
     Ok(pid.with_context(describe_absence)?.as_raw_pid())
 }
 
-/// Each peer of the emulated network has its own network namespace, whose loopback carries the API.
+/// Each peer of the emulated network has its own network namespace, in which the device `wan` carries no API traffic.
 fn read_peer_counters(data_directory: &Path) -> anyhow::Result<Counters> {
     let pid = read_pid(data_directory)?;
     let parse_field = |text: &str, index| {
@@ -79,7 +79,7 @@ fn read_peer_counters(data_directory: &Path) -> anyhow::Result<Counters> {
     };
     let devices = std::fs::read_to_string(format!("/proc/{pid}/net/dev"))?;
     let links = (devices.lines().filter_map(|line| line.split_once(':')))
-        .filter(|(name, _)| name.trim() != "lo");
+        .filter(|(name, _)| name.trim() == "wan");
     let status = Namespace::from_pid(pid)?.run_job(|| {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
