@@ -395,7 +395,7 @@ impl AbsenceClaim<'_> {
     }
 
     /// Whether the reader's side of `partition` was entirely offline at some time since it began, and
-    /// no peer from before that has returned.
+    /// no peer from before that has returned in time to be found.
     fn is_side_replaced(&self, partition: &Partition) -> bool {
         let mut side = Vec::from_iter(self.timeline.peers.values());
         side.retain(|peer| !partition.separates(self.reader, peer));
@@ -403,7 +403,9 @@ impl AbsenceClaim<'_> {
         let mut stop_times = (side.iter()).flat_map(|peer| peer.iter_offline_times(since_start));
         stop_times.any(|time| {
             let before = Interval::new(Timestamp::MIN, time);
-            let after = Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), self.interval.end);
+            let latest_return = (self.interval.start.saturating_sub(RING_MERGE_TIME))
+                .max(time.saturating_add(SIMULTANEITY_MARGIN));
+            let after = Interval::new(time.saturating_add(SIMULTANEITY_MARGIN), latest_return);
             !(side.iter()).any(|peer| peer.is_online_during(before) && peer.is_online_during(after))
         })
     }
