@@ -169,7 +169,7 @@ impl AbsenceClaim<'_> {
                 ));
             self.timeline.can_connect(self.reader, peer, self.interval)
                 && peer.is_online_throughout(if is_known_to_its_side {
-                    self.interval
+                    self.interval.extend_backward(RECONNECTION_DELAY)
                 } else {
                     merge_interval
                 })
