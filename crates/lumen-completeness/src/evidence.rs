@@ -88,7 +88,7 @@ pub(crate) enum Progress {
     Blocked(Obstacle),
     Complete {
         gaps: Arc<[Gap]>,
-        /// The start of the oldest round that this rests on.
+        /// The start of the oldest round that this rests on, unless it rests on the operator.
         reconciled_at: Option<Duration>,
     },
 }
@@ -153,14 +153,15 @@ impl<'a> Situation<'a> {
         let may_be_outdated = |claim: &&Claim| !self.is_recent(claim) || claim.is_founding();
         let needs_all_neighbors = open_claims.iter().any(may_be_outdated);
         let mut awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
+        let missing_quorum = self.find_missing_quorum(&lagging_claims);
         let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
         for peer in self.neighbors {
             if awaited_ids.remove(&peer.peer_id) || needs_all_neighbors || is_holder(peer) {
                 let check = self.find_check(peer.peer_id);
                 let is_due = check.is_none_or(|check| {
-                    !open_claims.is_empty()
-                        && is_complete(peer, self.address)
-                        && !is_current(&check.claim)
+                    // The holder has since become complete, or may have stopped lagging.
+                    let is_outdated = !open_claims.is_empty() && !is_current(&check.claim);
+                    is_complete(peer, self.address) && (is_outdated || missing_quorum.is_some())
                 });
                 peers.push((peer.peer_id, is_due));
                 unreconciled.extend(check.is_none().then_some(peer));
@@ -180,7 +181,7 @@ impl<'a> Situation<'a> {
             Progress::Blocked(Obstacle::FailingHolders(machine_ids.collect()))
         } else if let Some(machine_ids) = (open_claims.iter())
             .find_map(|claim| self.find_missing_machines(claim))
-            .or_else(|| self.find_missing_quorum(&lagging_claims))
+            .or(missing_quorum)
             .filter(|_| !self.is_loss_accepted)
         {
             Progress::Blocked(Obstacle::MissingHolders(machine_ids))
@@ -188,11 +189,9 @@ impl<'a> Situation<'a> {
             let lineages = Vec::from_iter(self.iter_claims().map(Claim::to_lineage));
             Progress::Complete {
                 gaps: intersect_gaps(&lineages, self.time),
-                reconciled_at: self
-                    .reports
-                    .iter()
-                    .filter_map(|(_, it)| it.checked_at)
-                    .min(),
+                reconciled_at: (self.reports.iter().filter_map(|(_, it)| it.checked_at))
+                    .min()
+                    .filter(|_| !self.is_loss_accepted),
             }
         };
         // A complete store would pass the inherited gaps off as its own.
@@ -270,7 +269,9 @@ impl<'a> Situation<'a> {
         let is_closed = have_all_returned
             || self.resembles_churn(claim, &[])
             || self.iter_claims().any(explains_loss);
-        (!is_closed).then_some(missing)
+        // Only the end of the founding gap exposes a founder's image, so a slow clock must not set it.
+        let is_clock_slow = claim.is_founding() && self.time < claim.last_holders.recorded_at;
+        (!is_closed || is_clock_slow).then_some(missing)
     }
 
     /// Whether the outage is so short, and so few holders besides `departed_ids` are lost, that

@@ -569,12 +569,12 @@ fn new_range_is_compared_by_no_check_and_waits_for_the_stored_one() {
     let claims = RingMap::from_iter([(FIRST_HALF, claim.clone())]);
     let mut peer = Peer::start(claims, HOUR, create_view(&[1], ChunkState::Syncing));
     peer.send_event(Event::RangeFoundEmpty(second_half));
-    assert_eq!(peer.machine.find_compared_range(FULL), FIRST_HALF);
+    assert_eq!(peer.machine.find_compared_range(FULL, |_| true), FIRST_HALF);
     assert_eq!(peer.machine.duties().checked_ranges, [FIRST_HALF]);
     Arc::make_mut(&mut claim.last_holders).holders[0].peer_id = get_id(2);
     peer.finish_round(1, claim, None);
     assert_eq!(peer.get_state(u32::MAX), Some(ChunkState::Partial));
-    assert_eq!(peer.machine.find_compared_range(FULL), FULL);
+    assert_eq!(peer.machine.find_compared_range(FULL, |_| true), FULL);
 }
 
 #[test]
@@ -596,4 +596,43 @@ fn required_answer_is_never_omitted() {
     assert!(!tally.is_proven());
     tally.set_answer(get_id(1), answer);
     assert!(tally.is_proven());
+}
+
+#[test]
+fn withdrawn_range_is_compared_only_while_it_has_replicas() {
+    let mut peer = Peer::found_network();
+    peer.send_event(Event::SliceResized(FIRST_HALF));
+    assert_eq!(peer.machine.find_compared_range(FULL, |_| true), FULL);
+    assert_eq!(
+        peer.machine.find_compared_range(FULL, |_| false),
+        FIRST_HALF
+    );
+}
+
+#[test]
+fn lagging_source_is_checked_again_while_it_blocks_the_range() {
+    let mut source = lose_three_holders(|peer| peer.now += HOUR);
+    let view = create_view(&[1], ChunkState::Complete);
+    let mut peer = Peer::start(RingMap::default(), source.now, view);
+    peer.finish_round(1, source.get_remote_claim(), None);
+    assert!(peer.machine.duties().checks.contains_key(&get_id(1)));
+    source.finish_round(1, Claim::default(), None);
+    source.now += HOUR;
+    source.send_event(Event::LossAccepted);
+    let claim = source.get_remote_claim();
+    assert_eq!(claim.stored_through, Timestamp::MAX);
+    peer.finish_round(1, claim, None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn founder_without_a_neighbor_does_not_resume_before_its_stored_time() {
+    let image = Peer::found_network().machine.claims().clone();
+    for (now, expected) in [
+        (HOUR / 2, ChunkState::Partial),
+        (2 * HOUR, ChunkState::Complete),
+    ] {
+        let founder = Peer::start(image.clone(), now, create_view(&[], ChunkState::Complete));
+        assert_eq!(founder.get_state(0), Some(expected));
+    }
 }

@@ -78,11 +78,17 @@ impl Completeness {
         claims.iter_range(range).map(restrict).collect()
     }
 
-    /// The part of `range` that another peer's check must compare. Where this store has only begun to
-    /// fetch, it is no replica of any write, and finding out what it lacks would be costly.
-    pub fn find_compared_range(&self, range: AddressRange) -> AddressRange {
-        let new_ranges = self.statuses.list_ranges(range, |status| status.is_new);
-        match subtract_ranges(vec![range], new_ranges)[..] {
+    /// The part of `range` that another peer's check must compare. This store is no replica of any
+    /// write where it has only begun to fetch, or outside the slice without `has_replica`. Finding out
+    /// what it lacks there would be costly.
+    pub fn find_compared_range(
+        &self,
+        range: AddressRange,
+        has_replica: impl Fn(AddressRange) -> bool,
+    ) -> AddressRange {
+        let mut omitted = self.statuses.list_ranges(range, |status| status.is_new);
+        omitted.extend((range.subtract(self.statuses.range)).filter(|part| !has_replica(*part)));
+        match subtract_ranges(vec![range], omitted)[..] {
             [] => AddressRange::EMPTY,
             [remainder] => remainder,
             _ => range,

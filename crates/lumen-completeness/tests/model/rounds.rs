@@ -30,7 +30,7 @@ impl World {
             chunks: remote.list_chunks_since(remote.get_version()),
             claims: remote.list_claims_since(self.now, RANGE, remote.get_version()),
             has_record: self.peers[responder].disk.has_record
-                && remote.find_compared_range(RANGE) == RANGE,
+                && remote.find_compared_range(RANGE, |_| true) == RANGE,
         }
     }
 

@@ -78,16 +78,16 @@ async fn serve_round(
 ) -> Result<(), SyncError> {
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
-    let compared_range =
-        (replication.slice.lock_state().completeness).find_compared_range(request.range);
     request.is_low_on_space |= is_low_on_space(replication);
     let is_handoff = request.purpose == Purpose::Handoff;
     let round = (!is_handoff).then(|| {
+        let is_check = matches!(request.purpose, Purpose::CrossCheck { .. });
+        let compared_range = is_check.then(|| replication.slice.find_compared_range(request.range));
         let mut input = create_round_input(replication, slice_range, request.purpose);
         // This side only sends in a cross-check, so the initiator alone bounds the round. After a
         // restart, the own slice can be empty and network time can be a slow own clock.
-        if matches!(request.purpose, Purpose::CrossCheck { .. }) {
-            input.range = compared_range;
+        if let Some(range) = compared_range {
+            input.range = range;
             input.admission_limit = Timestamp::MAX;
         }
         Round::respond(input)

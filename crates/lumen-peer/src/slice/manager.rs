@@ -175,6 +175,16 @@ impl SliceManager {
         (self.lock_state().completeness).list_chunks_since(version.sequence_number)
     }
 
+    /// The part of `range` that another peer's check must compare.
+    pub fn find_compared_range(&self, range: AddressRange) -> AddressRange {
+        (self.lock_state().completeness).find_compared_range(range, |part| self.has_replica(part))
+    }
+
+    fn has_replica(&self, range: AddressRange) -> bool {
+        let index = self.store.get_index();
+        (index.iter_range(range)).any(|entry| Store::get_origin(&entry) == Origin::Replica)
+    }
+
     /// The rounds that the incomplete ranges need.
     pub fn get_duties(&self) -> Duties {
         self.lock_state().completeness.duties().clone()
@@ -300,10 +310,8 @@ impl SliceManager {
             tracing::debug!(?old_range, ?range, "slice resized");
             let stored_ranges = Vec::from_iter(state.completeness.iter_stored_ranges(range));
             self.apply_event(state, Event::SliceResized(range));
-            let index = self.store.get_index();
             for added in subtract_ranges(range.subtract(old_range).collect(), stored_ranges) {
-                let mut entries = index.iter_range(added);
-                if entries.all(|entry| Store::get_origin(&entry) != Origin::Replica) {
+                if !self.has_replica(added) {
                     self.apply_event(state, Event::RangeFoundEmpty(added));
                 }
             }
