@@ -65,8 +65,12 @@ class Cursor:
         with update_path.open("ab") as file:
             try:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise self._build_error("another export is using it") from None
+                # Until the lock is taken, another export can rename the opened file to the cursor.
+                is_locked = os.path.samestat(os.fstat(file.fileno()), update_path.stat())
+            except (BlockingIOError, FileNotFoundError):
+                is_locked = False
+            if not is_locked:
+                raise self._build_error("another export is using it")
             file.truncate(0)
             hasher = blake3()
             for part in self._encode_content():

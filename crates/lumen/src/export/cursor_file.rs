@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -37,8 +38,15 @@ impl CursorFile {
         let update_path = path.with_added_extension("next");
         let update_file = (File::options().append(true).create(true).open(&update_path))
             .with_context(|| format!("cannot create {}", update_path.display()))?;
-        (update_file.try_lock())
-            .with_context(|| format!("another export is using the cursor {}", path.display()))?;
+        // Until the lock is taken, another export can rename the opened file to the cursor.
+        let is_locked = update_file.try_lock().is_ok()
+            && update_path.metadata().ok().map(|metadata| metadata.ino())
+                == Some(update_file.metadata()?.ino());
+        ensure!(
+            is_locked,
+            "another export is using the cursor {}",
+            path.display()
+        );
         let mut cursor = Self {
             path,
             selection: selection.clone(),

@@ -13,18 +13,14 @@ use super::parquet_table::{self, Destination};
 use super::{ExportFormat, csv_table};
 use crate::record_file::read_entry;
 
-/// The first columns of a table. With chosen columns, it lacks the last two.
-pub(crate) const METADATA_COLUMNS: [&str; 5] = [
-    "record_id",
-    "record_author",
-    "record_timestamp",
-    "record_payload_text",
-    "record_payload_base64",
-];
+/// The first columns of every table.
+pub(crate) const METADATA_COLUMNS: [&str; 3] = ["record_id", "record_author", "record_timestamp"];
+/// Unless columns are chosen, these follow, for a payload that does not fit the other columns.
+const OPAQUE_COLUMNS: [&str; 2] = ["record_payload_text", "record_payload_base64"];
 /// The index of `record_timestamp`.
 pub(super) const TIMESTAMP_COLUMN_INDEX: usize = 2;
 /// With the metadata, the most columns that spreadsheets open.
-const MAX_CSV_COLUMN_COUNT: usize = 16_384 - METADATA_COLUMNS.len();
+const MAX_CSV_COLUMN_COUNT: usize = 16_384 - METADATA_COLUMNS.len() - OPAQUE_COLUMNS.len();
 /// The writer keeps metadata for each column of each row group in memory.
 const MAX_PARQUET_COLUMN_COUNT: usize = 1024;
 const MAX_COLUMN_NAME_BYTES: usize = 1024;
@@ -142,7 +138,10 @@ impl Table {
         &self,
         escape_name: impl Fn(Cow<str>) -> Cow<str>,
     ) -> IndexMap<String, ColumnType> {
-        let metadata = METADATA_COLUMNS.iter().take(self.count_metadata_columns());
+        let metadata = METADATA_COLUMNS
+            .iter()
+            .chain(&OPAQUE_COLUMNS)
+            .take(self.count_metadata_columns());
         let mut header: IndexMap<String, _> =
             (metadata.map(|&name| (name.into(), ColumnType::Text))).collect();
         header[TIMESTAMP_COLUMN_INDEX] = ColumnType::Integer;
@@ -207,8 +206,8 @@ impl Table {
 
     fn count_metadata_columns(&self) -> usize {
         match self.choice {
-            Some(_) => TIMESTAMP_COLUMN_INDEX + 1,
-            None => METADATA_COLUMNS.len(),
+            Some(_) => METADATA_COLUMNS.len(),
+            None => METADATA_COLUMNS.len() + OPAQUE_COLUMNS.len(),
         }
     }
 

@@ -14,7 +14,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::Field;
 use serde_json::{Value, json};
 
-use crate::import_export::{export_lines, import_content, spawn_command};
+use crate::import_export::{build_import, export_lines, import_content, spawn_command};
 use crate::support::*;
 
 const SEMICOLON_TABLE: &str = "lon;lat;species;n;plot\n\
@@ -180,6 +180,8 @@ async fn tables_have_typed_or_chosen_columns() -> Result<()> {
         "{text}"
     );
     assert!(String::from_utf8(output.stderr)?.contains("column \"typo\""));
+    let mut import = build_import(&cluster, 0, text, &[]);
+    assert_failure(&mut import, 1, "output of `lumen export`");
     Ok(())
 }
 
