@@ -23,6 +23,8 @@ pub struct Ancestry {
     pub complete_periods: u16,
     /// The `complete_periods` of the stores that this one has had a round with while incomplete.
     pub seen_periods: u16,
+    /// The latest `last_completion` of those stores, with the most holders.
+    pub seen_completion: Option<LastCompletion>,
     pub last_completion: Option<LastCompletion>,
     /// The store became complete in an outage that did not resemble churn, or without a period that it had seen.
     pub has_ignored_outage: bool,
@@ -31,6 +33,19 @@ pub struct Ancestry {
 }
 
 impl Ancestry {
+    /// Notes a round of this incomplete store with the incomplete store `other`.
+    pub fn note_round(&mut self, other: Self) {
+        self.seen_periods |= other.complete_periods;
+        self.seen_completion = [
+            self.seen_completion,
+            other.last_completion,
+            other.seen_completion,
+        ]
+        .into_iter()
+        .flatten()
+        .max_by_key(|it| (it.time, it.holders.count()));
+    }
+
     fn is_outdated(&self, newest: LastCompletion) -> bool {
         self.is_store_lost
             || self
@@ -58,10 +73,14 @@ impl World {
         if ancestries().all(|(_, it)| it.complete_periods == 0) {
             outages.insert(Duration::ZERO, unknown);
         }
-        for (_, ancestry) in ancestries() {
-            let Some(last) = ancestry.last_completion else {
-                continue;
-            };
+        let completions = ancestries().flat_map(|(_, ancestry)| {
+            let own = ancestry.last_completion;
+            let is_simultaneous =
+                |seen: &LastCompletion| own.is_some_and(|it| it.time == seen.time);
+            own.into_iter()
+                .chain(ancestry.seen_completion.filter(is_simultaneous))
+        });
+        for last in completions {
             let is_continued = ancestries().any(|(other_index, other)| {
                 let is_later = other.last_completion.is_some_and(|it| it.time > last.time);
                 other.complete_periods & 1 << last.period != 0
@@ -90,7 +109,11 @@ impl World {
 
     /// Notes that `index` has become complete.
     pub fn record_completion(&mut self, index: usize) {
-        let reachable = self.get_responsive_peers(index).with(index);
+        // A peer that has a complete source asks only holders.
+        let responsive = self.get_responsive_peers(index);
+        let has_source = responsive.iter().any(|it| self.peers[it].was_complete);
+        let reachable =
+            (responsive.filter(|it| !has_source || !self.peers[it].has_left)).with(index);
         let has_ignored_outage = !self
             .list_outages(index, reachable)
             .iter()
@@ -101,7 +124,7 @@ impl World {
         });
         let ancestry = &mut self.peers[index].disk.ancestry;
         ancestry.complete_periods |= periods | 1 << self.period;
-        ancestry.is_store_lost = false;
+        (ancestry.is_store_lost, ancestry.seen_completion) = (false, None);
         let seen_periods = std::mem::take(&mut ancestry.seen_periods);
         ancestry.has_ignored_outage = has_ignored_outage || seen_periods & !periods != 0;
     }

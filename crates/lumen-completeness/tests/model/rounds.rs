@@ -40,10 +40,7 @@ impl World {
         if snapshot.has_record && !self.store_record(index) {
             return false;
         }
-        let periods = self.peers[snapshot.responder]
-            .disk
-            .ancestry
-            .complete_periods;
+        let ancestry = self.peers[snapshot.responder].disk.ancestry;
         let peer = &mut self.peers[index];
         if !peer.was_complete
             && !snapshot
@@ -51,7 +48,7 @@ impl World {
                 .iter()
                 .any(|(_, it)| it.last_holders.recorded_at == Timestamp::MAX)
         {
-            peer.disk.ancestry.seen_periods |= periods;
+            peer.disk.ancestry.note_round(ancestry);
         }
         peer.contacted = peer.contacted.with(snapshot.responder);
         peer.is_lagging &= snapshot.started_at < self.now;
