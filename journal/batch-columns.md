@@ -50,4 +50,24 @@ The rows of four public files, as JSON objects without their empty cells, with t
 Times are the best of 12 alternating passes on a loaded machine. Real rows gain less than the corpus, because zstd already finds their long repetitions; three quarters of what
 is left of them is the signature and the author. `lumen-bench codec` measures the present codec on any such file.
 
-A wrong guess: comparing an empty slice looked free, but `&[]` has no valid address, and the vectorized `memcmp` took 6% of the profile on it.
+A wrong guess: comparing an empty slice looked free, but `&[]` has no valid address, and the vectorized `memcmp` was slow on it. Most times above are from before that was fixed,
+which brought the corpus's encoding to 0.72 µs, as fast as before.
+
+## The cost where the CPU is the limit
+
+`peak_week` on loopback with real processes, 4 cores for the returning peer, on an idle machine. Each figure is the median of 5 catch-ups; the builds alternated.
+
+| | Time | CPU | Bytes on the wire per raw byte | Memory |
+|---|---|---|---|---|
+| Before (`af629f6`) | 1.86, 1.83, 1.83 s | 7.1, 7.0, 7.0 s | 0.419 | 84 to 86 MiB |
+| With columns (`436c53b`) | **1.93, 2.11, 1.95 s** | 7.2, 7.9, 7.4 s | 0.324 | 88 to 95 MiB |
+
+**So this case is about 6% slower, against a target of none.** It needs a link of over 250 Mbit/s, or a single slow core. What was tried or weighed:
+
+| Option | Result |
+|---|---|
+| Allocate the records once, and check the size once instead of per field | 0.37 to 0.36 µs. Kept, since it is simpler. |
+| Copy each separator and value as 48 bytes and truncate | 0.31 µs for the corpus, no change for real rows. Reverted. |
+| The sender omits the columns when its stream is fast | It cannot tell: a receiver with one slow core takes 1.5 MB/s from each of 16 streams, as a home uplink does. |
+| The receiver asks for rows while its ingest queue is full | Not built: a new frame, and a second path, for 0.1 s. |
+| Batches of 1 MB, which verify about 10% faster (arithmetic) | Memory is at its limit. |

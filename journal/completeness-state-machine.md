@@ -102,12 +102,4 @@ they differ only as listed above and in the two tests that the old code failed, 
 These passed with the rules as they were before the last three were added: `5,2,1,2` (1.5 million states), `6,3,0,3` (1.1 million), `7,3,0,2` (3.5 million) and
 `7,2,1,1` (12.4 million). `6,3,1,1` was stopped unfinished.
 
-`5,2,2,1`, the only bound with 2 faults, fails on the final rules. The search stops at its first counterexample, so there may be more than these two:
-
-| Steps | Result | What a fix needs |
-|---|---|---|
-| 3 leaves, 4 is full, save on 0 to 2, wait, 0 to 2 crash, 4 gets room | 4 has refused the record, checks the remaining holders (none), and confirms absence. | The last holders frozen at the refusal, and awaited while every source lags. In a full network that would stop ranges under plain churn, unless it is bounded. |
-| 3 leaves, save on 0 to 2, wait, only 0 and 3 stay, 0 returns from its first image | 0 is complete alone, and a read through it gives `not_found`. 3 keeps its claim, so a read through 3 is `unavailable`. | A check of the neighbors that are no holders, by a store without any recorded holder. |
-
-Both were found after the code had been frozen for the campaign and the fault run, and are not fixed. Ignoring a lagging holder without a reachable copy hides the first; that
-change of the model was not kept.
+`5,2,2,1` then found two counterexamples with 2 faults. [The next entry](lagging-stores.md) has their fixes.
