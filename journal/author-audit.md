@@ -38,3 +38,22 @@ Simulated, one seed each.
 | 3 records behind 40 later saves | Missing after 600 s | Delivered after 83 s |
 | 3 records behind 5,000 | Missing after 600 s | 205 s |
 | Bytes that the author sends to recheck 10,000 records on 5 machines | 178,541 | 2,920 |
+
+## Ten minutes instead of a day
+
+P3 exempts a miss only if every copy is unreachable. An author with the only copy is reachable, yet readers ask only holders, so the miss lasted until the audit
+reached that save: up to a day among 40,000 peers, and 55 minutes among 1,000 (arithmetic). By the text, that is a violation.
+
+No design removes it entirely. An ID does not name its author, and by the premise of the case neither the holders nor the author have seen anything unusual.
+
+| Option | Verdict |
+|---|---|
+| Readers ask every peer before `not_found` | 40,000 requests per miss. |
+| A returning author announces a veto to the holders of its saves | One request per holder, which is 12 times the audit itself. The window only shrinks to that of the announcement. |
+| Pace the audit by the fraction of the ring that it has passed | Chosen. Its pauses add up to 400 s, and its look-ups run during them. |
+
+That gives an author the 10 minutes that P2 gives every other copy after a heal. The bytes of an audit are unchanged, but an author with a short uptime now finishes it.
+The load controller paces it after a merge. With one pace for both audits, the samples and the acceleration had no effect left, and 124 campaign seeds with rolled-back disks passed
+without the latter, so both were deleted. The checkpoint remains, for an author with more IDs than 4 kB/s can verify in 10 minutes, or about 100,000.
+
+Still missed: the time until the audit; saves that are over a day old and not among the latest 4,096; and a loss of all other copies that gives an online author no cause for an audit.
