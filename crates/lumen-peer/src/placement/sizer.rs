@@ -9,8 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::compute_chunk_length;
 use super::lengths::SHORT_GRACE_PERIOD;
 
-/// While a joining peer still learns its neighborhood, it takes any required length at once.
-const JOIN_PERIOD: Duration = Duration::from_secs(10);
 /// Each step costs a catch-up pass and two advertisements, whatever its length.
 const GROWTH_STEP_CHUNK_COUNT: u64 = 4;
 const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -52,7 +50,7 @@ pub struct Sizer {
     /// The greatest required length of each recent hour, newest first.
     hourly_maximums: VecDeque<u64>,
     shortfall_duration: Option<Duration>,
-    /// The age until which this process follows the required length.
+    /// The age until which a joining peer, which still learns its neighborhood, takes any required length.
     #[serde(skip)]
     join_end_age: Duration,
     /// The age before which the slice does not grow by another step. `None` before the first update.
@@ -87,7 +85,7 @@ impl Sizer {
         let next_step_age = *(self.next_step_age).get_or_insert(self.age + SHORT_GRACE_PERIOD);
         // A peer that has left the network has length 0, and joins it anew.
         if length == 0 {
-            self.join_end_age = self.age + elapsed + JOIN_PERIOD;
+            self.join_end_age = self.age + elapsed + SHORT_GRACE_PERIOD;
             self.next_step_age = Some(self.age);
         }
         let daily_maximum = self.record_required_length(elapsed, required_length);

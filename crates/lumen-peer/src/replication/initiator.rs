@@ -1,7 +1,6 @@
 //! The initiator's side of a round.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use lumen_completeness::Claim;
@@ -20,9 +19,9 @@ use super::timing::Activity;
 use super::{RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
+use crate::services::REQUEST_TIMEOUT;
 use lumen_core::ranges::{MAX_CHUNK_COUNT, clip_chunks, merge_ranges};
 
-pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// This many records of the usual size fit a short stream, and one sketch finds them.
 const MAX_SHORT_ROUND_COUNT_DIFFERENCE: usize = 48;
 const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
@@ -65,13 +64,10 @@ impl Initiator<'_> {
     ///
     /// Only a difference that does not fit there is worth a dial, whose retransmissions have no bound.
     /// A few records can arrive from elsewhere meanwhile, and the round then has to meet P5.
-    pub async fn probe_and_reconcile(
-        &self,
-        probe_timeout: Duration,
-    ) -> Result<RoundOutcome, SyncError> {
+    pub async fn probe_and_reconcile(&self) -> Result<RoundOutcome, SyncError> {
         let meter = TrafficMeter::for_datagrams();
         let rounds = async {
-            let count_difference = match self.send_datagram_probe(probe_timeout, &meter).await? {
+            let count_difference = match self.send_datagram_probe(&meter).await? {
                 Comparison::Equal(outcome) => {
                     let report = self.create_report(&meter, 1);
                     return Ok(RoundOutcome { report, ..outcome });
@@ -167,11 +163,7 @@ impl Initiator<'_> {
         )
     }
 
-    async fn send_datagram_probe(
-        &self,
-        timeout: Duration,
-        meter: &TrafficMeter,
-    ) -> Result<Comparison, SyncError> {
+    async fn send_datagram_probe(&self, meter: &TrafficMeter) -> Result<Comparison, SyncError> {
         let (round, request) = self.create_probe(Vec::new()).await;
         self.monitor.start_waiting();
         let response = (self.replication.network)
@@ -180,7 +172,8 @@ impl Initiator<'_> {
                 Service::Sync,
                 &request,
                 EXPECTED_PROBE_RESPONSE_BYTES,
-                timeout,
+                // A user may be waiting for this very peer. Background rounds give up sooner.
+                2 * REQUEST_TIMEOUT,
                 meter,
             )
             .await;
@@ -202,7 +195,7 @@ impl Initiator<'_> {
                 Service::Sync,
                 request,
                 EXPECTED_PROBE_RESPONSE_BYTES,
-                PROBE_TIMEOUT,
+                REQUEST_TIMEOUT,
             )
             .await?;
         self.monitor.stop_waiting();

@@ -10,20 +10,17 @@ use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::frame::Purpose;
-use super::initiator::{Initiator, MAX_PROBE_RECORD_COUNT, PROBE_TIMEOUT};
+use super::initiator::{Initiator, MAX_PROBE_RECORD_COUNT};
 use super::monitor::RoundMonitor;
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
+use crate::services::REQUEST_TIMEOUT;
 
-/// A background round is canceled after this long without a frame, plus
-/// [`STALL_QUEUING_DELAY_FACTOR`] queuing delays.
-const BACKGROUND_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// A background round is canceled after [`REQUEST_TIMEOUT`] without a frame, plus this many queuing delays.
 const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
 /// A longer background round would delay the other ranges. The next one resumes its transfer.
 const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
-/// A user waits for this probe, and no other holder can replace its peer.
-const REQUESTED_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
 /// comes first, so that agreement and small differences need no connection. Reports success to the slice state.
@@ -33,15 +30,7 @@ pub(crate) async fn run_round(
     range: AddressRange,
     kind: RoundKind,
 ) -> Result<RoundOutcome, SyncError> {
-    run_monitored_round(
-        replication,
-        peer,
-        range,
-        kind,
-        &RoundMonitor::new(),
-        PROBE_TIMEOUT,
-    )
-    .await
+    run_monitored_round(replication, peer, range, kind, &RoundMonitor::new()).await
 }
 
 /// Like [`run_round`], with short timeouts, for callers that can turn to another holder.
@@ -54,11 +43,11 @@ pub(crate) async fn run_background_round(
     let load = replication.network.load();
     let _permit = load.acquire_permit(Priority::Maintenance).await;
     let monitor = RoundMonitor::new();
-    let stall_timeout = BACKGROUND_STALL_TIMEOUT
-        + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
+    let stall_timeout =
+        REQUEST_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
     tokio::select! {
         biased;
-        result = run_monitored_round(replication, peer, range, kind, &monitor, PROBE_TIMEOUT) => result.ok(),
+        result = run_monitored_round(replication, peer, range, kind, &monitor) => result.ok(),
         () = monitor.wait_for_stall(stall_timeout) => {
             replication.membership.report_unreachable(peer.peer_id());
             None
@@ -73,7 +62,6 @@ async fn run_monitored_round(
     range: AddressRange,
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
-    probe_timeout: Duration,
 ) -> Result<RoundOutcome, SyncError> {
     let version = replication.slice.get_version();
     let (purpose, handoff_snapshot) = match &kind {
@@ -91,7 +79,7 @@ async fn run_monitored_round(
     let has_path = replication.network.has_datagram_path(&peer.address);
     let probed_outcome = match handoff_snapshot {
         _ if !has_path => None,
-        None => Some(initiator.probe_and_reconcile(probe_timeout).await?),
+        None => Some(initiator.probe_and_reconcile().await?),
         Some(snapshot) if snapshot.count_range(range) <= MAX_PROBE_RECORD_COUNT => {
             let entries = Vec::from_iter(snapshot.iter_range(range));
             Box::pin(initiator.probe_offer(&entries)).await?
@@ -133,13 +121,6 @@ pub(crate) async fn sync_with_peer(
     };
     let peer = peer.ok_or(SyncError::UnknownPeer)?;
     let monitor = RoundMonitor::new();
-    let round = run_monitored_round(
-        replication,
-        &peer,
-        range,
-        RoundKind::Full,
-        &monitor,
-        REQUESTED_PROBE_TIMEOUT,
-    );
+    let round = run_monitored_round(replication, &peer, range, RoundKind::Full, &monitor);
     Ok(round.await?.report)
 }

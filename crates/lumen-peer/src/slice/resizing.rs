@@ -24,10 +24,7 @@ const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 /// How long after `max_slice_length` falls no history is withdrawn. Peers whose values fall at the
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
-/// Bounds the progress of the sizing timers that a crash loses.
-const MAX_PERSISTENCE_INTERVAL: Duration = Duration::from_secs(600);
 const DENSITY_SOURCE_COUNT: usize = 3;
-const DENSITY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     let mut neighborhood_changes = slice.membership.watch_neighborhood();
@@ -61,13 +58,10 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     }
 }
 
+/// A complete peer renews its claims every 5 minutes, which also stores the sizing timers.
 pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
     loop {
-        let _ = timeout(
-            MAX_PERSISTENCE_INTERVAL,
-            slice.persistence_request.notified(),
-        )
-        .await;
+        slice.persistence_request.notified().await;
         if let Err(error) = slice.persist_state().await {
             tracing::warn!(%error, "the slice state was not stored");
         }
@@ -104,7 +98,7 @@ pub(super) async fn fetch_initial_density(slice: Arc<SliceManager>) {
             slice.lock_state().sizing.bytes_per_address = density;
             return resize_now(&slice);
         }
-        sleep(DENSITY_RETRY_INTERVAL).await;
+        sleep(SETTLED_RESIZE_INTERVAL).await;
     }
 }
 

@@ -4,20 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_store::{REPLICA_OVERHEAD_BYTES, StoreError};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::Session;
 use crate::ingest::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
 
-/// How long a round waits at its end for records that other rounds requested.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 /// Past this number, records are requested without a claim and can arrive twice.
 const MAX_CLAIM_COUNT: usize = 1 << 16;
 /// Pruning visits every claim, so it runs at most once per this many offered IDs.
@@ -240,7 +237,8 @@ pub(super) async fn answer_offers(
         let mut owners = claims.owners.subscribe();
         let are_released =
             |owners: &BTreeMap<_, _>| !deferred_ids.iter().any(|id| owners.contains_key(id));
-        let _ = timeout(CLAIM_TIMEOUT, owners.wait_for(are_released)).await;
+        // The round's own deadline bounds this wait.
+        let _ = owners.wait_for(are_released).await;
         remove_stored_ids(session, &mut deferred_ids).await;
     }
     // The salted fallback has no offers, so every such round would fetch the same records.
