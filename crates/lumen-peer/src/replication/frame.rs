@@ -7,6 +7,8 @@ use lumen_completeness::Claim;
 use lumen_core::{AddressRange, Chunk, IdPrefix};
 use serde::{Deserialize, Serialize};
 
+pub use super::known_holders::KnownHolders;
+
 /// The size limit of a [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 
@@ -25,6 +27,8 @@ pub struct Request {
     pub message: Bytes,
     /// Whether a side has so little room that every kind of round uses offers.
     pub is_low_on_space: bool,
+    /// The holders that the response need not list. Only in a cross-check.
+    pub known_holders: KnownHolders,
 }
 
 /// Why the initiator runs the round.
@@ -74,6 +78,9 @@ pub struct Acceptance {
     pub chunks: Vec<Chunk>,
     /// What the responder knows of the past of the range. Only in a catch-up and a cross-check.
     pub claims: Vec<(AddressRange, Claim)>,
+    /// For the first claims, the index of each holder in [`Request::known_holders`], or 255 for the
+    /// next one that the claim lists.
+    pub holder_indices: Vec<Vec<u8>>,
     /// The reply to [`Request::message`]. In a handoff it is empty, or the [`Selection`] of a probe.
     pub message: Bytes,
     /// Replaces [`Request::is_low_on_space`] for the rest of the round.

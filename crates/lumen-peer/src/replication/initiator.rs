@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lumen_completeness::Claim;
-use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
+use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, Timestamp};
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, decode_message,
     encode_message,
@@ -12,7 +12,7 @@ use lumen_net::{
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
 
-use super::frame::{Acceptance, Frame, Purpose, Request, Response, Selection};
+use super::frame::{Acceptance, Frame, KnownHolders, Purpose, Request, Response, Selection};
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
 use super::timing::Activity;
@@ -208,7 +208,7 @@ impl Initiator<'_> {
         request: &Request,
         response: Response,
     ) -> Result<Comparison, SyncError> {
-        let acceptance = response?;
+        let acceptance = restore_holders(request, response?)?;
         let session = self.create_session(request, Some(round));
         session.handle_message(acceptance.message).await?;
         let create_outcome = |round: &Round| RoundOutcome {
@@ -370,7 +370,24 @@ impl Initiator<'_> {
             range: self.range,
             message,
             is_low_on_space: is_low_on_space(self.replication),
+            known_holders: self.list_known_holders(),
         }
+    }
+
+    /// Empty unless the response is expected to have a holder set.
+    fn list_known_holders(&self) -> KnownHolders {
+        let slice = &self.replication.slice;
+        if !matches!(self.purpose, Purpose::CrossCheck { .. })
+            || self.peer.slice.get_lowest_state(self.range) == Some(ChunkState::Complete)
+        {
+            return KnownHolders::default();
+        }
+        let (now, version) = (
+            slice.get_monotonic_time(),
+            slice.get_version().sequence_number,
+        );
+        let claims = (slice.lock_state().completeness).list_claims_since(now, self.range, version);
+        KnownHolders::from_claims(&claims)
     }
 
     /// `round` is `None` in a handoff, in which this side accepts no records.
@@ -397,7 +414,7 @@ impl Initiator<'_> {
         stream.sender.send_message(&request).await?;
         let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
         self.monitor.stop_waiting();
-        let acceptance = response?;
+        let acceptance = restore_holders(&request, response?)?;
         request.is_low_on_space = acceptance.is_low_on_space;
         Ok((request, acceptance))
     }
@@ -480,6 +497,11 @@ impl Initiator<'_> {
             end.own.declined_ids,
         ))
     }
+}
+
+fn restore_holders(request: &Request, mut acceptance: Acceptance) -> Result<Acceptance, SyncError> {
+    (request.known_holders).restore_holders(&mut acceptance.claims, &acceptance.holder_indices)?;
+    Ok(acceptance)
 }
 
 /// Adds the round trip of a probe, and the `traffic` that the report lacks.

@@ -7,6 +7,7 @@
 mod catch_up;
 pub mod frame;
 mod initiator;
+mod known_holders;
 mod monitor;
 mod responder;
 mod rounds;

@@ -112,7 +112,8 @@ async fn serve_round(
         let selection = answer_probe(replication, &decode_message(&request.message)?);
         message = Some(encode_message(&selection)?);
     }
-    let acceptance = Acceptance {
+    let mut acceptance = Acceptance {
+        holder_indices: Vec::new(),
         chunks: session.get_chunks_since(version),
         claims: match request.purpose {
             Purpose::CatchUp | Purpose::CrossCheck { .. } => {
@@ -127,6 +128,7 @@ async fn serve_round(
         message: message.unwrap_or_default().into(),
         is_low_on_space: request.is_low_on_space,
     };
+    acceptance.holder_indices = request.known_holders.remove_holders(&mut acceptance.claims);
     stream
         .sender
         .send_message(&Response::Ok(acceptance))

@@ -29,6 +29,7 @@ pub async fn accept_round(
     let acceptance = Acceptance {
         claims: Vec::new(),
         is_low_on_space: false,
+        holder_indices: Vec::new(),
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),
     };
@@ -55,6 +56,7 @@ pub async fn start_round(
         is_fallback: false,
         is_probe: false,
         is_low_on_space: false,
+        known_holders: Default::default(),
         range,
         message: message.into(),
     };

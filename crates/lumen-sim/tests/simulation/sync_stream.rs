@@ -48,6 +48,7 @@ impl MockInitiator {
             is_fallback: false,
             is_probe: false,
             is_low_on_space: false,
+            known_holders: Default::default(),
             range,
             message: Bytes::new(),
         };

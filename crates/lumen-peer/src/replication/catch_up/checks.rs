@@ -214,9 +214,8 @@ impl Pass<'_> {
         let uploaded_ids = other_units.flat_map(|unit| unit.uploaded_ids.iter().copied());
         let omitted_ids = Vec::from_iter(uploaded_ids.filter(|id| range.contains(id.address())));
         let needs_dial = !replication.network.is_connected(&holder.peer_id());
-        // A holder that is catching up itself rarely agrees, and would send its holder set twice.
         let is_complete = holder.slice.get_lowest_state(range) == Some(ChunkState::Complete);
-        if (!omitted_ids.is_empty() || needs_dial && is_complete)
+        if (!omitted_ids.is_empty() || needs_dial)
             && let Some(outcome) = create_initiator().probe_agreement(omitted_ids).await?
         {
             return Ok(outcome);
