@@ -58,7 +58,8 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
                     let obstacle = (holders
                         .and_then(|holders| find_obstacle(writes, &holders, &id)))
                     .unwrap_or(Obstacle::UnavailableHolders);
-                    (writes.obstacles.lock()).add_failure(&writes.store, obstacle, id);
+                    let ids = Vec::from_iter(unsaved.iter().map(|record| record.id));
+                    (writes.obstacles.lock()).add_failure(&writes.store, obstacle, &ids);
                 }
                 unsaved
             })

@@ -29,15 +29,17 @@ pub(super) struct Obstacles {
 }
 
 impl Obstacles {
-    pub fn add_failure(&mut self, store: &Store, obstacle: Obstacle, id: IdPrefix) {
+    /// `obstacle` applies to `ids`, which are not empty, and replaces their earlier one.
+    pub fn add_failure(&mut self, store: &Store, obstacle: Obstacle, ids: &[IdPrefix]) {
         let mut failed_at = Instant::now();
         self.examples.retain(|_, (example_id, time)| {
-            if *example_id == id {
-                failed_at = *time;
+            let is_retried = ids.contains(example_id);
+            if is_retried {
+                failed_at = failed_at.min(*time);
             }
-            *example_id != id && store.is_write_pending(example_id)
+            !is_retried && store.is_write_pending(example_id)
         });
-        self.examples.entry(obstacle).or_insert((id, failed_at));
+        self.examples.entry(obstacle).or_insert((ids[0], failed_at));
     }
 
     pub fn add_future_timestamp(&mut self, timestamp: Timestamp) {
