@@ -90,10 +90,10 @@ fn checks_of_holders_that_differ_by_few_records_need_no_dial() {
         }
         let peers = simulation.add_peers(12).await;
         sleep(Duration::from_secs(30)).await;
-        let records = simulation.create_records(peers.len(), 100);
+        let records = simulation.create_records(peers.len() / 3, 100);
         peers.iter().for_each(SimulatedPeer::suspend);
-        for (peer, record) in peers.chunks(1).zip(records.chunks(1)) {
-            append_records(peer, record);
+        for (quorum, record) in peers.chunks(3).zip(records.chunks(1)) {
+            append_records(quorum, record);
         }
         let initial_count = count_sync_dials(&simulation);
         join_all(peers.iter().map(SimulatedPeer::start)).await;
