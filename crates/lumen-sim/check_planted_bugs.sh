@@ -64,6 +64,8 @@ plant_bug deletion-after-growth 'canceled-departure CatchUp.* of its slice' \
 # A simulated job is canceled in the instant of the growth, which masks that rule, so both go.
 plant_bug deletion-after-growth 'canceled-departure CatchUp.* of its slice' \
     lumen-peer/src/repair/driver.rs 'queue.is_running(*id)' true
+plant_bug no-growth-check 'test confirmed_replica_is_not_deleted_once' \
+    $file 'state.completeness.has_grown_since(version)' false
 plant_bug deletion-before-stored-withdrawal 'test withdrawal_is_stored_before_its_records_are_deleted' \
     $file 'self.persist_state().await?' '()'
 file=lumen-peer/src/repair/confirmations.rs
@@ -75,6 +77,8 @@ plant_bug partial-holder-confirms 'partitioned-departure Availability.* stays un
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \
     $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
+plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
+    lumen-peer/src/repair/leave.rs '!departure.is_handed_off(&entry.id)' false
 plant_bug no-recheck 'replica-loss Convergence|Integrity' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
 plant_bug no-audit 'network-rollback Integrity|Listing' \
     lumen-peer/src/repair/driver.rs 'queue.handle_reconnection(now)' '()'

@@ -415,6 +415,8 @@ mod tests {
             // Stands in for a bug that keeps the peer from using a surviving address.
             (simulation.network()).partition_machines([peer.machine()], Direction::Both);
             peer.start().await;
+            // As after a late write, the former neighbors no longer list the peer.
+            sleep(crate::WRITE_TIMEOUT).await;
             record_unreachable_ring(&cluster, &peer);
             simulation.has_observation(|observation| {
                 matches!(observation, Observation::RingUnreachable { .. })
