@@ -241,7 +241,12 @@ impl Router {
 
     pub(super) fn record_address(&mut self, now: Instant, address: &PeerAddress) {
         if self.get_peer(now, address.peer_id).address != *address && address.has_route() {
-            self.get_peer(now, address.peer_id).address = address.clone();
+            let peer = self.get_peer(now, address.peer_id);
+            // Earlier attempts may have gone to a socket that the peer no longer has.
+            if peer.address.socket_addresses != address.socket_addresses {
+                peer.punch_backoff = Backoff::default();
+            }
+            peer.address = address.clone();
             self.learn_relays(now, address);
             self.offer_introducers(now, std::slice::from_ref(address));
         }
@@ -450,6 +455,11 @@ impl Router {
     ) -> u64 {
         let peer_id = address.peer_id;
         self.first_contact.record_request(now, peer_id);
+        // A retransmission has an older address than any request or dial that started meanwhile.
+        let latest_address = &self.get_peer(now, peer_id).address;
+        let newer_address =
+            (attempt > 0 && latest_address.has_route() && latest_address != address)
+                .then(|| latest_address.clone());
         self.record_address(now, address);
         if attempt == 1 && self.get_route(now, peer_id).is_some() {
             self.verify_introducers(now);
@@ -457,6 +467,9 @@ impl Router {
         let initial_bytes = self.caused_bytes;
         for route in self.select_routes(now, peer_id, attempt) {
             self.send_with_traversal(now, peer_id, route, vec![Frame::Datagram(payload)]);
+        }
+        if let Some(newer_address) = newer_address {
+            self.record_address(now, &newer_address);
         }
         self.caused_bytes - initial_bytes
     }

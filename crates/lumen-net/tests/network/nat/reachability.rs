@@ -158,3 +158,26 @@ async fn expecting_blocked_udp_saves_the_fallback_delay_and_does_no_harm_if_it_i
         assert_eq!(peer.get_reachability(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_to_an_outdated_address_delays_no_hole_punching_to_the_current_one() {
+    let (_fixture, [client, server]) = create_pair([HostKind::PortRestricted; 2]).await;
+    let mut outdated = server.get_address();
+    outdated.socket_addresses[0].set_port(9);
+    for introducer in &mut outdated.introducers {
+        introducer.socket_address.set_port(9);
+    }
+    let send_outdated = |attempt| {
+        (client.host).with_router(|router, now| router.send_request(now, &outdated, attempt, &[]))
+    };
+    send_outdated(0);
+    sleep(2 * LATENCY).await;
+    client.run_round(&server).await;
+    assert!(matches!(client.get_route(&server), Some(Route::Direct(_))));
+
+    // After the route has expired, only the current address leads to the server.
+    send_outdated(1);
+    sleep(Duration::from_secs(26)).await;
+    let only_id = PeerAddress::new(server.host.peer_id, Vec::new());
+    assert_eq!(client.time_request(&only_id).await, 4 * LATENCY);
+}
