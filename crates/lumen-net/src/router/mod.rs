@@ -114,6 +114,8 @@ pub struct Router {
     started_at: Instant,
     links: Links,
     peers: Table<ShortId, Peer>,
+    /// When a download was last asked to take another forwarder.
+    forwarder_moved_at: Instant,
     first_contact: FirstContact,
     measurement: Measurement,
     introducers: Introducers,
@@ -140,6 +142,7 @@ impl Router {
             started_at: now,
             links: Links::new(),
             peers: Table::new(),
+            forwarder_moved_at: now,
             first_contact: FirstContact::default(),
             measurement,
             introducers: Introducers::default(),

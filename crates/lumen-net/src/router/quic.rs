@@ -13,58 +13,63 @@ use crate::{PeerAddress, Traffic};
 
 /// A connection loads its first hop for this long after its latest packet.
 const QUIC_ACTIVITY_PERIOD: Duration = Duration::from_millis(300);
-/// An active connection reconsiders its forwarder this often. At its dial, it is unknown which
-/// connections will carry much.
-const FORWARDER_SELECTION_INTERVAL: Duration = Duration::from_millis(600);
+/// A connection reconsiders its forwarder once it has received this much through one, because it is
+/// unknown at the dial which connections will carry much.
+const RESELECTION_BYTES: u64 = 64 << 10;
+/// Lets one move show in the loads before the next.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(300);
 
 impl Router {
-    /// Moves a connection to the peer's introducer through or to which this peer has the fewest active
-    /// connections, because those share its uplink. Returns whether that is a change.
-    fn select_forwarder(&mut self, now: Instant, address: &PeerAddress) -> bool {
-        self.get_peer(now, address.peer_id).forwarder_selected_at = now;
+    /// The route through the peer's other introducer, if fewer active connections of this peer share
+    /// that one's uplink than the current one's.
+    fn find_better_forwarder(&self, now: Instant, peer_id: PeerId) -> Option<Route> {
         let count_connections = |route: &Route| {
-            let others = (self.peers.iter()).filter(|(_, peer)| peer.peer_id() != address.peer_id);
+            let others = (self.peers.iter()).filter(|(_, peer)| peer.peer_id() != peer_id);
             let hops = others.filter_map(|(_, peer)| peer.quic_hop);
-            let hop_id = route.get_hop_id(address.peer_id);
+            let hop_id = route.get_hop_id(peer_id);
             hops.filter(|(id, time)| *id == hop_id && now - *time < QUIC_ACTIVITY_PERIOD)
                 .count()
         };
-        let routes = self.list_peer_route_groups(address.peer_id).concat();
-        let ([first, second, ..], [_, _]) = (&routes[..], &address.introducers[..]) else {
-            return false;
+        let routes = self.list_peer_route_groups(peer_id).concat();
+        let introducers = &self.peers.get(&peer_id.into())?.address.introducers;
+        let ([first, second, ..], [_, _]) = (&routes[..], &introducers[..]) else {
+            return None;
         };
-        let current = self.get_route(now, address.peer_id).unwrap_or(*first);
+        let current = self.get_route(now, peer_id).unwrap_or(*first);
         let other = if current == *first { second } else { first };
         let is_better = matches!(current, Route::Forwarded { .. })
             && count_connections(other) < count_connections(&current);
-        if is_better {
-            let peer = self.get_peer(now, address.peer_id);
-            peer.route_offset += u32::from(other == second);
-            peer.forget_forwarder();
-        }
-        is_better
+        is_better.then_some(*other)
     }
 
-    /// Repeats [`Self::select_forwarder`] for a forwarded connection that is still active.
-    fn reselect_forwarder(&mut self, now: Instant, peer_id: PeerId) {
+    /// Moves a dial to the better forwarder. Returns whether that is a change.
+    fn select_forwarder(&mut self, now: Instant, peer_id: PeerId) -> bool {
+        let Some(route) = self.find_better_forwarder(now, peer_id) else {
+            return false;
+        };
+        let is_first = self.list_peer_route_groups(peer_id)[0] == [route];
         let peer = self.get_peer(now, peer_id);
-        if now - peer.forwarder_selected_at >= FORWARDER_SELECTION_INTERVAL
-            && matches!(peer.get_route(now), Some(Route::Forwarded { .. }))
-            && (peer.quic_hop).is_some_and(|(_, time)| now - time < QUIC_ACTIVITY_PERIOD)
-            && let address = peer.address.clone()
-            && self.select_forwarder(now, &address)
-        {
-            self.ping_selected_routes(now, peer_id, true);
-        }
+        peer.route_offset += u32::from(!is_first);
+        peer.forget_forwarder();
+        true
     }
 
-    /// With `has_moved`, the peer also moves to the forwarder of the ping.
-    fn ping_selected_routes(&mut self, now: Instant, peer_id: PeerId, has_moved: bool) {
-        for route in self.select_routes(now, peer_id, 0) {
-            self.get_peer(now, peer_id).quic_hop = Some((route.0.get_hop_id(peer_id), now));
-            let mut frames = vec![self.create_ping(now, peer_id, route.0)];
-            frames.extend(has_moved.then_some(Frame::SelectForwarder));
-            self.send_with_traversal(now, peer_id, route, frames);
+    /// Asks the sender of a download to take the better forwarder. Its answer moves this side, so a
+    /// dead forwarder costs no packet.
+    fn reselect_forwarder(&mut self, now: Instant, peer_id: PeerId) {
+        let may_move = now - self.forwarder_moved_at >= MIN_MOVE_INTERVAL;
+        let peer = self.get_peer(now, peer_id);
+        let forwarded_bytes = peer.quic_overhead.bytes_received;
+        if may_move && forwarded_bytes - peer.reselected_at_bytes >= RESELECTION_BYTES {
+            peer.reselected_at_bytes = forwarded_bytes;
+            if let Some(route) = self.find_better_forwarder(now, peer_id) {
+                self.forwarder_moved_at = now;
+                let frames = [
+                    self.create_ping(now, peer_id, route),
+                    Frame::SelectForwarder,
+                ];
+                self.send_frames(now, peer_id, route, Trust::Advertised, &frames);
+            }
         }
     }
 
@@ -76,8 +81,14 @@ impl Router {
         (peer.has_unanswered_packet, peer.probe_backoff) = (true, Backoff::default());
         peer.traversal_bytes = Some(0);
         let initial_bytes = self.caused_bytes;
-        let has_moved = self.select_forwarder(now, address);
-        self.ping_selected_routes(now, address.peer_id, has_moved);
+        let has_moved = self.select_forwarder(now, address.peer_id);
+        for route in self.select_routes(now, address.peer_id, 0) {
+            let hop_id = route.0.get_hop_id(address.peer_id);
+            self.get_peer(now, address.peer_id).quic_hop = Some((hop_id, now));
+            let mut frames = vec![self.create_ping(now, address.peer_id, route.0)];
+            frames.extend(has_moved.then_some(Frame::SelectForwarder));
+            self.send_with_traversal(now, address.peer_id, route, frames);
+        }
         self.count_quic_overhead(address.peer_id, initial_bytes);
         let peer = self.get_peer(now, address.peer_id);
         (peer.selection.is_some() || peer.address.has_route()) && address.peer_id != self.local_id

@@ -103,8 +103,8 @@ pub(super) struct Peer {
     pub known_routes: [Option<Route>; 4],
     /// The first hop of the latest dial or QUIC packet, and its time.
     pub quic_hop: Option<(PeerId, Instant)>,
-    /// When a connection last compared the loads of the peer's introducers.
-    pub forwarder_selected_at: Instant,
+    /// The received bytes of `quic_overhead` when the loads of the peer's introducers were last compared.
+    pub reselected_at_bytes: u64,
     /// Which of the advertised routes comes first. It is random, which spreads the forwarding load.
     pub route_offset: u32,
     /// Whether a QUIC packet was sent since the selected route last delivered a packet.
@@ -159,7 +159,7 @@ impl Router {
             successor: None,
             known_routes: Default::default(),
             quic_hop: None,
-            forwarder_selected_at: now,
+            reselected_at_bytes: 0,
             route_offset,
             has_unanswered_packet: false,
             probe_backoff: Backoff::default(),

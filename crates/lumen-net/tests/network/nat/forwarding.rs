@@ -132,7 +132,7 @@ async fn active_connections_leave_a_forwarder_that_they_share() {
     let is_sharing = |source: &&Peer| get_forwarder(&client, source) == shared_id;
     let active_sources = Vec::from_iter(sources.iter().filter(is_sharing));
     assert_eq!(active_sources.len(), 2);
-    for _ in 0..100 {
+    for _ in 0..150 {
         for source in &active_sources {
             client.host.send_quic(source.host.peer_id, &[0x40; 50]);
             source.host.send_quic(client.host.peer_id, &[0x40; 1200]);
@@ -142,5 +142,5 @@ async fn active_connections_leave_a_forwarder_that_they_share() {
     let [first_id, second_id] = [0, 1].map(|index| get_forwarder(active_sources[index], &client));
     assert_ne!(first_id, second_id);
     sleep(2 * LATENCY).await;
-    assert_eq!(client.host.quic_packets.lock().len(), 200);
+    assert_eq!(client.host.quic_packets.lock().len(), 300);
 }
