@@ -224,6 +224,12 @@ impl Network {
         self.state.is_connected(peer_id)
     }
 
+    /// For how long a running dial to `address` has had no sign of its peer; zero without one.
+    pub fn get_dial_silence(&self, address: &PeerAddress) -> Duration {
+        let duration = self.state.pool.lock().get_dial_duration(address);
+        (duration.filter(|_| !self.is_recent_peer(&address.peer_id))).unwrap_or_default()
+    }
+
     /// The peers to which a stream needs no dial, in ID order.
     pub fn get_connected_peers(&self) -> Vec<PeerId> {
         self.state.pool.lock().get_connected_peers()

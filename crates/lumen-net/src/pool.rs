@@ -137,6 +137,12 @@ impl Pool {
         (dial.started_at.elapsed() < DIAL_SHARING_PERIOD).then(|| dial.failure.clone())
     }
 
+    /// For how long the latest running dial to exactly `address` has been unanswered.
+    pub fn get_dial_duration(&self, address: &PeerAddress) -> Option<Duration> {
+        let dial = self.dials.iter().rfind(|dial| dial.address == *address)?;
+        Some(dial.started_at.elapsed())
+    }
+
     pub fn insert_dial(
         &mut self,
         address: &PeerAddress,

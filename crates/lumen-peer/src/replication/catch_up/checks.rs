@@ -256,11 +256,12 @@ impl Pass<'_> {
         if holder.slice.get_lowest_state(range) == Some(ChunkState::Complete)
             || monitor.get_progress().records_received > 0
         {
-            let _ = timeout(
-                2 * progress_timeout,
-                monitor.wait_for_stall(self.get_late_delay()),
-            )
-            .await;
+            // A source that has not answered the transfer's dial has been late since then.
+            let silence = self.replication.network.get_dial_silence(&holder.address);
+            let late_delay = self.get_late_delay();
+            if silence < late_delay {
+                let _ = timeout(2 * progress_timeout, monitor.wait_for_stall(late_delay)).await;
+            }
         }
     }
 
