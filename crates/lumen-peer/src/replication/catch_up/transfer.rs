@@ -42,7 +42,8 @@ const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
 /// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
 const SATURATING_SOURCE_COUNT: usize = 8;
-/// A running unit moves if that saves half of its transfer time plus this.
+/// A running unit moves if that saves half of its transfer time plus this, and a third of its age
+/// for the records that are in flight.
 const MOVE_MARGIN: Duration = Duration::from_millis(30);
 /// Multiplies the stall threshold while that many are active and queue behind each other.
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
@@ -344,7 +345,8 @@ impl Transfer<'_> {
             if (progress.missing_count).is_some_and(|count| 2 * progress.records_received <= count)
                 && let Some((target, end_time)) =
                     self.select_source(sources, forecast, unit.range, transfer_time)
-                && end_time + transfer_time / 2 + MOVE_MARGIN < forecast.get_idle_time(source_id)
+                && end_time + transfer_time / 2 + MOVE_MARGIN + unit.started_at.elapsed() / 3
+                    < forecast.get_idle_time(source_id)
                 && !self.is_slow(target)
                 && clip_unit(unit.range, target) == unit.range
             {
