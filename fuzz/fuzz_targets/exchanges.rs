@@ -1,4 +1,4 @@
-//! Exchange packets, received by a network that serves requests and awaits one response.
+//! Packets of exchanges and short streams, received by a network that serves requests and awaits one response.
 //!
 //! Each part of the input is: delay, exchange number, clock, packet body. The harness adds the
 //! exchange ID, and replaces [`TOKEN_PLACEHOLDER`] by the latest token of a response.
@@ -31,6 +31,7 @@ const MAX_REPLY_BYTES_PER_PACKET: u64 = 36_100;
 const REQUEST_TAG: u8 = 0;
 const RESUME_TAG: u8 = 1;
 const REPLY_TAG: u8 = 2;
+const STREAM_TAG: u8 = 3;
 
 libfuzzer_sys::fuzz_target!(init: write_seeds("exchanges", create_seeds()), |input: &[u8]| {
     run_simulation(0, async |simulation| send_packets(&simulation, input).await);
@@ -42,6 +43,7 @@ struct Observations {
     outgoing_exchange_id: [u8; 8],
     token: [u8; 8],
     reply_body_bytes: u64,
+    stream_body_bytes: u64,
     response: Option<Bytes>,
 }
 
@@ -90,6 +92,8 @@ async fn send_packets(simulation: &Simulation, input: &[u8]) -> Observations {
             } else if body[0] == REPLY_TAG {
                 observations.reply_body_bytes += body.len() as u64;
                 observations.token = *body[2..].first_chunk().unwrap_or(&observations.token);
+            } else if body[0] == STREAM_TAG {
+                observations.stream_body_bytes += body.len() as u64;
             }
         }
     });
@@ -145,9 +149,18 @@ fn create_seeds() -> Vec<Vec<u8>> {
     let response_seed = [encode_response(0, [3, 2]), encode_response(1, *b"ok")]
         .map(insert_clock)
         .join(SEPARATOR);
+    // The fields are the service, the token, the received set and a segment of one byte.
+    let encode_segment = |index, byte| {
+        let head = [1, 2, STREAM_TAG, 1, Service::Read as u8];
+        [&head[..], &[9; 8], &[0, 1, index, 0, 1, byte]].concat()
+    };
+    let stream_seed = [encode_segment(1, 20), encode_segment(0, 1)]
+        .map(insert_clock)
+        .join(SEPARATOR);
     let run_seed =
         |seed| run_simulation(0, async |simulation| send_packets(&simulation, seed).await);
     assert!(run_seed(&request_seed).reply_body_bytes > 20 << 8);
     assert_eq!(run_seed(&response_seed).response.unwrap(), "ok");
-    vec![request_seed, response_seed]
+    assert!(run_seed(&stream_seed).stream_body_bytes > 20 << 8);
+    vec![request_seed, response_seed, stream_seed]
 }

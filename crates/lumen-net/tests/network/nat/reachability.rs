@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lumen_net::{Introducer, PeerAddress, Reachability};
+use lumen_net::{Introducer, PeerAddress, Reachability, Route};
 use tokio::time::sleep;
 
 use crate::packet_network::{HostKind, LATENCY};

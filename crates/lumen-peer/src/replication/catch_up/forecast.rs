@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::{AddressRange, PeerId};
+use tokio::time::Instant;
 
 use super::sources::{Link, Source};
 use crate::replication::monitor::RoundProgress;
@@ -22,24 +23,48 @@ const UPLINK_BYTES_PER_SECOND: f64 = 2.4e6;
 const DEFAULT_RECORD_BYTES: f64 = 170.0;
 /// Spreads units of unknown or negligible size over equal sources.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(2);
+/// Before this, a source's rate reflects its round trips rather than its link.
+const MIN_RATE_DURATION: Duration = Duration::from_millis(1500);
+const MAX_SLOWDOWN: f64 = 64.0;
 
 /// What rounds have shown of the difference. IDs are hashes, so it is spread evenly over the addresses.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct DifferenceSample {
-    pub address_count: u64,
+    address_count: u64,
     pub missing_count: u64,
     pub received_count: u64,
-    received_bytes: u64,
+    /// For each source, the start of its first round and the bytes of its batches.
+    deliveries: BTreeMap<PeerId, (Instant, u64)>,
 }
 
 impl DifferenceSample {
-    pub fn add_round(&mut self, range: AddressRange, progress: &RoundProgress) {
+    pub fn add_round(
+        &mut self,
+        source_id: PeerId,
+        range: AddressRange,
+        started_at: Instant,
+        progress: &RoundProgress,
+    ) {
+        let (first_started_at, byte_count) =
+            self.deliveries.entry(source_id).or_insert((started_at, 0));
+        *first_started_at = started_at.min(*first_started_at);
+        *byte_count += progress.batch_bytes;
         if let Some(missing_count) = progress.missing_count {
             self.address_count += range.length();
             self.missing_count = self.missing_count.saturating_add(missing_count);
             self.received_count += progress.records_received;
-            self.received_bytes += progress.batch_bytes;
         }
+    }
+
+    /// How many times slower than the fastest source `source_id` has been.
+    fn measure_slowdown(&self, source_id: PeerId) -> f64 {
+        let measure_rate = |&(started_at, byte_count): &(Instant, u64)| {
+            let duration = Some(started_at.elapsed()).filter(|it| *it >= MIN_RATE_DURATION)?;
+            Some((byte_count + 1) as f64 / duration.as_secs_f64())
+        };
+        let max_rate = (self.deliveries.values().filter_map(measure_rate)).fold(0.0, f64::max);
+        let rate = self.deliveries.get(&source_id).and_then(measure_rate);
+        rate.map_or(1.0, |rate| (max_rate / rate).clamp(1.0, MAX_SLOWDOWN))
     }
 
     /// The time that an uplink needs for the rest of `range`, of which `received_count` records have arrived.
@@ -47,7 +72,13 @@ impl DifferenceSample {
         let density = self.missing_count as f64 / self.address_count.max(1) as f64;
         let record_bytes = match self.received_count {
             0 => DEFAULT_RECORD_BYTES,
-            count => self.received_bytes as f64 / count as f64,
+            count => {
+                self.deliveries
+                    .values()
+                    .map(|(_, byte_count)| *byte_count as f64)
+                    .sum::<f64>()
+                    / count as f64
+            }
         };
         let record_count = density * range.length() as f64 - received_count as f64;
         let seconds = record_count * record_bytes / UPLINK_BYTES_PER_SECOND;
@@ -65,6 +96,8 @@ struct SourceTimes {
     /// The sum of their transfer times.
     backlog: Duration,
     round_trip_time: Duration,
+    /// Multiplies transfer times.
+    slowdown: f64,
     penalty: u32,
 }
 
@@ -80,7 +113,7 @@ pub(super) struct Forecast(BTreeMap<PeerId, SourceTimes>);
 
 impl Forecast {
     /// A dial older than `max_dial_age` is not awaited.
-    pub fn new(sources: &[Source], max_dial_age: Duration) -> Self {
+    pub fn new(sources: &[Source], sample: &DifferenceSample, max_dial_age: Duration) -> Self {
         // A handshake through a forwarder doubles the measured time, also if hole punching succeeds.
         let get_hop_time = |source: &Source| match source.link {
             Link::Connected { round_trip_time } => Some(round_trip_time / source.hop_count),
@@ -103,6 +136,7 @@ impl Forecast {
                 backlog: Duration::ZERO,
                 round_trip_time,
                 idle_time: Duration::ZERO,
+                slowdown: sample.measure_slowdown(source.peer.peer_id()),
                 penalty: source.penalty,
             };
             Some((source.peer.peer_id(), times))
@@ -114,14 +148,17 @@ impl Forecast {
     pub fn add_round(&mut self, peer_id: PeerId, age: Duration, transfer_time: Duration) {
         if let Some(times) = self.0.get_mut(&peer_id) {
             let start_time = times.ready_time.saturating_sub(age);
-            times.idle_time = times.idle_time.max(start_time) + transfer_time;
+            times.idle_time =
+                times.idle_time.max(start_time) + transfer_time.mul_f64(times.slowdown);
             times.backlog += transfer_time;
         }
     }
 
     pub fn remove_round(&mut self, peer_id: PeerId, transfer_time: Duration) {
         if let Some(times) = self.0.get_mut(&peer_id) {
-            times.idle_time = times.idle_time.saturating_sub(transfer_time);
+            times.idle_time = times
+                .idle_time
+                .saturating_sub(transfer_time.mul_f64(times.slowdown));
             times.backlog = times.backlog.saturating_sub(transfer_time);
         }
     }
@@ -132,7 +169,7 @@ impl Forecast {
         let start_time = times.idle_time.max(times.ready_time);
         Some(
             start_time
-                + transfer_time * (1 + times.penalty)
+                + transfer_time.mul_f64(times.slowdown + f64::from(times.penalty))
                 + times.estimate_slow_start_delay(transfer_time),
         )
     }

@@ -85,11 +85,24 @@ struct RunningUnit {
     started_at: Instant,
 }
 
+impl RunningUnit {
+    fn add_to_sample(&self, sample: &mut DifferenceSample) {
+        let progress = self.monitor.get_progress();
+        sample.add_round(
+            self.source.peer_id(),
+            self.range,
+            self.started_at,
+            &progress,
+        );
+    }
+}
+
 type RoundResult = Result<Result<RoundOutcome, SyncError>, Aborted>;
 
 struct Transfer<'a> {
     replication: &'a Arc<Replication>,
     sources: &'a mut Sources,
+    started_at: Instant,
     boundaries: UnitBoundaries,
     running: Vec<RunningUnit>,
     rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
@@ -114,6 +127,7 @@ pub(super) async fn transfer_ranges(
     let mut transfer = Transfer {
         replication,
         sources,
+        started_at: Instant::now(),
         boundaries: UnitBoundaries::default(),
         running: Vec::new(),
         rounds: FuturesUnordered::new(),
@@ -177,16 +191,16 @@ impl Transfer<'_> {
     }
 
     fn sample_difference(&self) -> DifferenceSample {
-        let mut sample = self.past_sample;
+        let mut sample = self.past_sample.clone();
         for unit in &self.running {
-            sample.add_round(unit.range, &unit.monitor.get_progress());
+            unit.add_to_sample(&mut sample);
         }
         sample
     }
 
     fn create_forecast(&self, sources: &[Source]) -> Forecast {
         let sample = self.sample_difference();
-        let mut forecast = Forecast::new(sources, self.sources.get_hedge_delay());
+        let mut forecast = Forecast::new(sources, &sample, self.sources.get_hedge_delay());
         for unit in (self.running.iter()).filter(|unit| !unit.abort_handle.is_aborted()) {
             let received_count = unit.monitor.get_progress().records_received;
             let transfer_time = sample.estimate_transfer_time(unit.range, received_count);
@@ -376,6 +390,7 @@ impl Transfer<'_> {
         // A small unit has too few batches for a rate estimate, so it is compared with the others.
         let straggler_age = (self.finished.len() >= 3 * self.running.len())
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
+        let downlink_time = self.estimate_downlink_time();
         let busy_ids = self.list_busy_sources(restart_time);
         let stall_factor = if self.count_active_sources() >= SATURATING_SOURCE_COUNT {
             FULL_DOWNLINK_STALL_FACTOR
@@ -430,7 +445,7 @@ impl Transfer<'_> {
                 self.slow_sources.insert(unit.source.peer_id());
                 self.sources.record_failure(unit.source.peer_id());
                 self.preempt_unit(index, idle_count.min(1 + progress.remaining_count as usize));
-            } else if remaining_wait > threshold * 3 / 2 && has_fast_idle_source {
+            } else if remaining_wait > downlink_time + threshold && has_fast_idle_source {
                 slowest = slowest.max(Some((remaining_wait, index, idle_count)));
             }
         }
@@ -476,7 +491,7 @@ impl Transfer<'_> {
         else {
             return Ok(());
         };
-        (self.past_sample).add_round(range, &unit.monitor.get_progress());
+        unit.add_to_sample(&mut self.past_sample);
         match result {
             Ok(Ok(outcome))
                 if subtract_ranges(vec![range], iter_complete_ranges(&outcome.remote_chunks))
@@ -498,6 +513,15 @@ impl Transfer<'_> {
             Err(Aborted) => {}
         }
         Ok(())
+    }
+
+    /// The time for all announced records at the average rate so far. A unit that ends by then delays nothing.
+    fn estimate_downlink_time(&self) -> Duration {
+        let get_count = |unit: &RunningUnit| f64::from(unit.monitor.get_progress().remaining_count);
+        let remaining_count: f64 = self.running.iter().map(get_count).sum();
+        let received_count = self.sample_difference().received_count.max(1);
+        // A source can announce any count, which must not keep its own unit from being preempted.
+        (self.started_at.elapsed()).mul_f64((remaining_count / received_count as f64).min(1.0))
     }
 
     /// The sources with a round that will outlast `restart_time`. The others count as idle, so that
