@@ -175,9 +175,9 @@ async fn request_to_an_outdated_address_delays_no_hole_punching_to_the_current_o
     client.run_round(&server).await;
     assert!(matches!(client.get_route(&server), Some(Route::Direct(_))));
 
-    // After the route has expired, only the current address leads to the server.
+    // Without the route, only the current address leads to the server.
     send_outdated(1);
-    sleep(Duration::from_secs(26)).await;
+    (client.host).with_router(|router, now| router.handle_network_change(now));
     let only_id = PeerAddress::new(server.host.peer_id, Vec::new());
     assert_eq!(client.time_request(&only_id).await, 4 * LATENCY);
 }

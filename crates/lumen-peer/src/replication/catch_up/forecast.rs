@@ -24,7 +24,9 @@ const DEFAULT_RECORD_BYTES: f64 = 170.0;
 /// Spreads units of unknown or negligible size over equal sources.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(2);
 /// Before this, a source's rate reflects its round trips rather than its link.
-const MIN_RATE_DURATION: Duration = Duration::from_millis(1500);
+const MIN_RATE_DURATION: Duration = Duration::from_millis(2500);
+/// Smaller differences come from the sources' shares of the downlink, which change when one finishes.
+const MIN_SLOWDOWN: f64 = 2.0;
 const MAX_SLOWDOWN: f64 = 64.0;
 
 /// What rounds have shown of the difference. IDs are hashes, so it is spread evenly over the addresses.
@@ -56,15 +58,25 @@ impl DifferenceSample {
         }
     }
 
-    /// How many times slower than the fastest source `source_id` has been.
+    pub fn has_source(&self, source_id: PeerId) -> bool {
+        self.deliveries.contains_key(&source_id)
+    }
+
+    /// How many times slower than the median source `source_id` has been; 1 unless that is clear.
     fn measure_slowdown(&self, source_id: PeerId) -> f64 {
         let measure_rate = |&(started_at, byte_count): &(Instant, u64)| {
             let duration = Some(started_at.elapsed()).filter(|it| *it >= MIN_RATE_DURATION)?;
             Some((byte_count + 1) as f64 / duration.as_secs_f64())
         };
-        let max_rate = (self.deliveries.values().filter_map(measure_rate)).fold(0.0, f64::max);
-        let rate = self.deliveries.get(&source_id).and_then(measure_rate);
-        rate.map_or(1.0, |rate| (max_rate / rate).clamp(1.0, MAX_SLOWDOWN))
+        let Some(rate) = self.deliveries.get(&source_id).and_then(measure_rate) else {
+            return 1.0;
+        };
+        let mut rates = Vec::from_iter(self.deliveries.values().filter_map(measure_rate));
+        rates.sort_unstable_by(f64::total_cmp);
+        match rates[rates.len() / 2] / rate {
+            ..MIN_SLOWDOWN => 1.0,
+            slowdown => slowdown.min(MAX_SLOWDOWN),
+        }
     }
 
     /// The time that an uplink needs for the rest of `range`, of which `received_count` records have arrived.

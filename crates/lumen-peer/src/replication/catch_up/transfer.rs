@@ -45,6 +45,8 @@ const SATURATING_SOURCE_COUNT: usize = 8;
 /// A running unit moves if that saves half of its transfer time plus this, and a third of its age
 /// for the records that are in flight.
 const MOVE_MARGIN: Duration = Duration::from_millis(30);
+/// After this, units move only to sources that have had none. Too much is then in flight.
+const START_PERIOD: Duration = Duration::from_secs(1);
 /// Multiplies the stall threshold while that many are active and queue behind each other.
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// Multiplies the stall threshold for a round whose frames arrive without new records.
@@ -362,6 +364,8 @@ impl Transfer<'_> {
                 && end_time + transfer_time / 2 + MOVE_MARGIN + unit.started_at.elapsed() / 3
                     < forecast.get_idle_time(source_id)
                 && !self.is_slow(target)
+                && (self.started_at.elapsed() < START_PERIOD
+                    || !sample.has_source(target.peer.peer_id()))
                 && clip_unit(unit.range, target) == unit.range
             {
                 let target_id = target.peer.peer_id();
