@@ -40,14 +40,17 @@ const MAX_ROUND_COUNT: u64 = 32;
 const MIN_BYTES_PER_SECOND_PER_ROUND: u64 = 100_000;
 /// Leaves room at the source for this peer's other rounds.
 const MAX_ROUNDS_PER_SOURCE: usize = MAX_SERVED_ROUNDS_PER_PEER - 4;
-/// This many home uplinks fill a downlink, so a slow unit is split only while fewer are active.
+/// This many sources fill a downlink even if some share an uplink, so a slow unit is split only
+/// while fewer are busy.
 const SATURATING_SOURCE_COUNT: usize = 8;
 /// A running unit moves if that saves half of its transfer time plus this, and a third of its age
 /// for the records that are in flight.
 const MOVE_MARGIN: Duration = Duration::from_millis(30);
 /// After this, units move only to sources that have had none. Too much is then in flight.
 const START_PERIOD: Duration = Duration::from_secs(1);
-/// Multiplies the stall threshold while that many are active and queue behind each other.
+/// From this many active sources, their frames can queue behind each other, and the stall threshold
+/// is multiplied by the factor.
+const FULL_DOWNLINK_SOURCE_COUNT: usize = 5;
 const FULL_DOWNLINK_STALL_FACTOR: u32 = 4;
 /// Multiplies the stall threshold for a round whose frames arrive without new records.
 const UNPRODUCTIVE_STALL_FACTOR: u32 = 4;
@@ -396,7 +399,7 @@ impl Transfer<'_> {
             .then(|| self.longest_unit_duration * 5 / 4 + 2 * round_trip_time + STRAGGLER_MARGIN);
         let downlink_time = self.estimate_downlink_time();
         let busy_ids = self.list_busy_sources(restart_time);
-        let stall_factor = if self.count_active_sources() >= SATURATING_SOURCE_COUNT {
+        let stall_factor = if self.count_active_sources() >= FULL_DOWNLINK_SOURCE_COUNT {
             FULL_DOWNLINK_STALL_FACTOR
         } else {
             1
