@@ -179,11 +179,9 @@ impl Forecast {
     pub fn estimate_end_time(&self, peer_id: PeerId, transfer_time: Duration) -> Option<Duration> {
         let times = self.0.get(&peer_id)?;
         let start_time = times.idle_time.max(times.ready_time);
-        Some(
-            start_time
-                + transfer_time.mul_f64(times.slowdown + f64::from(times.penalty))
-                + times.estimate_slow_start_delay(transfer_time),
-        )
+        let delay = (times.ready_time + transfer_time) * times.penalty
+            + times.estimate_slow_start_delay(transfer_time);
+        Some(start_time + transfer_time.mul_f64(times.slowdown) + delay)
     }
 
     /// When the source's present rounds will have ended.
