@@ -38,6 +38,7 @@ impl Router {
         let current = self.get_route(now, peer_id).unwrap_or(*first);
         let other = if current == *first { second } else { first };
         let is_better = matches!(current, Route::Forwarded { .. })
+            && !self.has_silent_forwarder(*other)
             && count_connections(other) < count_connections(&current);
         is_better.then_some(*other)
     }

@@ -259,6 +259,15 @@ impl Router {
         usable.copied().collect()
     }
 
+    /// Whether a dial to the forwarder of `route` has had no answer so far.
+    pub(super) fn has_silent_forwarder(&self, route: Route) -> bool {
+        let Route::Forwarded { forwarder_id, .. } = route else {
+            return false;
+        };
+        (self.peers.get(&forwarder_id.into()))
+            .is_some_and(|peer| peer.has_unanswered_packet && peer.selection.is_none())
+    }
+
     /// The advertised routes of a peer, in groups that one attempt uses together.
     fn list_route_groups(&self, peer: &Peer) -> Vec<Vec<Route>> {
         let address = &peer.address;
@@ -282,6 +291,7 @@ impl Router {
         if !groups.is_empty() {
             let offset = peer.route_offset as usize % groups.len();
             groups.rotate_left(offset);
+            groups.sort_by_key(|group| self.has_silent_forwarder(group[0]));
             // The peer may have become public, which hole punching cannot find out without UDP.
             if !self.links.has_received_datagram() {
                 groups.extend(direct_routes.first().map(|route| vec![*route]));

@@ -149,3 +149,17 @@ async fn peer_leaves_a_relay_for_public_peers() {
         (2, 0)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_avoids_an_introducer_that_has_not_answered_a_dial() {
+    for index in [2, 3] {
+        let (fixture, [client, server]) = create_pair([HostKind::Symmetric; 2]).await;
+        let address = fixture.public_peers[index].get_address();
+        fixture.public_peers[index].host.disconnect();
+        (client.host).with_router(|router, now| router.prepare_dial(now, &address));
+        assert_eq!(
+            client.time_request(&server.get_address()).await,
+            4 * LATENCY
+        );
+    }
+}
