@@ -168,13 +168,14 @@ impl Transfer<'_> {
             // The ranges of a new network are empty, and further handshakes would gain nothing there.
             let expects_records = self.sample_difference().missing_count > 0
                 || !self.replication.store.get_index().is_empty();
-            let sources = self.sources.find_sources(&incomplete, expects_records);
+            let mut sources = self.sources.find_sources(&incomplete, expects_records);
             if !sources.is_empty() && !std::mem::replace(&mut has_network_time, true) {
                 // With a slow clock the rounds would omit the latest timestamps, and every check would
                 // find them. The dials proceed meanwhile.
                 self.replication.membership.wait_for_network_time().await;
                 continue;
             }
+            self.penalize_untested_sources(&mut sources);
             let mut forecast = self.create_forecast(&sources);
             let is_waiting_for_dial =
                 self.assign_units(incomplete, slice.range().length(), &sources, &mut forecast);
@@ -191,6 +192,18 @@ impl Transfer<'_> {
                 Some((range, result)) = self.rounds.next() => self.handle_result(range, result)?,
                 () = self.sources.wait_for_change() => {}
                 () = sleep(PROGRESS_CHECK_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// Once a source has lost a round, others may be as bad. Trying them in turn would cost a
+    /// timeout each, so those that have finished a unit are preferred.
+    fn penalize_untested_sources(&self, sources: &mut [Source]) {
+        if sources.iter().any(|source| source.penalty > 0) {
+            for source in sources {
+                let is_source =
+                    |unit: &FinishedUnit| unit.source.peer_id() == source.peer.peer_id();
+                source.penalty += u32::from(!self.finished.iter().any(is_source));
             }
         }
     }
