@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use crate::packet_network::{HostKind, LATENCY};
 use crate::support::SECRET;
 
-use super::{Fixture, SETTLING_TIME, create_pair};
+use super::{Fixture, QUIET_TIME, SETTLING_TIME, create_pair};
 
 #[tokio::test(start_paused = true)]
 async fn host_without_the_secret_gets_no_packet_and_no_forwarding() {
@@ -21,7 +21,7 @@ async fn host_without_the_secret_gets_no_packet_and_no_forwarding() {
         .host
         .with_router(|router, now| router.prepare_dial(now, &address));
     outsider.host.send_quic(address.peer_id, &[0x40; 1200]);
-    sleep(Duration::from_secs(3)).await;
+    sleep(QUIET_TIME).await;
     assert_eq!(outsider.host.traffic.lock().bytes_received, 0);
     assert_eq!(server.host.traffic.lock().bytes_received, initial_bytes);
 }

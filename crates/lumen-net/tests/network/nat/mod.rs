@@ -28,8 +28,9 @@ const HOME_KINDS: [HostKind; 4] = [
 /// The request and the response are as large as those of a round in agreement.
 const ROUND_REQUEST: (usize, &[u8]) = (200, &[0; 120]);
 const EXPECTED_ROUND_RESPONSE_BYTES: usize = 600;
-/// Ends just after the keep-alives of a new peer, so that the next 4 s have none.
+/// Ends just after a keep-alive of a new peer, so that the next [`QUIET_TIME`] has none.
 const SETTLING_TIME: Duration = Duration::from_millis(5600);
+const QUIET_TIME: Duration = Duration::from_millis(1900);
 
 #[derive(Clone)]
 struct Peer {

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use crate::exchanges::request_bytes;
 use crate::packet_network::{HostKind, LATENCY};
 
-use super::{create_pair, list_kind_pairs};
+use super::{QUIET_TIME, create_pair, list_kind_pairs};
 
 #[tokio::test(start_paused = true)]
 async fn round_between_any_kinds_costs_under_2_kilobytes_and_reports_its_bytes() {
@@ -19,7 +19,7 @@ async fn round_between_any_kinds_costs_under_2_kilobytes_and_reports_its_bytes()
         let (initial_bytes, started_at) = (fixture.switch.packets.count_bytes(), Instant::now());
         let traffic = client.run_round(&server).await;
         let duration = started_at.elapsed();
-        sleep(Duration::from_secs(2)).await;
+        sleep(QUIET_TIME - duration).await;
         let byte_count = (fixture.switch.packets.count_bytes() - initial_bytes) as u64;
         let reported_bytes = traffic.bytes_sent + traffic.bytes_received;
         println!("{kinds:?}: {byte_count} B, {reported_bytes} B reported, {duration:?}");
