@@ -1,0 +1,306 @@
+//! The first phase of catch-up: one round per work unit, all at once, spread over the sources.
+
+mod assignment;
+mod preemption;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, Abortable, Aborted};
+use futures::stream::FuturesUnordered;
+use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId};
+use lumen_net::Task;
+use lumen_store::StoreError;
+use tokio::time::{Instant, sleep};
+
+use super::PROGRESS_CHECK_INTERVAL;
+use super::forecast::DifferenceSample;
+use super::sources::{Source, Sources};
+use super::work_units::UnitBoundaries;
+use crate::membership::PeerRecord;
+use crate::replication::Replication;
+use crate::replication::frame::Purpose;
+use crate::replication::initiator::Initiator;
+use crate::replication::monitor::RoundMonitor;
+use crate::replication::statistics::estimate_remaining_records;
+use crate::replication::{RoundOutcome, SyncError};
+use crate::slice::SliceVersion;
+use lumen_core::ranges::{get_incomplete_ranges, iter_complete_ranges, subtract_ranges};
+
+/// A unit whose round with a complete source succeeded.
+pub(super) struct FinishedUnit {
+    pub range: AddressRange,
+    /// The slice version from before the round.
+    pub version: SliceVersion,
+    pub source: Arc<PeerRecord>,
+    /// Own records that `source` lacked, and that the other holders therefore probably lack.
+    pub uploaded_ids: Vec<IdPrefix>,
+    pub outcome: RoundOutcome,
+}
+
+struct RunningUnit {
+    range: AddressRange,
+    version: SliceVersion,
+    source: Arc<PeerRecord>,
+    monitor: Arc<RoundMonitor>,
+    abort_handle: AbortHandle,
+    /// Since when another source has been free to take the unit.
+    has_idle_source_since: Option<Instant>,
+    started_at: Instant,
+}
+
+impl RunningUnit {
+    fn add_to_sample(&self, sample: &mut DifferenceSample) {
+        let progress = self.monitor.get_progress();
+        sample.add_round(
+            self.source.peer_id(),
+            self.range,
+            self.started_at,
+            &progress,
+        );
+    }
+}
+
+type RoundResult = Result<Result<RoundOutcome, SyncError>, Aborted>;
+
+struct Transfer<'a> {
+    replication: &'a Arc<Replication>,
+    sources: &'a mut Sources,
+    started_at: Instant,
+    boundaries: UnitBoundaries,
+    running: Vec<RunningUnit>,
+    rounds: FuturesUnordered<Task<(AddressRange, RoundResult)>>,
+    finished: Vec<FinishedUnit>,
+    /// Of the rounds that have ended.
+    past_sample: DifferenceSample,
+    longest_unit_duration: Duration,
+    /// They get work only if no other source can take it, and never cause a preemption for speed.
+    slow_sources: BTreeSet<PeerId>,
+    /// For a while after this, the rates of the remaining rounds reflect the earlier load.
+    rebalanced_at: Option<Instant>,
+    bytes_received: u64,
+    /// When the bytes received so far would have arrived at half of the download limit.
+    throttled_until: Instant,
+}
+
+/// Runs rounds until every incomplete range is reconciled or has no usable source.
+pub(super) async fn transfer_ranges(
+    replication: &Arc<Replication>,
+    sources: &mut Sources,
+) -> Result<Vec<FinishedUnit>, StoreError> {
+    let mut transfer = Transfer {
+        replication,
+        sources,
+        started_at: Instant::now(),
+        boundaries: UnitBoundaries::default(),
+        running: Vec::new(),
+        rounds: FuturesUnordered::new(),
+        finished: Vec::new(),
+        past_sample: DifferenceSample::default(),
+        longest_unit_duration: Duration::ZERO,
+        slow_sources: BTreeSet::new(),
+        rebalanced_at: None,
+        bytes_received: replication.network.transport().get_traffic().bytes_received,
+        throttled_until: Instant::now(),
+    };
+    let result = transfer.run_rounds().await;
+    transfer.running.clear();
+    transfer.publish_status();
+    result.map(|()| transfer.finished)
+}
+
+impl Transfer<'_> {
+    async fn run_rounds(&mut self) -> Result<(), StoreError> {
+        let mut has_network_time = false;
+        loop {
+            let slice = self.replication.slice.get_slice();
+            // The slice can change between the two reads, and its length sets the size of a unit.
+            let transfers = self.replication.slice.get_duties().transfers;
+            let incomplete = Vec::from_iter(
+                (transfers.into_iter()).flat_map(|range| range.intersect(slice.range())),
+            );
+            for unit in &self.running {
+                if !slice.range().contains_range(unit.range) {
+                    unit.abort_handle.abort();
+                }
+            }
+            // The ranges of a new network are empty, and further handshakes would gain nothing there.
+            let expects_records = self.sample_difference().missing_count > 0
+                || !self.replication.store.get_index().is_empty();
+            let mut sources = self.sources.find_sources(&incomplete, expects_records);
+            if !sources.is_empty() && !std::mem::replace(&mut has_network_time, true) {
+                // With a slow clock the rounds would omit the latest timestamps, and every check would
+                // find them. The dials proceed meanwhile.
+                self.replication.membership.wait_for_network_time().await;
+                continue;
+            }
+            self.penalize_untested_sources(&mut sources);
+            let mut forecast = self.create_forecast(&sources);
+            let is_waiting_for_dial =
+                self.assign_units(incomplete, slice.range().length(), &sources, &mut forecast);
+            if self.running.is_empty() && !is_waiting_for_dial {
+                return Ok(());
+            }
+            if !self.check_throttling() {
+                self.rebalance_units(&sources, &mut forecast);
+                self.preempt_units(&sources);
+            }
+            self.publish_status();
+            tokio::select! {
+                biased;
+                Some((range, result)) = self.rounds.next() => self.handle_result(range, result)?,
+                () = self.sources.wait_for_change() => {}
+                () = sleep(PROGRESS_CHECK_INTERVAL) => {}
+            }
+        }
+    }
+
+    fn sample_difference(&self) -> DifferenceSample {
+        let mut sample = self.past_sample.clone();
+        for unit in &self.running {
+            unit.add_to_sample(&mut sample);
+        }
+        sample
+    }
+
+    fn start_round(&mut self, range: AddressRange, source: &Source) {
+        self.replication
+            .is_catching_up
+            .store(true, Ordering::Relaxed);
+        let (replication, peer, monitor) = (
+            self.replication.clone(),
+            source.peer.clone(),
+            RoundMonitor::new(),
+        );
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        tracing::trace!(?range, peer_id = ?peer.peer_id(), source.hop_count, "starting a work unit");
+        self.running.push(RunningUnit {
+            range,
+            version: replication.slice.get_version(),
+            source: peer.clone(),
+            monitor: monitor.clone(),
+            abort_handle,
+            has_idle_source_since: None,
+            started_at: Instant::now(),
+        });
+        self.rounds
+            .push(self.replication.executor().spawn_task(async move {
+                let initiator = Initiator {
+                    replication: &replication,
+                    peer: &peer,
+                    range,
+                    purpose: Purpose::CatchUp,
+                    monitor: &monitor,
+                };
+                let result = Abortable::new(initiator.run_round(None), registration).await;
+                monitor.wait_for_ingest().await;
+                (range, result)
+            }));
+    }
+
+    fn is_preempting(&self) -> bool {
+        self.running
+            .iter()
+            .any(|unit| unit.abort_handle.is_aborted())
+    }
+
+    fn handle_result(
+        &mut self,
+        range: AddressRange,
+        result: RoundResult,
+    ) -> Result<(), StoreError> {
+        let Some(unit) = self
+            .running
+            .extract_if(.., |unit| unit.range == range)
+            .next()
+        else {
+            return Ok(());
+        };
+        unit.add_to_sample(&mut self.past_sample);
+        match result {
+            Ok(Ok(outcome))
+                if subtract_ranges(vec![range], iter_complete_ranges(&outcome.remote_chunks))
+                    .is_empty() =>
+            {
+                self.longest_unit_duration =
+                    self.longest_unit_duration.max(unit.started_at.elapsed());
+                tracing::trace!(?range, report = ?outcome.report, "finished a work unit");
+                self.finished.push(FinishedUnit {
+                    range,
+                    version: unit.version,
+                    source: unit.source,
+                    uploaded_ids: unit.monitor.take_uploaded_ids(),
+                    outcome,
+                });
+            }
+            Ok(Err(SyncError::Store(error))) => return Err(error),
+            Ok(_) => self.sources.record_failure(unit.source.peer_id()),
+            Err(Aborted) => {}
+        }
+        Ok(())
+    }
+
+    fn is_slow(&self, source: &Source) -> bool {
+        self.slow_sources.contains(&source.peer.peer_id())
+    }
+
+    fn count_active_sources(&self) -> usize {
+        self.running
+            .iter()
+            .map(|unit| unit.source.peer_id())
+            .collect::<BTreeSet<_>>()
+            .len()
+    }
+
+    fn publish_status(&self) {
+        let (mut received_count, mut announced_count, mut known_length) = (0, 0, 0);
+        for unit in &self.finished {
+            received_count += unit.outcome.report.records_received;
+            known_length += unit.range.length();
+        }
+        for unit in &self.running {
+            let progress = unit.monitor.get_progress();
+            received_count += progress.records_received;
+            announced_count += u64::from(progress.remaining_count);
+            known_length += unit.range.length() * progress.records_received.min(1);
+        }
+        let incomplete = get_incomplete_ranges(&self.replication.slice.get_slice());
+        let total_length = incomplete.iter().map(|range| range.length()).sum();
+        let remaining_record_count = match self.running.is_empty() {
+            true => 0,
+            false => estimate_remaining_records(
+                received_count,
+                announced_count,
+                known_length,
+                total_length,
+            ),
+        };
+        let mut status = self.replication.status.lock();
+        status.active_source_count = self.count_active_sources() as u64;
+        status.remaining_record_count = remaining_record_count;
+    }
+}
+
+/// The sources that may be asked for the start of `unit` now.
+fn filter_candidates(sources: &[Source], unit: AddressRange) -> impl Iterator<Item = &Source> {
+    sources.iter().filter(move |source| {
+        !source.is_backing_off
+            && source.peer.slice.get_state_at(unit.start()) == Some(ChunkState::Complete)
+    })
+}
+
+/// A candidate with less would only divide the unit.
+fn has_half_of_unit(source: &Source, unit: AddressRange) -> bool {
+    2 * clip_unit(unit, source).length() >= unit.length()
+}
+
+/// The prefix of `unit` in which its candidate `source` is complete.
+fn clip_unit(unit: AddressRange, source: &Source) -> AddressRange {
+    iter_complete_ranges(source.peer.slice.chunks())
+        .flat_map(|range| unit.intersect(range))
+        .find(|part| part.start() == unit.start())
+        .unwrap_or(unit)
+}
