@@ -150,15 +150,10 @@ async fn search_range(
     failure_count: u32,
     responder_ids: &mut Vec<PeerId>,
 ) -> Option<(AddressRange, Vec<Entry>)> {
+    let load = membership.network.load();
     let _permit = match failure_count {
         0 => None,
-        _ => Some(
-            (membership
-                .network
-                .load()
-                .acquire_permit(Priority::Maintenance))
-            .await,
-        ),
+        _ => Some(load.acquire_permit(Priority::Maintenance).await),
     };
     let scope = Scope::View {
         excluded_range: known_range,
@@ -252,12 +247,11 @@ fn contact_seeds(
     is_first_attempt: bool,
 ) -> impl Stream<Item = (PeerAddress, Response)> {
     let contacts = FuturesUnordered::new();
-    // Whether a seed had a ring, and whether one knew `target`.
-    let flags = Arc::new([false; 2].map(AtomicBool::new));
+    let is_ring_found = Arc::new(AtomicBool::new(false));
+    let is_target_known = Arc::new(AtomicBool::new(false));
     for (index, address) in seeds.into_iter().enumerate() {
-        let flags = flags.clone();
+        let (is_ring_found, is_target_known) = (is_ring_found.clone(), is_target_known.clone());
         contacts.push(async move {
-            let [is_ring_found, is_target_known] = &*flags;
             if index >= SEED_BATCH_SIZE {
                 sleep(SLOW_ROUND_TRIP * (index / SEED_BATCH_SIZE) as u32).await;
                 (!is_first_attempt || !is_ring_found.load(Ordering::Relaxed)).then_some(())?;

@@ -37,7 +37,8 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                 || (previous.introducers.iter()).any(|old| !address.introducers.contains(old))
             {
                 // A link's NAT drops the push from a new address, and a failed introducer drops pushes
-                // both ways. Heartbeats are retransmitted on every route, and the comparison that follows delivers the record.
+                // both ways. Heartbeats are retransmitted on every route, and the comparison that
+                // follows delivers the record.
                 state.links.request_heartbeats();
             }
             if state.own.signed.record.address != address {
@@ -165,6 +166,7 @@ async fn compare_views(
     let _guard = timeout(REQUEST_TIMEOUT, membership.comparison_lock.lock()).await;
     let request = membership.update_state(|state| {
         if !state.links.try_start_comparison(address.peer_id, state.now) {
+            // A new link has no other way to get the own record soon.
             if state.now - state.own.changed_at < HEARTBEAT_INTERVAL {
                 (state.links).queue_for_link(address.peer_id, state.own.peer_id());
             }

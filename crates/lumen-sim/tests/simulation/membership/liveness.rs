@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lumen_core::{AddressRange, ChunkState, RING_LENGTH, Slice};
+use lumen_sim::Direction;
 use lumen_sim::PacketFaults;
 use lumen_sim::scale::MembershipRing;
 
@@ -139,5 +140,23 @@ fn changed_slice_reaches_every_view_with_few_duplicates() {
         }
         let copy_count = (change_count - idle_count) as f64 / view_count as f64;
         assert!(copy_count < 1.6, "{copy_count} datagrams per view");
+    });
+}
+
+#[test]
+fn short_outage_of_the_own_link_causes_no_suspicion() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 60).await;
+        let list_versions = || {
+            Vec::from_iter((ring.peers.iter()).map(|peer| peer.membership.get_own_record().version))
+        };
+        let expected_versions = list_versions();
+        for peer in &ring.peers[..10] {
+            (simulation.network()).partition_machines([peer.setup.machine], Direction::Both);
+            sleep_seconds(6).await;
+            simulation.network().heal_partitions();
+            sleep_seconds(11).await;
+        }
+        assert_eq!(list_versions(), expected_versions);
     });
 }
