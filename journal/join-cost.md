@@ -1,6 +1,8 @@
 # The cost of a join in a home network
 
-**Result: the target is still missed, and none of the changes below is in the product.** They were ready only after the code was frozen for the
+[A skip graph](skip-graph.md) later replaced changes 2, 3 and 6, and change 1 was adopted.
+
+**Result at the time: the target was still missed, and none of the changes below was in the product.** They were ready only after the code was frozen for the
 final seed campaign, and two of them may slow the repair of routes. [join-cost.patch](join-cost.patch) holds changes 1 to 3 with their tests and docs.
 
 ## Problem

@@ -62,3 +62,17 @@ the refusing peer's own clock was set while it slept. The vote could choose only
 
 The price: a peer that stays offline for 10 s after a suspend now uses its own clock even if that was known to be fast, as after a start
 without a connection. A step that cancels a suspend to within 20 s starts no epoch, and to within 1 s is not noticed.
+
+## Convergence in over 180 s
+
+Two of 300 simulated seeds with skewed clocks took 223 and 184 s. In each, one side of a partition had a median near the true time and saved a record dated
++4:59. The healed network's median was 196 or 164 s slow, so P4 forbade the record for 185 or 156 s (arithmetic on the histories). Repair took the other 38 and 28 s.
+
+| Option | Verdict |
+|---|---|
+| A mean of the clocks near the median | Not built. It varies less, but a few wrong clocks would move it, and P4 is tested to a second. |
+| Never step back, and adopt the later time at a merge | Not built. One wrong estimate would spread and stay. |
+| Lost machines keep their vote | Chosen. Both sides keep the common median, and deaths no longer step it. Both seeds then converge in time. |
+
+The own samples still expire after 15 minutes and then bound the median, which limits the drift of the kept clocks. A peer that restarts during the partition
+has only its side's clocks. So the wait that P4 requires is rarer, not impossible.

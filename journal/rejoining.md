@@ -55,3 +55,8 @@ living forever as they pass from peer to peer. Signed tombstones would be 15 tim
 
 In two simulated outages, separate rings formed. By reading, the only public peer that others could contact was new, and one change among many neighbors
 did not rewrite the contacts file for 5 minutes. A change of the public neighbors now does so at once.
+
+## A year in a network of 2,000 peers
+
+No rule for the list can repair this. In 200 networks of the model, the stored 147 contacts fail in 32% of the returns, and **all 402 public peers in 21%**.
+Buckets of 256 gave 32%, and 32 shared contacts per sample 31%, so neither was kept. Such a network needs one host that keeps its address, such as a relay.
