@@ -61,7 +61,7 @@ struct Link {
     /// When the first heartbeat after `heard_at` was sent.
     unanswered_since: Option<Instant>,
     is_probe_requested: bool,
-    /// The digests differed during a burst of changes, after which another heartbeat is due.
+    /// The views may differ, so a heartbeat is due once no more pushes arrive.
     is_comparison_deferred: bool,
     is_heartbeat_running: bool,
     is_push_running: bool,
@@ -352,6 +352,13 @@ impl Links {
                 self.compared_at = Some(now);
                 true
             }
+        }
+    }
+
+    /// Schedules heartbeats to the nearest links for the end of the current burst of changes.
+    pub fn request_verification(&mut self) {
+        for link in self.links.values_mut() {
+            link.is_comparison_deferred |= link.level == Some(0);
         }
     }
 

@@ -394,13 +394,16 @@ impl State {
 
     fn insert_entry(&mut self, entry: Entry, source: Source) -> Result<(), NetError> {
         let previous = self.view.get_member(entry.signed.record.peer_id());
+        let has_moved = entry.seconds_until_established == 0
+            && previous.is_some_and(|old| old.signed.record.address != entry.signed.record.address);
+        if has_moved {
+            // An introducer may have failed, and dropped the pushes of its other clients' records.
+            self.links.request_verification();
+        }
         // These changes follow a failure, which may have broken links too.
-        let is_urgent = previous.is_some_and(|previous| {
-            entry.is_suspected
-                || previous.liveness == Liveness::Suspected
-                || (entry.seconds_until_established == 0
-                    && previous.signed.record.address != entry.signed.record.address)
-        });
+        let is_urgent = has_moved
+            || previous
+                .is_some_and(|old| entry.is_suspected || old.liveness == Liveness::Suspected);
         let forward_entry = |links: &mut Links, member: &Member| match source {
             Source::Lookup => {}
             Source::Peer(_) if is_urgent => links.queue_where_relevant(member),

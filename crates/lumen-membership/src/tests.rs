@@ -124,7 +124,7 @@ fn only_a_newer_unsuspected_record_revives_a_failed_peer() {
     .unwrap();
     let peer_id = create_key(2).peer_id();
     assert!(state.view.is_online(peer_id));
-    state.advance_time(Timestamp(0), state.now + Duration::from_secs(11));
+    state.advance_time(Timestamp(11_000_000), state.now + Duration::from_secs(11));
     state.expire_timers();
     for (version, is_suspected, is_online) in [
         (4, false, false),

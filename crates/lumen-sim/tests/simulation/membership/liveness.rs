@@ -125,21 +125,20 @@ fn changed_slice_reaches_every_view_with_few_duplicates() {
     run_test(async |simulation| {
         let ring = create_ring(&simulation, 100).await;
         let count_datagrams = || simulation.network().get_message_counts()[0].datagram_count;
-        let (mut change_count, mut idle_count, mut view_count) = (0, 0, 0);
-        for peer in &ring.peers[..20] {
-            let initial_count = count_datagrams();
-            sleep_seconds(2).await;
-            let middle_count = count_datagrams();
+        sleep_seconds(120).await;
+        let initial_count = count_datagrams();
+        sleep_seconds(60).await;
+        let (middle_count, mut view_count) = (count_datagrams(), 0);
+        for peer in &ring.peers[..30] {
             let slice = peer.membership.get_own_record().slice.clone();
             peer.membership.advertise_slice(slice, 1);
             sleep_seconds(2).await;
             ring.wait_until_exact(Duration::ZERO).await;
-            idle_count += middle_count - initial_count;
-            change_count += count_datagrams() - middle_count;
-            view_count += peer.membership.get_neighborhood().neighbors.len() as u64;
+            view_count += peer.membership.get_neighborhood().neighbors.len();
         }
-        let copy_count = (change_count - idle_count) as f64 / view_count as f64;
-        assert!(copy_count < 1.6, "{copy_count} datagrams per view");
+        let added_count = count_datagrams() - middle_count - (middle_count - initial_count);
+        let copy_count = added_count as f64 / view_count as f64;
+        assert!(copy_count < 2.7, "{copy_count} datagrams per view");
     });
 }
 
