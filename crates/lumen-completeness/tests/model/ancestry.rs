@@ -12,8 +12,6 @@ use crate::world::{PeerSet, WAIT_DURATION, World};
 pub struct LastCompletion {
     /// The number of waits before it.
     pub period: u8,
-    /// Since when the store had had `holders` in that period. A claim is not dated more exactly.
-    pub time: Duration,
     pub holders: PeerSet,
 }
 
@@ -43,14 +41,13 @@ impl Ancestry {
         ]
         .into_iter()
         .flatten()
-        .max_by_key(|it| (it.time, it.holders.count()));
+        .max_by_key(|it| (it.period, it.holders.count()));
     }
 
-    fn is_outdated(&self, newest: LastCompletion) -> bool {
-        self.is_store_lost
-            || self
-                .last_completion
-                .is_none_or(|last| last.period < newest.period)
+    /// The period through which the store has the records.
+    pub fn get_stored_period(&self) -> Option<u8> {
+        let last = self.last_completion.filter(|_| !self.is_store_lost);
+        last.map(|it| it.period)
     }
 }
 
@@ -68,28 +65,31 @@ impl World {
                 .iter()
                 .map(|index| (index, self.peers[index].disk.ancestry))
         };
-        // Of the stores that were last complete at the same moment, any may be taken for the last.
-        let mut outages: BTreeMap<Duration, Outage> = BTreeMap::new();
-        if ancestries().all(|(_, it)| it.complete_periods == 0) {
-            outages.insert(Duration::ZERO, unknown);
+        // Clocks cannot order the stores of one period, so any of them may be taken for the last.
+        let mut outages: BTreeMap<u8, Outage> = BTreeMap::new();
+        if ancestries().all(|(_, it)| it.complete_periods | it.seen_periods == 0) {
+            outages.insert(u8::MAX, unknown);
         }
         let completions = ancestries().flat_map(|(_, ancestry)| {
             let own = ancestry.last_completion;
-            let is_simultaneous =
-                |seen: &LastCompletion| own.is_some_and(|it| it.time == seen.time);
+            let is_relevant = |seen: &LastCompletion| own.is_none_or(|it| it.period == seen.period);
             own.into_iter()
-                .chain(ancestry.seen_completion.filter(is_simultaneous))
+                .chain(ancestry.seen_completion.filter(is_relevant))
         });
         for last in completions {
             let is_continued = ancestries().any(|(other_index, other)| {
-                let is_later = other.last_completion.is_some_and(|it| it.time > last.time);
+                let is_later = (other.last_completion).is_some_and(|it| it.period > last.period);
                 other.complete_periods & 1 << last.period != 0
                     && (is_later || self.peers[other_index].was_complete)
             });
-            if !is_continued && !outages.get(&last.time).is_some_and(Outage::resembles_churn) {
+            if !is_continued
+                && !outages
+                    .get(&last.period)
+                    .is_some_and(Outage::resembles_churn)
+            {
                 let returned = self.peers[reader].contacted.union(reachable);
                 outages.insert(
-                    last.time,
+                    last.period,
                     Outage {
                         duration: WAIT_DURATION * u32::from(self.period - last.period),
                         last_machine_count: last.holders.count(),
@@ -97,7 +97,9 @@ impl World {
                         outdated_machine_count: (last.holders)
                             .filter(|it| {
                                 returned.contains(it)
-                                    && self.peers[it].disk.ancestry.is_outdated(last)
+                                    && self.peers[it].disk.ancestry.get_stored_period()
+                                        < Some(last.period)
+                                    && self.peers[reader].fetched_periods[it] < Some(last.period)
                             })
                             .count(),
                     },

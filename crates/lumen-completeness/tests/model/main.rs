@@ -88,8 +88,8 @@ impl Model for Network {
 
 #[test]
 fn promises_hold_in_every_execution() {
-    let bounds =
-        std::env::var("LUMEN_MODEL_BOUNDS").unwrap_or_else(|_| "5,3,0,2 6,1,1,2 7,2,0,2".into());
+    let custom_bounds = std::env::var("LUMEN_MODEL_BOUNDS").ok();
+    let bounds = (custom_bounds.as_deref()).unwrap_or("5,3,0,2 6,1,1,2 7,2,0,2");
     let mut discoveries = BTreeSet::new();
     for bounds in bounds.split_whitespace() {
         let (numbers, fault_names) = bounds.split_once(':').unwrap_or((bounds, ""));
@@ -126,9 +126,8 @@ fn promises_hold_in_every_execution() {
         }
         discoveries.extend(checker.discoveries().into_keys());
     }
-    assert_eq!(
-        discoveries.len(),
-        2,
-        "the bounds are too low to reach both kinds of state"
+    assert!(
+        discoveries.len() == 2 || custom_bounds.is_some(),
+        "the default bounds are too low to reach both kinds of state"
     );
 }

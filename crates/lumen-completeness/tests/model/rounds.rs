@@ -50,6 +50,9 @@ impl World {
         {
             peer.disk.ancestry.note_round(ancestry);
         }
+        if !peer.was_complete {
+            peer.fetched_periods[snapshot.responder] = ancestry.get_stored_period();
+        }
         peer.contacted = peer.contacted.with(snapshot.responder);
         peer.is_lagging &= snapshot.started_at < self.now;
         self.send_event(

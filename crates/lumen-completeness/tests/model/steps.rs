@@ -169,7 +169,7 @@ impl World {
                     .for_each(|index| self.start_peer(index));
             }
             Step::Save(peers) => {
-                self.saved_in = Some(self.period);
+                (self.saved_in, self.replicas) = (Some(self.period), peers);
                 return peers
                     .iter()
                     .for_each(|index| self.peers[index].disk.has_record = true);

@@ -88,6 +88,8 @@ pub struct Peer {
     pub is_lagging: bool,
     /// The peers with which a round has succeeded since the start or the last reset.
     pub contacted: PeerSet,
+    /// The stored period of each of them at that round.
+    pub fetched_periods: [Option<u8>; 8],
     /// The neighbors that were lost at once, and how many remained.
     pub mass_loss: Option<(PeerSet, usize)>,
     pub neighbors: PeerSet,
@@ -112,6 +114,8 @@ pub struct World {
     pub period: u8,
     /// The period of the save.
     pub saved_in: Option<u8>,
+    /// The peers that acknowledged it.
+    pub replicas: PeerSet,
     /// The peers beyond a partition.
     pub separated: PeerSet,
     /// The two sides of the partition hear each other, with incompatible wire versions.
@@ -139,6 +143,7 @@ impl World {
             now: Duration::ZERO,
             period: 0,
             saved_in: None,
+            replicas: PeerSet::default(),
             separated: PeerSet::default(),
             is_version_split: false,
             slow: PeerSet::default(),
@@ -258,16 +263,16 @@ impl World {
         let is_complete = self.get_state(index) == Some(ChunkState::Complete);
         if is_complete && !self.peers[index].was_complete {
             let peer = &self.peers[index];
-            let replicas = (self.get_neighbors(index))
+            let copies = (self.get_neighbors(index))
                 .filter(|it| self.peers[it].disk.has_record && self.get_state(it).is_some());
-            // A holder in this ring has had the record for a whole wait, and a source has refused it.
-            let is_overdue = replicas.count() > 0
-                && (peer.contacted.iter())
-                    .any(|it| self.peers[it].is_full && self.peers[it].is_lagging)
-                && (peer.contacted.iter())
-                    .all(|it| self.peers[it].is_lagging || !self.peers[it].was_complete);
+            // Every source has refused the record, and a holder in this ring has had it for a wait.
+            let is_refusing = |it: usize| self.peers[it].is_full && self.peers[it].is_lagging;
+            let mut sources = (peer.contacted.iter()).filter(|it| self.peers[*it].was_complete);
+            let is_overdue =
+                copies.count() > 0 && sources.clone().any(is_refusing) && sources.all(is_refusing);
+            let has_all_replicas = self.replicas.subtract(copies).count() == 0;
             self.has_false_completion |=
-                peer.needs_record && !peer.disk.has_record && (replicas.count() >= 3 || is_overdue);
+                peer.needs_record && !peer.disk.has_record && (has_all_replicas || is_overdue);
             self.record_completion(index);
         }
         self.peers[index].was_complete = is_complete;
@@ -334,6 +339,7 @@ impl World {
     pub fn note_reset(&mut self, index: usize) {
         self.peers[index].needs_record = self.saved_in.is_some();
         self.peers[index].contacted = PeerSet::default();
+        self.peers[index].fetched_periods = Default::default();
         self.peers[index].was_complete = false;
     }
 
@@ -348,17 +354,9 @@ impl World {
             let peer = &mut self.peers[index];
             peer.recent_holders = peer.recent_holders.union(holders).subtract(withdrawn);
             if peer.was_complete {
-                let (period, time) = (self.period, self.now);
+                let (period, holders) = (self.period, peer.recent_holders);
                 peer.disk.ancestry.complete_periods |= 1 << period;
-                let (holders, last) =
-                    (peer.recent_holders, &mut peer.disk.ancestry.last_completion);
-                if last.is_none_or(|it| (it.period, it.holders) != (period, holders)) {
-                    *last = Some(LastCompletion {
-                        period,
-                        time,
-                        holders,
-                    });
-                }
+                peer.disk.ancestry.last_completion = Some(LastCompletion { period, holders });
             }
         }
     }
