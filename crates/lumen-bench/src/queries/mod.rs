@@ -26,6 +26,17 @@ const REPLICATION_DURATION: Duration = Duration::from_secs(15);
 const NEW_RECORD_DIVISOR: u64 = 1000;
 const WRITE_COUNT: usize = 21;
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Query {
+    Author,
+    Species,
+    Area,
+    /// A full export, then exports of new records. The archive differs from its list afterward
+    Cursor,
+    /// Single writes during a filter. The archive differs from its list afterward
+    Writes,
+}
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The value of --archive-records of `machine`, which must have no load
@@ -51,6 +62,13 @@ pub struct Arguments {
     /// The data directory of the peer that writes the new records
     #[arg(long)]
     writer: PathBuf,
+    /// The measurements to make
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "author,species,area,cursor,writes"
+    )]
+    queries: Vec<Query>,
     /// The runs of each query but the full export
     #[arg(long, default_value_t = 3)]
     repeats: u64,
@@ -97,8 +115,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         wrong_result_count: 0,
     };
     benchmark.measure_selections()?;
-    benchmark.measure_incremental_exports()?;
-    benchmark.measure_write_delay()?;
+    if benchmark.arguments.queries.contains(&Query::Cursor) {
+        benchmark.measure_incremental_exports()?;
+    }
+    if benchmark.arguments.queries.contains(&Query::Writes) {
+        benchmark.measure_write_delay()?;
+    }
     let count = benchmark.wrong_result_count;
     ensure!(count == 0, "{count} exports were not exact");
     Ok(())
@@ -111,35 +133,30 @@ impl Benchmark {
         let area_ids = self.reference.area_ids.clone();
         self.measure_idle_cost()?;
         for _ in 0..self.arguments.repeats {
-            self.measure_export("author", &["--author", &author.to_string()], &author_ids)?;
-            self.measure_export("species", &["--species", &species], &species_ids)?;
+            for (query, label, value, expected_ids) in [
+                (Query::Author, "author", &*author.to_string(), &author_ids),
+                (Query::Species, "species", &species, &species_ids),
+                (Query::Area, "area", AREA, &area_ids),
+            ] {
+                if self.arguments.queries.contains(&query) {
+                    self.measure_export(label, &[&format!("--{label}={value}")], expected_ids)?;
+                }
+            }
         }
-        self.measure_export("area", &["--area", AREA], &area_ids)
+        Ok(())
     }
 
     fn measure_incremental_exports(&mut self) -> anyhow::Result<()> {
-        let (species, mut species_ids) = self.reference.species.clone();
-        let species_options = ["--cursor=species.cursor", "--species", &species];
-        self.measure_export("species, first", &species_options, &species_ids)?;
         let options = ["--cursor=all.cursor", "--columns=taxonID"];
         let all_ids = std::mem::take(&mut self.reference.all_ids);
-        self.measure_export("all, first", &options, &all_ids)?;
-        species_ids.clear();
+        self.measure_export("all", &options, &all_ids)?;
         for run_index in 0..self.arguments.repeats {
             let records = self.write_new_records(run_index)?;
-            let get_id = |record: &VerifiedRecord| record.id().prefix();
-            let has_species = |record: &&VerifiedRecord| self.reference.has_species(record);
-            species_ids.extend(records.iter().filter(has_species).map(get_id));
+            let ids = Vec::from_iter(records.iter().map(|record| record.id().prefix()));
             self.measure_idle_cost()?;
-            self.measure_export(
-                "all, new",
-                &options,
-                &Vec::from_iter(records.iter().map(get_id)),
-            )?;
+            self.measure_export("new", &options, &ids)?;
         }
-        self.measure_export("all, nothing new", &options, &[])?;
-        species_ids.sort_unstable();
-        self.measure_export("species, new", &species_options, &species_ids)
+        self.measure_export("nothing new", &options, &[])
     }
 
     /// Saves 0.1% more records, a third of them backdated by up to three years. Returns them in ID order.
@@ -193,6 +210,7 @@ impl Benchmark {
             "the filter outlasted them: {}",
             export.try_wait()?.is_none()
         );
+        export.kill()?;
         Ok(export.wait().map(drop)?)
     }
 

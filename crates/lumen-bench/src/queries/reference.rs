@@ -74,12 +74,6 @@ impl Reference {
             area_ids,
         })
     }
-
-    /// Whether `record` has the chosen species.
-    pub fn has_species(&self, record: &Record) -> bool {
-        serde_json::from_slice::<Observation>(record.payload())
-            .is_ok_and(|observation| observation.scientific_name == self.species.0)
-    }
 }
 
 fn select_nearest<K: Ord + Clone>(
