@@ -1,0 +1,77 @@
+# Queries for researchers: filters, cursor, Parquet
+
+A researcher could only export everything, by timestamp or by author, and each of those read the whole archive. This entry has the
+user-facing decisions and the measurement. [Listings](../docs/protocol/listings.md) has the protocol.
+
+## What a filter must match
+
+The five public sample files, as `lumen import` publishes them, decided the rules. Every value is text. Two files have decimal commas,
+and one counts `1,000000` butterflies. The species is in `species`, `scientificName`, `ScientificName` or `Wetenschappelijke naam`,
+with or without an authority. The longitude has four names. Exact equality on a named field would have found one file of the five.
+
+| Option | Verdict |
+|---|---|
+| Byte equality and JSON numbers only | Finds no number in any imported table. |
+| An expression language | Needs quoting rules, and bounds on work that a remote peer chooses. Nothing asked for it. |
+| One option, with `a..b` meaning a range | A mistyped bound would silently become an equality that matches nothing. |
+| `--where`, `--range`, and `--species` and `--area` on lists of usual names | Chosen. The lists are expanded before the filter is sent, so holders of different releases agree. |
+
+Repeating a field means "or", which needs no escape for a separator in values. That makes `year=2000..` with `year=..2010` match everything,
+so overlapping ranges are an error. A reversed range is an error too, and only `--area` wraps. `1,250` is ambiguous within one record; a holder takes
+the comma as decimal, as import does, while Parquet sees the whole column and keeps it text.
+
+On 8 real peers with all five files (15,814 rows), two areas, two species, `n=2` and a range of years gave exactly the counts of pandas on the original files.
+
+Columns are chosen after verification, at the reader. A projected row has no signature, and a 1% filter meets its target without projection.
+
+## The cursor file
+
+The cursor is the set of written IDs, so the only way to lose a record is to add an ID whose record is not stored. Hence:
+
+- The next cursor is built from the IDs read back from the output, made durable, and renamed after the output. A kill in between repeats records.
+- `--cursor` refuses stdout: with `| head`, a small export fits the pipe's buffer and succeeds unread.
+- The old message for an existing output said "delete it". With a cursor, that advice loses the records.
+- Python marks a record only when the caller asks for the next one, and saves only on request.
+
+The price is 16 B per record on the researcher's disk, read and rewritten by each run: 32 GB for the whole archive. And a filter with a
+cursor re-reads all records that do not match, because the cursor does not know them. Neither cost follows the new records. A cursor of
+rejected IDs would need their transfer, 32 GB, once; it was not built.
+
+## Parquet
+
+The `parquet` crate of arrow-rs is used without its `arrow` feature, which would add six crates for what a flat table does not need. The release binary grew from 30.5 to 32.6 MB, with the rest of this work.
+Types are inferred in the pass that already collects the CSV header. Daily files can then differ in type, which breaks reading them as one
+table, so `--columns` takes declared types.
+
+## Interface timings
+
+Real processes: 8 peers on tmpfs, release build, on a 32-core host with a load average of 50 to 200, so only ratios within a row mean much. Seconds, range of 3 runs unless single.
+
+| Operation | 15,814 records | 1,015,814 records |
+|---|---|---|
+| Command: JSON Lines, CSV, Parquet | 0.17-0.21, 0.25-0.40, 0.23-0.31 | 3.1-3.3, 3.9-4.7, 5.3-6.7 |
+| Command: one species; a cursor with nothing new | 0.05-0.06; 0.02 | 0.7-0.8; 0.2-0.3 |
+| HTTP, one page at a time: JSON, Parquet, one species | 0.4, 0.7, 0.1 | 17, 35, 4.8 |
+| Python: `read_table`, with 3 columns | 0.9-1.1, 0.4-0.5 | 28-34, 16-17 |
+| Python: one species; a cursor with nothing new | 0.2-0.3; 0.03 | 1.9-2.0; 0.2 |
+
+The worst gap was `read_table`, at 5 times the command.
+
+1. Wrong guess: Python read each dense range sequentially. Splitting the ranges alone changed nothing (27 to 30 s), because the peer was the limit.
+2. The peer used 94 CPU-seconds, most of it to wake 32 threads and to set up a compressor for each of about 130 columns of each page. One thread and no
+   compression take 32. `read_table` is now 22 to 24 s beside the command's 9 to 11 s, under a higher load. Joining the pages in Python is 7 s of that.
+
+Starting every walk with 12 long ranges, which selective queries need, made a plain export 20 to 35% slower than before (3 alternating runs) and doubled its memory: the
+requests drain at the end of each long range. Only selective walks start long now. Afterward, new and old took 5.4-7.1 and 4.8-5.8 s as JSON Lines, and 9.2-10.3 and 8.8-10.5 s as CSV.
+
+## Import's privacy check
+
+A bare number now counts as a telephone number in a column `cell`, or in a row that has a cell such as `phone`. "Beside" became "in the same row", because JSON has no order;
+columns named as IDs are exempt, or `device=phone` would question every `gbifID`. 8 digits are the minimum, since raster cell numbers in R reach 7.
+The comparison with published rows uses the same rule, so that dropping the number does not make the row new. These cases are model-written tests; the earlier probe files were not rerun.
+
+## Duplicated code
+
+`api/body_budget.rs` and `lumen-net`'s `fair_quota.rs` share a map of reservations and a `Drop`, about 15 lines. One evicts stalled HTTP connections in order of age and may be exceeded;
+the other has limits per peer and preempts streams by share. A common type would take both policies as parameters and be longer than the two, so they stay apart. The other
+pairs in `crates/lumen` are OpenAPI attributes and option declarations.
