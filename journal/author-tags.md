@@ -43,4 +43,15 @@ Real processes on an idle machine, `store_benchmark` with 1 million records, dd0
 | Random reads, records/s | 298,000 | 271,000 |
 | Peak memory after loading a snapshot | 42.6 MB | 43.1 MB |
 
-Loading is faster because it no longer allocates and clears two buffers per leaf. Replay was 5 to 7% slower.
+Loading is faster because it no longer allocates and clears two buffers per leaf. Replay was 5 to 7% slower. Sorted entries are no longer copied before
+their insertion, which should recover a part of that; it was not measured alone.
+
+Whole peers on the same machine, dd05c9b against 009251b, which also has the new listing; medians and ranges:
+
+| Measure | Before | After |
+|---|---|---|
+| Catch-up of 3 million records from an empty disk, 6 runs | 5.4 s (4.7 to 6.4) | 5.4 s (5.0 to 6.0) |
+| Its peak memory; the target is 185 MiB | 166 MiB (161 to 175) | 171 MiB (167 to 176) |
+| The source's peak memory, which exceeds that target | 254 MiB (243 to 273) | 266 MiB (251 to 284) |
+| Export as JSON Lines, 32 peers, 3 runs, rows/s | 379,000 (324,000 to 396,000) | 327,000 (311,000 to 400,000) |
+| CPU time of all peers for it | 12.6 s | 10.9 s |

@@ -85,3 +85,8 @@ researcher who wants 80 MB of one species a download and a file of 32 GB.
   and comparing an index no longer waits for a disk thread.
 - **Listings delayed writes.** In simulation, 12 concurrent listings on a machine that handles 200 datagrams per second raised its median write to 1.27 s. With a permit of the
   lowest priority per step it is 0.11 s, and 106 listings finish instead of 626. The slowest of 30 writes, 3.6 s before, still takes 2.8 s.
+
+## Checks
+
+The checker judges each page against the known IDs and the payloads' prefixes, without the filter's code. Two planted bugs, a sketch that hides every difference and a filter
+that drops one match per read, were each reported in a run of the first 16 seeds. Without them, 80 seeds with 3,585 pages passed.
