@@ -80,6 +80,6 @@ connection, so agreement is counted exactly. QUIC has no byte count for each str
   flight, and a forwarded dial followed: 9.6 kB, plus 4.8 kB for each retransmitted flight (arithmetic). Two remedies were not tried: an initial
   round-trip time taken from the probe, and dropping the second packet of a retransmitted flight on a forwarded route.
   Two simulated seeds (117 and 300140) failed in the same way. A requested round now repeats its probe after 1.5 s before it dials, which lets a record in
-  flight arrive. That makes the case rare, not impossible: both probes can differ under a steady stream of writes.
+  flight arrive. That makes the case rare, not impossible: both probes can differ under a steady stream of writes. [Short streams](short-streams.md) have since replaced that.
 - Without UDP, `overnight` took 1.3 to 1.9 s against 0.8 to 1.1 s for a public peer (real processes, 20,000 records, a busy machine, 4 runs). Each
   start waits 150 ms for UDP, and each new public peer costs a TCP handshake. Storing the last reachability would save the first.

@@ -60,4 +60,5 @@ All by reading.
 - With one captured packet and many source ports, an outsider can evict idle links and incoming TCP connections.
 - A virtual machine that is resumed twice from one memory snapshot repeats its nonces under the same keys.
 - The keys are static, as before.
-- No test reaches the two comparisons of the TLS key with the expected ID: a peer with another key drops the sealed ping before QUIC starts.
+- No test reached the two comparisons of the TLS key with the expected ID: a peer with another key drops the sealed ping before QUIC starts.
+  `socket_transport/tests.rs` has since added a mock that seals with one key and proves another in TLS.

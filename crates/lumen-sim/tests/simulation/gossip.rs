@@ -180,8 +180,13 @@ fn requested_round_stays_under_16_kilobytes_if_its_difference_arrives_from_elsew
             let source = peers.remove(2 + index as usize % 2);
             append_records(&[source], &records);
             let deliver_records = async {
-                sleep(Duration::from_millis(50) * index).await;
+                // The link stalls after the probe, where it would delay a handshake.
+                sleep(Duration::from_millis(165)).await;
+                let network = simulation.network();
+                network.partition_machines([initiator.machine()], Direction::Incoming);
+                sleep(Duration::from_millis(100) * index).await;
                 append_records(&peers, &records);
+                network.heal_partitions();
             };
             let peer = initiator.peer();
             let round = peer.sync_with_peer(Some(responder.peer_id()));
