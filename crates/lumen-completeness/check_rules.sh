@@ -11,6 +11,7 @@ cd "$copy"
 export CARGO_TARGET_DIR=$copy/target RUST_BACKTRACE=0
 selected_names=("${@:-}")
 exit_code=0
+declare -A passing_bounds
 
 # `bounds` is a value of LUMEN_MODEL_BOUNDS, or `rules`.
 check_rule() {
@@ -19,6 +20,11 @@ check_rule() {
     local original test_name=model failure='left: Some.*'
     original=$(< "$file")
     [[ $bounds == rules ]] && test_name=rules failure='---- .* stdout'
+    if [[ -z ${passing_bounds[$bounds]:-} ]]; then
+        LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name &> output.txt ||
+            { echo "$name: the bounds $bounds fail without a disabled rule"; exit_code=1; return; }
+        passing_bounds[$bounds]=1
+    fi
     printf '%s\n' "${original/"$correct_code"/"$faulty_code"}" > "$file"
     LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name &> output.txt || true
     if evidence=$(grep --max-count=1 --only-matching -e "$failure" output.txt); then

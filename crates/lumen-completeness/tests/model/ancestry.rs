@@ -112,7 +112,7 @@ impl World {
     /// Notes that `index` has become complete.
     pub fn record_completion(&mut self, index: usize) {
         // A peer that has a complete source asks only holders.
-        let responsive = self.get_responsive_peers(index);
+        let responsive = (self.get_responsive_peers(index)).subtract(self.peers[index].silent);
         let has_source = responsive.iter().any(|it| self.peers[it].was_complete);
         let reachable =
             (responsive.filter(|it| !has_source || !self.peers[it].has_left)).with(index);
@@ -121,9 +121,11 @@ impl World {
             .iter()
             .all(Outage::resembles_churn);
         let sources = self.peers[index].contacted.iter();
-        let periods = sources.chain([index]).fold(0, |periods, it| {
-            periods | self.peers[it].disk.ancestry.complete_periods
-        });
+        let periods = sources
+            .chain([index])
+            .fold(self.peers[index].inherited_periods, |periods, it| {
+                periods | self.peers[it].disk.ancestry.complete_periods
+            });
         let ancestry = &mut self.peers[index].disk.ancestry;
         ancestry.complete_periods |= periods | 1 << self.period;
         (ancestry.is_store_lost, ancestry.seen_completion) = (false, None);

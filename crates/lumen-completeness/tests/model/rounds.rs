@@ -51,9 +51,12 @@ impl World {
             peer.disk.ancestry.note_round(ancestry);
         }
         if !peer.was_complete {
-            peer.fetched_periods[snapshot.responder] = ancestry.get_stored_period();
+            let period = &mut peer.fetched_periods[snapshot.responder];
+            *period = ancestry.get_stored_period().max(*period);
+            peer.inherited_periods |= ancestry.complete_periods;
         }
         peer.contacted = peer.contacted.with(snapshot.responder);
+        peer.silent = peer.silent.filter(|it| it != snapshot.responder);
         peer.is_lagging &= snapshot.started_at < self.now;
         self.send_event(
             index,
@@ -132,6 +135,7 @@ impl World {
                     index,
                     Event::CheckFailed(get_peer_id(holder), process.get_version()),
                 );
+                self.peers[index].silent = self.peers[index].silent.with(holder);
             } else if !self.finish_round(self.begin_round(index, holder), None) {
                 return;
             }

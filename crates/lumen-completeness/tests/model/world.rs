@@ -88,8 +88,12 @@ pub struct Peer {
     pub is_lagging: bool,
     /// The peers with which a round has succeeded since the start or the last reset.
     pub contacted: PeerSet,
-    /// The stored period of each of them at that round.
+    /// The latest stored period of each of them in those rounds.
     pub fetched_periods: [Option<u8>; 8],
+    /// Their `complete_periods` in those rounds.
+    pub inherited_periods: u16,
+    /// The peers with which a check has failed since then, and no later round has succeeded.
+    pub silent: PeerSet,
     /// The neighbors that were lost at once, and how many remained.
     pub mass_loss: Option<(PeerSet, usize)>,
     pub neighbors: PeerSet,
@@ -338,8 +342,13 @@ impl World {
 
     pub fn note_reset(&mut self, index: usize) {
         self.peers[index].needs_record = self.saved_in.is_some();
-        self.peers[index].contacted = PeerSet::default();
-        self.peers[index].fetched_periods = Default::default();
+        let peer = &mut self.peers[index];
+        (
+            peer.contacted,
+            peer.silent,
+            peer.fetched_periods,
+            peer.inherited_periods,
+        ) = Default::default();
         self.peers[index].was_complete = false;
     }
 
