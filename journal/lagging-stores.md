@@ -55,11 +55,11 @@ A check of a holder that is a week behind still enumerates its week. Large check
 It now also judges every completion, not only those that lead to a miss, which makes counterexamples shorter by a save and a wait. It has a restart of all, a split between wire
 versions, a partial view at each start, a transfer that omits a recent record, and a network that has just been founded.
 
-Twelve counterexamples of the new property were errors of the model's facts, which were stricter than the predicate or the guarantee. Each was replayed step by step:
+The other counterexamples of the new property were errors of the model's facts, which were stricter than the predicate or the guarantee. Each was replayed step by step:
 
 - It ordered the stores of one period by their last tick. The predicate lets any store within 15 minutes be the last, since clocks cannot do better.
 - It judged a store by its own last holders after it had inherited another set, and a store that had never been complete as if it had met none.
-- It judged a holder by its present disk, although the peer had fetched from it before that disk was replaced.
+- It judged a holder by its present disk, although the peer had fetched from it before that disk was replaced, and ignored a source that had since become slow.
 - It let a peer with a complete source know the claims of neighbors outside the range, and of up to 2 that had been silent. P3 speaks of reachable holders.
 - It counted any 3 copies as the write's replicas, also one that was fetched after its holder had been checked.
 

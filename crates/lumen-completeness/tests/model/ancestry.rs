@@ -112,7 +112,11 @@ impl World {
     /// Notes that `index` has become complete.
     pub fn record_completion(&mut self, index: usize) {
         // A peer that has a complete source asks only holders.
-        let responsive = (self.get_responsive_peers(index)).subtract(self.peers[index].silent);
+        let peer = &self.peers[index];
+        let earlier_sources = (self.get_neighbors(index))
+            .filter(|it| peer.contacted.contains(it) && self.peers[it].was_complete);
+        let responsive =
+            (self.get_responsive_peers(index).subtract(peer.silent)).union(earlier_sources);
         let has_source = responsive.iter().any(|it| self.peers[it].was_complete);
         let reachable =
             (responsive.filter(|it| !has_source || !self.peers[it].has_left)).with(index);
