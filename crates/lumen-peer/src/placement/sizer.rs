@@ -56,6 +56,9 @@ pub struct Sizer {
     /// The age before which the slice does not grow by another step. `None` before the first update.
     #[serde(skip)]
     next_step_age: Option<Duration>,
+    /// Whether the slice has grown by a step since this process started or joined.
+    #[serde(skip)]
+    pub(super) has_grown: bool,
 }
 
 impl Sizer {
@@ -86,7 +89,7 @@ impl Sizer {
         // A peer that has left the network has length 0, and joins it anew.
         if length == 0 {
             self.join_end_age = self.age + elapsed + SHORT_GRACE_PERIOD;
-            self.next_step_age = Some(self.age);
+            (self.next_step_age, self.has_grown) = (Some(self.age), false);
         }
         let daily_maximum = self.record_required_length(elapsed, required_length);
         self.age += elapsed;
@@ -118,7 +121,7 @@ impl Sizer {
         if shortfall_duration < grace_period || is_syncing || self.age < next_step_age {
             return length;
         }
-        self.next_step_age = Some(self.age + GROWTH_STEP_INTERVAL);
+        (self.next_step_age, self.has_grown) = (Some(self.age + GROWTH_STEP_INTERVAL), true);
         // A slice that a full disk has reduced to a few addresses would otherwise need 60 steps.
         let chunk_length = compute_chunk_length(length.max(repair_length / 4));
         repair_length.min(length + GROWTH_STEP_CHUNK_COUNT * chunk_length)

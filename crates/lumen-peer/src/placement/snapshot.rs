@@ -12,7 +12,7 @@ use super::{
     compute_required_length, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
-use lumen_core::ranges::{iter_complete_ranges, split_at_boundaries};
+use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
 
 static NO_PEERS: BTreeSet<PeerId> = BTreeSet::new();
 
@@ -112,7 +112,15 @@ impl Snapshot<'_> {
                 == Some(ChunkState::Syncing),
         });
         // The hysteresis saves fetching a range again, so it does not apply to one not yet fetched.
-        target_length = target_length.min(required_length.max(self.stored_length));
+        if target_length > self.stored_length {
+            let needed_length = match sizer.has_grown {
+                true => {
+                    (self.compute_growth_length(threshold).max(quorum_length)).max(repair_length)
+                }
+                false => required_length,
+            };
+            target_length = target_length.min(needed_length.max(self.stored_length));
+        }
         // Holders that joined during a partition do not suspect it. Without this peer among them,
         // they would confirm the absence of the other side's records.
         if is_partition_suspected && neighborhood.merged_rings.is_empty() {
@@ -200,6 +208,22 @@ impl Snapshot<'_> {
         self.compute_length_among(peers, machine_count)
     }
 
+    /// The length through the last address beyond the stored part that lacks holders without this peer.
+    /// Of several peers that are growing over one address, the nearer ones go on.
+    fn compute_growth_length(&self, threshold: u8) -> u64 {
+        let range = AddressRange::new(self.position, self.compute_length(threshold, &NO_PEERS));
+        let machine_counts = (range.subtract(AddressRange::new(self.position, self.stored_length)))
+            .flat_map(|part| {
+                self.count_machines(part, |peer| {
+                    let distance = u64::from(self.position.wrapping_sub(peer.position()));
+                    let nearer_range = AddressRange::new(peer.position(), distance);
+                    (peer.slice.range().intersect(nearer_range))
+                        .chain(iter_acknowledging_ranges(peer.slice.chunks()))
+                })
+            });
+        compute_repair_length(self.position, machine_counts, threshold)
+    }
+
     /// The length beyond which nearer peers on this machine can cover every address. A machine
     /// counts as one replica, so growing further would add none.
     fn compute_own_machine_length(&self) -> u64 {
@@ -240,20 +264,27 @@ impl Snapshot<'_> {
         &self,
         range: AddressRange,
     ) -> impl Iterator<Item = (AddressRange, usize)> {
-        (range.subtract(self.slice.range())).flat_map(|part| self.count_machines(part))
+        // A holder that is `syncing` finishes sooner than a new one would.
+        (range.subtract(self.slice.range()))
+            .flat_map(|part| self.count_machines(part, |peer| [peer.slice.range()]))
     }
 
     /// Splits `range` into parts, each with the number of machines on which an unsuspected neighbor
-    /// is a holder within its `max_slice_length`. One that is `syncing` finishes sooner than a new one.
-    fn count_machines(&self, range: AddressRange) -> Vec<(AddressRange, usize)> {
+    /// has one of its `list_ranges` within its `max_slice_length`.
+    fn count_machines<'a, Ranges: IntoIterator<Item = AddressRange>>(
+        &'a self,
+        range: AddressRange,
+        list_ranges: impl Fn(&'a PeerRecord) -> Ranges,
+    ) -> Vec<(AddressRange, usize)> {
         let mut held_ranges = Vec::new();
         for peer in &self.neighborhood.neighbors {
             if self.get_credible_suspicions().contains(&peer.peer_id()) {
                 continue;
             }
             let max_range = get_max_range(peer.position(), peer.max_slice_length);
-            let parts =
-                (peer.slice.range().intersect(max_range)).filter(|held| held.overlaps(range));
+            let parts = (list_ranges(peer).into_iter())
+                .flat_map(|held| held.intersect(max_range))
+                .filter(|held| held.overlaps(range));
             held_ranges.extend(parts.map(|held| (held, &peer.machine_id)));
         }
         let count_machines = |part: AddressRange| {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use lumen_core::{AddressRange, VerifiedRecord};
 use lumen_sim::{
-    Direction, HostKind, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES, run_simulation,
+    Direction, HostKind, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES,
+    run_simulation,
 };
 use tokio::time::sleep;
 
@@ -139,5 +140,38 @@ fn partition_of_ten_minutes_moves_no_slice_while_each_address_keeps_six_holders(
         (simulation.network()).partition_machines(machines, Direction::Both);
         sleep(Duration::from_mins(10)).await;
         assert_eq!(list_slices(&peers), slices);
+    });
+}
+
+/// Joins and departures leave slices below their required length, which growth then stays within.
+#[test]
+fn growth_is_abandoned_if_the_holders_return_before_it_is_fetched() {
+    run_simulation(6, async |simulation| {
+        let mut peers = simulation.add_peers(60).await;
+        sleep(Duration::from_secs(40)).await;
+        join_all(peers.iter().take(20).map(SimulatedPeer::shut_down)).await;
+        peers.drain(..20);
+        sleep(Duration::from_secs(120)).await;
+        store_at_holders(&peers, &simulation.create_records(3000, 4000));
+        let (absent, others) = peers.split_at(12);
+        let slow_link = LinkProfile {
+            download_bytes_per_second: Some(10_000),
+            ..LinkProfile::HOME
+        };
+        for peer in others {
+            (simulation.network()).set_link_profile(peer.machine(), slow_link);
+        }
+        let sum_lengths = || -> u64 { list_slices(others).iter().map(|it| it.length()).sum() };
+        let initial_length = sum_lengths();
+        join_all(absent.iter().map(SimulatedPeer::shut_down)).await;
+        sleep(Duration::from_secs(33)).await;
+        let growth = sum_lengths() - initial_length;
+        join_all(absent.iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_secs(15)).await;
+        let remaining_growth = sum_lengths().saturating_sub(initial_length);
+        assert!(
+            remaining_growth < growth / 8,
+            "{remaining_growth} of {growth}"
+        );
     });
 }
