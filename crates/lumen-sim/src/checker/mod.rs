@@ -20,6 +20,7 @@ mod listings;
 mod reads;
 mod timeline;
 mod unavailability;
+mod withdrawal;
 
 use std::time::Duration;
 
@@ -154,6 +155,7 @@ pub fn check_history(events: &[Event]) -> Report {
         durability::check_acknowledgements,
         durability::check_inspections,
         durability::check_survival,
+        withdrawal::check_confirmations,
         convergence::check_convergence,
         convergence::check_coverage,
         catch_up::check_catch_ups,

@@ -181,6 +181,18 @@ impl PeerTimeline<'_> {
             .is_some_and(|id| samples.any(|ids| ids.contains(&id)))
     }
 
+    /// When `address` last left the slice, up to `end`; [`Timestamp::MIN`] if it never did.
+    pub fn find_withdrawal_time(&self, address: Address, end: Timestamp) -> Timestamp {
+        let mut changes = self.slices.0.array_windows().rev();
+        changes
+            .find(|[(_, previous), (time, slice)]| {
+                *time <= end
+                    && previous.range().contains(address)
+                    && !slice.range().contains(address)
+            })
+            .map_or(Timestamp::MIN, |[_, (time, _)]| *time)
+    }
+
     pub fn has_record_at_end(&self, id: &RecordId) -> bool {
         self.inventories
             .last()

@@ -1,5 +1,6 @@
 //! P1: the copies of a saved record.
 
+use lumen_core::{AddressRange, ChunkState};
 use lumen_sim::checker::{Observation, Property};
 
 use super::history::{History, PEER_COUNT, SAVE_SECONDS, get_peer_id};
@@ -106,4 +107,35 @@ fn record_must_survive_the_loss_of_two_machines_after_all_replicas_handed_it_off
         history.add_inventory(20, index, &[])
     });
     assert!(history.has_violation(Property::Durability));
+}
+
+#[test]
+fn deletion_needs_a_complete_holder() {
+    let is_deletion_wrong = |complete_count| {
+        let mut history = History::new();
+        for index in complete_count..PEER_COUNT {
+            history = history.add_slice(
+                SAVE_SECONDS + 1,
+                index,
+                AddressRange::FULL,
+                ChunkState::Syncing,
+            );
+        }
+        let deletion = Observation::DeletionInspected {
+            peer_id: get_peer_id(9),
+            id: history.record.id(),
+            durable_peer_ids: (0..9).map(get_peer_id).collect(),
+        };
+        history
+            .add_slice(
+                SAVE_SECONDS + 5,
+                9,
+                AddressRange::EMPTY,
+                ChunkState::Syncing,
+            )
+            .add_event(SAVE_SECONDS + 10, deletion)
+            .has_violation(Property::Durability)
+    };
+    assert!(is_deletion_wrong(0));
+    assert!(!is_deletion_wrong(1));
 }
