@@ -156,6 +156,7 @@ pub fn check_history(events: &[Event]) -> Report {
         durability::check_inspections,
         durability::check_survival,
         withdrawal::check_confirmations,
+        withdrawal::check_withdrawals,
         convergence::check_convergence,
         convergence::check_coverage,
         catch_up::check_catch_ups,

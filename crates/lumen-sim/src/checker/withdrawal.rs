@@ -1,9 +1,16 @@
-//! P1: a replica is deleted only after complete holders have it.
+//! A range keeps a complete holder, and a replica is deleted only after complete holders have it.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::ranges::iter_complete_ranges;
 use lumen_core::{Address, ChunkState, Timestamp};
 
 use super::timeline::{Interval, MAX_SAMPLING_DELAY, PeerTimeline, Timeline};
 use super::{Observation, Property, Report};
+
+/// For this long, a peer may still count on a holder that has failed.
+const MAX_VIEW_AGE: Duration = Duration::from_secs(60);
 
 /// Whether other peers saw `address` as complete at some time in `interval`. A complete holder that
 /// has refused a record reports `partial` only to its users.
@@ -45,6 +52,43 @@ pub(super) fn check_confirmations(timeline: &Timeline, report: &mut Report) {
             let message =
                 format!("peer {peer_id:?} deleted record {id:?} without a complete holder");
             report.add_violation(Property::Durability, event.time, message);
+        }
+    }
+}
+
+/// The complete holders of an address do not all withdraw it, unless a fault has misled them.
+pub(super) fn check_withdrawals(timeline: &Timeline, report: &mut Report) {
+    let mut slices = BTreeMap::new();
+    for event in &timeline.events {
+        let Observation::SliceChanged { peer_id, slice } = &event.observation else {
+            continue;
+        };
+        let Some(previous_slice) = slices.insert(peer_id, slice) else {
+            continue;
+        };
+        let interval = Interval::from_end(event.time, MAX_VIEW_AGE);
+        let have_all_withdrawn = |address: &Address| {
+            let instant = Interval::from_instant(event.time);
+            (timeline.iter_possible_holders(*address))
+                .filter(|peer| was_complete(peer, *address, interval))
+                .all(|peer| {
+                    peer.iter_offline_times(interval).next().is_none()
+                        && peer.get_states(*address, instant).last() == Some(None)
+                })
+        };
+        let mut addresses = iter_complete_ranges(previous_slice.chunks())
+            .flat_map(|range| range.subtract(slice.range()))
+            .map(|range| range.start());
+        if !timeline.is_truncated
+            && timeline
+                .get_peer(peer_id)
+                .is_online_throughout(Interval::from_end(event.time, MAX_SAMPLING_DELAY))
+            && !timeline.is_partitioned_during(interval)
+            && let Some(address) = addresses.find(have_all_withdrawn)
+        {
+            let message =
+                format!("peer {peer_id:?} withdrew {address:08x} as its last complete holder");
+            report.add_violation(Property::Coverage, event.time, message);
         }
     }
 }

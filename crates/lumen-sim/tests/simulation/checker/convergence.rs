@@ -70,3 +70,17 @@ fn truncated_run_fails_a_peer_that_is_stalled_for_its_last_minute() {
         assert_eq!(history.count_peers(Property::Convergence), [10, 0, 0]);
     }
 }
+
+#[test]
+fn last_complete_holder_may_not_withdraw() {
+    let is_withdrawal_wrong = |peer_count| {
+        let withdraw_briefly =
+            |history: History, index| {
+                (history.add_slice(2000, index, AddressRange::EMPTY, ChunkState::Syncing))
+                    .add_slice(2100, index, AddressRange::FULL, ChunkState::Complete)
+            };
+        ((0..peer_count).fold(History::new(), withdraw_briefly)).has_violation(Property::Coverage)
+    };
+    assert!(is_withdrawal_wrong(10));
+    assert!(!is_withdrawal_wrong(9));
+}
