@@ -355,10 +355,10 @@ impl Links {
         }
     }
 
-    /// Schedules heartbeats to the nearest links for the end of the current burst of changes.
+    /// Schedules heartbeats to the selected links for the end of the current burst of changes.
     pub fn request_verification(&mut self) {
         for link in self.links.values_mut() {
-            link.is_comparison_deferred |= link.level == Some(0);
+            link.is_comparison_deferred |= link.heartbeat_interval.is_some();
         }
     }
 
