@@ -342,12 +342,13 @@ impl Membership {
         });
     }
 
-    /// Reports a failed dial or a timeout: the peer leaves cached look-ups, and a neighbor is probed.
+    /// Reports a failed dial or a timeout: the peer leaves cached look-ups, and a link is probed.
     pub fn report_unreachable(&self, peer_id: PeerId) {
         self.cache.lock().remove_peer(peer_id);
         self.update_state(|state| {
             state.table.remove_route(peer_id.position());
-            if state.view.is_online(peer_id) {
+            // If every neighbor of a slow peer probed it, one of them would suspect it.
+            if state.links.list_peers().contains(&peer_id) {
                 state.links.request_probe(peer_id, state.now);
             }
         });
