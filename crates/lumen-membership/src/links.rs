@@ -126,7 +126,7 @@ impl Links {
             let mut members = side.list_members(own_position, view);
             self.select_monitored_peers(&members, now);
             members.retain(|member| member.is_online());
-            self.select_shortcuts(own_id, side, view, &members);
+            self.select_shortcuts(own_id, side, view, &members, now);
         }
         let covered_range = self.get_covered_range(own_position);
         let uncovered_ranges = Vec::from_iter(view.known_range().subtract(covered_range));
@@ -194,6 +194,7 @@ impl Links {
         side: Side,
         view: &View,
         online_members: &[&Member],
+        now: Instant,
     ) {
         let own_position = own_id.position();
         // While no link is heard, the fault may be local, and further links would only be suspected.
@@ -226,7 +227,7 @@ impl Links {
             let link = self.select_link(member, SHORTCUT_INTERVAL, level);
             let timeout = UNRESPONSIVE_LINK_TIMEOUT + view.saturation_delay;
             let is_failing = member.has_failed()
-                || last_heard_at.is_some_and(|time| link.is_unanswered_for(timeout, time));
+                || (link.is_unanswered_for(timeout, now) && link.unanswered_since < last_heard_at);
             let covered_extent = match link.known_range {
                 // A failing link is kept, so that it learns of a suspicion, but not relied on.
                 _ if is_failing => 0,
