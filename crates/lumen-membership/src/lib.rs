@@ -342,13 +342,18 @@ impl Membership {
         });
     }
 
-    /// Reports a failed dial or a timeout: the peer leaves cached look-ups, and a link is probed.
-    pub fn report_unreachable(&self, peer_id: PeerId) {
+    /// Reports a late or failed request: the peer leaves cached look-ups. It is not probed, because all
+    /// users of a slow peer would do so, and one of them would suspect it.
+    pub fn report_slow_peer(&self, peer_id: PeerId) {
         self.cache.lock().remove_peer(peer_id);
+        self.update_state(|state| state.table.remove_route(peer_id.position()));
+    }
+
+    /// Like [`Self::report_slow_peer`], for a caller that waits until the peer is offline. A neighbor is probed.
+    pub fn report_unreachable(&self, peer_id: PeerId) {
+        self.report_slow_peer(peer_id);
         self.update_state(|state| {
-            state.table.remove_route(peer_id.position());
-            // If every neighbor of a slow peer probed it, one of them would suspect it.
-            if state.links.list_peers().contains(&peer_id) {
+            if state.view.is_online(peer_id) {
                 state.links.request_probe(peer_id, state.now);
             }
         });

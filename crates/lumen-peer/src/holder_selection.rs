@@ -49,6 +49,6 @@ pub(crate) fn get_saturation_margin(services: &Services) -> Duration {
 pub(crate) fn report_failure(services: &Services, peer_id: PeerId, error: &NetError) {
     tracing::debug!(?peer_id, %error, "request to a holder failed");
     if matches!(error, NetError::Unreachable(_) | NetError::Timeout) {
-        services.membership.report_unreachable(peer_id);
+        services.membership.report_slow_peer(peer_id);
     }
 }
