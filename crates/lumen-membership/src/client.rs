@@ -8,11 +8,6 @@ use super::Membership;
 use super::message::{Contact, Request, Response};
 
 impl Membership {
-    /// Whether a request to `address` needs no introducer, which would add a round trip.
-    pub(super) fn has_direct_path(&self, address: &PeerAddress) -> bool {
-        address.introducers.is_empty() || self.network.is_recent_peer(&address.peer_id)
-    }
-
     /// Sends `request`. The response also yields a clock sample, a round-trip time and a route. A
     /// peer that fails leaves the routing table.
     pub(super) async fn send_request(
@@ -21,7 +16,7 @@ impl Membership {
         request: &Request,
         time_limit: Duration,
     ) -> Result<Response, NetError> {
-        let is_direct = self.has_direct_path(address);
+        let is_direct = self.network.has_direct_path(address);
         let (sent_at, known_length) =
             self.update_state(|state| (state.now, state.view.known_range().length()));
         let expected_bytes = request.estimate_response_bytes(address.peer_id, known_length);

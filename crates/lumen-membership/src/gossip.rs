@@ -208,7 +208,7 @@ async fn compare_views(
 /// If this message is lost, the subscription expires.
 async fn cancel_subscription(membership: Arc<Membership>, peer_id: PeerId) {
     let address = membership.update_state(|state| get_link_address(state, peer_id));
-    if membership.has_direct_path(&address) {
+    if address.introducers.is_empty() || membership.network.is_recent_peer(&peer_id) {
         let _ = (membership.network)
             .send_notification(&address, Service::Membership, &Request::Unsubscribe)
             .await;

@@ -122,7 +122,7 @@ impl<'a> Search<'a> {
             let distance = get_ring_distance(peer_id.position(), self.preferred_position);
             let rank = rank_candidate(
                 distance,
-                self.membership.has_direct_path(&address),
+                self.membership.network.has_direct_path(&address),
                 self.known_length,
             );
             self.candidates.insert((rank, peer_id), address);

@@ -194,6 +194,13 @@ impl Network {
         self.state.exchanges.has_path(address)
     }
 
+    /// Whether a datagram to `address` probably needs no forwarder. With one, a response takes twice as
+    /// long, and a first exchange costs 9 datagrams instead of 2.
+    pub fn has_direct_path(&self, address: &PeerAddress) -> bool {
+        (address.introducers.is_empty() || self.is_recent_peer(&address.peer_id))
+            && !self.state.transport.is_forwarded(address.peer_id)
+    }
+
     /// Whether `peer_id` is connected or sent a datagram in the last 30 s. A short request to such
     /// a peer needs only its ID.
     pub fn is_recent_peer(&self, peer_id: &PeerId) -> bool {

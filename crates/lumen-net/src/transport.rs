@@ -128,6 +128,8 @@ pub trait DatagramSocket: Send + Sync + 'static {
     fn set_network_secret(&self, secret: NetworkSecret);
     /// See [`Router::send_request`](crate::Router::send_request).
     fn send_request(&self, address: &PeerAddress, attempt: u32, payload: &[u8]) -> u64;
+    /// See [`Router::send_notification`](crate::Router::send_notification).
+    fn send_notification(&self, address: &PeerAddress, payload: &[u8]);
     /// See [`Router::send_reply`](crate::Router::send_reply).
     fn send_reply(&self, remote_id: PeerId, route: Route, payload: &[u8]);
     /// Waits for a datagram; `None` after [`Transport::close`].

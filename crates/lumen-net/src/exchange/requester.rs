@@ -118,6 +118,10 @@ impl<'a> Request<'a> {
     fn send_packet(&self, attempt: u32, body: Body) {
         let exchanges = &self.network.exchanges;
         let payload = encode_packet(self.key, exchanges.clock, body);
+        // A push goes to a holder that this peer may never contact again.
+        if !self.expects_response && self.service == Service::Write {
+            return exchanges.socket.send_notification(self.address, &payload);
+        }
         let byte_count = (exchanges.socket).send_request(self.address, attempt, &payload);
         self.delivery
             .update_traffic(|traffic| traffic.bytes_sent += byte_count);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lumen_core::PeerId;
 use tokio::time::Instant;
 
-use super::queuing_delay::QueuingDelayEstimator;
+use super::queuing_delay::{ESTIMATE_LIFETIME, MAX_SAMPLE_AGE, QueuingDelayEstimator};
 use crate::Service;
 
 /// Divided by the units of work in progress, so that work without responses slows down by itself.
@@ -20,6 +20,8 @@ const TOKENS_PER_SECOND: f64 = 1.0;
 const TOKENS_PER_COMPLETION: f64 = 2.0;
 /// A unit of work that took longer returns proportionally fewer tokens.
 const MAX_TIMELY_SECONDS: f64 = 1.5;
+/// Added to that per token of its cost.
+const TIMELY_SECONDS_PER_TOKEN: f64 = 0.001;
 const MIN_SPEED: f64 = 0.1;
 /// The time constant of every sum and peak, and of the tokens beyond the burst size.
 const DECAY_SECONDS: f64 = 4.0;
@@ -38,8 +40,14 @@ const MAX_DELAYED_BACKLOG_SECONDS: f64 = 25.0;
 const WRITE_SHARE_RANGE: Range<f64> = 0.45..0.75;
 /// An overload of writes causes other traffic, which must not hide it. So the attribution decays slowly.
 const ATTRIBUTION_DECAY_SECONDS: f64 = 30.0;
-/// Below this delay, which jitter can cause, one request of any size is admitted beyond that.
+/// Below this delay, which jitter can cause, an author that is not shedding ignores a request's size.
 const MAX_JITTER_SECONDS: f64 = 0.75;
+/// An overloaded author sheds load for [`SHEDDING_DURATION`] after this many requests have waited, or
+/// after it has refused one behind others.
+const MIN_SHEDDING_REQUEST_COUNT: usize = 3;
+const SHEDDING_DURATION: Duration = Duration::from_secs(15);
+/// Any other author admits this many records more, because jitter and slow disks also cause delays.
+const EXEMPT_RECORD_COUNT: usize = 50;
 
 /// The kinds of work that the controller paces, highest first. Heartbeats, reads and the requests of
 /// other peers rank above all of them, and never wait.
@@ -47,7 +55,7 @@ const MAX_JITTER_SECONDS: f64 = 0.75;
 pub enum Priority {
     /// The look-up and the attempt for one group of admitted records.
     Write,
-    /// A client's write request, from its admission to its response.
+    /// A client's write request, from its admission to its response. It costs a token per record.
     Request,
     /// A round that the own slice needs to become complete.
     CatchUp,
@@ -107,8 +115,7 @@ pub(super) struct LoadController {
     saved_record_count: f64,
     /// The part of the delay that writes cause, from 0 to 1.
     write_attribution: f64,
-    /// When writes last caused more than their target delay.
-    overloaded_at: Option<Instant>,
+    shedding_until: Instant,
 }
 
 impl LoadController {
@@ -126,14 +133,16 @@ impl LoadController {
             total_bytes: 0.0,
             saved_record_count: 0.0,
             write_attribution: 0.0,
-            overloaded_at: None,
+            shedding_until: now,
         }
     }
 
     pub fn advance_time(&mut self, now: Instant) {
         let seconds = (now - std::mem::replace(&mut self.now, now)).as_secs_f64();
         let decay = (-seconds / DECAY_SECONDS).exp();
-        let delay = (self.get_queuing_delay()).max(self.service_times.get_queuing_delay(now));
+        // An overload of writes gives every holder many service times.
+        let service_delay = self.service_times.get_queuing_delay(now, MAX_SAMPLE_AGE);
+        let delay = service_delay.max(self.get_queuing_delay());
         self.peak_seconds = delay.as_secs_f64().max(self.peak_seconds * decay);
         self.write_bytes *= decay;
         self.total_bytes *= decay;
@@ -144,9 +153,6 @@ impl LoadController {
             let share = self.write_bytes / self.total_bytes.max(1.0);
             let attribution = ((share - start) / (end - start)).min(1.0);
             self.write_attribution = self.write_attribution.max(attribution);
-        }
-        if self.get_speed(Priority::Request) < 1.0 {
-            self.overloaded_at = Some(now);
         }
         for priority in Priority::ALL {
             let (speed, rate) = (self.get_speed(priority), self.get_token_rate(priority));
@@ -182,49 +188,73 @@ impl LoadController {
     }
 
     pub fn get_queuing_delay(&self) -> Duration {
-        self.round_trips.get_queuing_delay(self.now)
+        self.round_trips
+            .get_queuing_delay(self.now, ESTIMATE_LIFETIME)
     }
 
-    /// Takes a token, or returns the time until the next one.
-    pub fn try_start_work(&mut self, priority: Priority) -> Result<(), Duration> {
+    /// Takes `cost` tokens if there is at least one, or returns the time until there is.
+    pub fn try_start_work(&mut self, priority: Priority, cost: usize) -> Result<(), Duration> {
         let rate = self.get_token_rate(priority);
         let bucket = &mut self.buckets[priority as usize];
         if bucket.token_count < 1.0 {
             return Err(Duration::from_secs_f64((1.0 - bucket.token_count) / rate));
         }
-        bucket.token_count -= 1.0;
+        bucket.token_count -= cost as f64;
         bucket.running_count += 1;
         Ok(())
     }
 
-    pub fn finish_work(&mut self, priority: Priority, duration: Duration) {
-        let timeliness = (MAX_TIMELY_SECONDS / duration.as_secs_f64()).min(1.0);
-        let gain = TOKENS_PER_COMPLETION * timeliness * self.get_speed(priority);
+    /// Also cancels a debt, so a large batch holds back other work only while it runs.
+    pub fn finish_work(&mut self, priority: Priority, cost: usize, duration: Duration) {
+        let timely_seconds = MAX_TIMELY_SECONDS + TIMELY_SECONDS_PER_TOKEN * cost as f64;
+        let timeliness = (timely_seconds / duration.as_secs_f64()).min(1.0);
+        let gain = TOKENS_PER_COMPLETION * cost as f64 * timeliness * self.get_speed(priority);
         let bucket = &mut self.buckets[priority as usize];
-        bucket.token_count += gain;
+        bucket.token_count = (bucket.token_count + gain).max(0.0);
         bucket.running_count -= 1;
     }
 
-    /// Whether writes have caused more than their target delay at `time` or later.
-    pub fn has_overload_since(&self, time: Instant) -> bool {
-        self.overloaded_at >= Some(time)
+    /// Whether this author has recently had more demand than capacity while writes caused a delay.
+    pub fn is_shedding(&self) -> bool {
+        self.shedding_until > self.now
     }
 
-    /// Admits a request of `record_count` records behind `backlog_count` unsaved ones, or returns the
-    /// time after which to retry.
-    pub fn check_backlog(&self, backlog_count: usize, record_count: usize) -> Result<(), Duration> {
-        let is_jitter = self.get_delay_seconds(Priority::Request) < MAX_JITTER_SECONDS;
-        let unsaved_count = backlog_count + if is_jitter { 0 } else { record_count };
-        let min_rate = TOKENS_PER_SECOND * self.get_speed(Priority::Request);
-        let rate = (self.saved_record_count / DECAY_SECONDS).max(min_rate);
-        let max_seconds = if self.has_overload_since(self.now) {
+    /// Admits a request of `record_count` records behind `waiting_count` requests and `backlog_count`
+    /// unsaved records, or returns the time after which to retry.
+    pub fn admit_request(
+        &mut self,
+        waiting_count: usize,
+        backlog_count: usize,
+        record_count: usize,
+    ) -> Result<(), Duration> {
+        let target_seconds = Priority::Request.get_target_seconds();
+        if self.peak_seconds <= target_seconds {
+            return Ok(());
+        }
+        let delay_seconds = self.get_delay_seconds(Priority::Request);
+        let is_overloaded = delay_seconds > target_seconds;
+        if is_overloaded && waiting_count >= MIN_SHEDDING_REQUEST_COUNT {
+            self.shedding_until = self.now + SHEDDING_DURATION;
+        }
+        let mut unsaved_count = waiting_count + backlog_count;
+        if self.is_shedding() || delay_seconds >= MAX_JITTER_SECONDS {
+            unsaved_count += record_count;
+        }
+        if !self.is_shedding() {
+            unsaved_count = unsaved_count.saturating_sub(EXEMPT_RECORD_COUNT);
+        }
+        let max_seconds = if is_overloaded || self.is_shedding() {
             MAX_BACKLOG_SECONDS
         } else {
             MAX_DELAYED_BACKLOG_SECONDS
         };
+        let rate = (self.saved_record_count / DECAY_SECONDS).max(TOKENS_PER_SECOND);
         let excess_seconds = unsaved_count as f64 / rate - max_seconds;
-        if excess_seconds <= 0.0 || self.peak_seconds < Priority::Request.get_target_seconds() {
+        if excess_seconds <= 0.0 {
             return Ok(());
+        }
+        if waiting_count + backlog_count > 0 && is_overloaded {
+            self.shedding_until = self.now + SHEDDING_DURATION;
         }
         Err(Duration::from_secs_f64(
             excess_seconds.min(MAX_BACKLOG_SECONDS),

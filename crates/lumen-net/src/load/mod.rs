@@ -47,14 +47,19 @@ impl Load {
     /// Waits, in FIFO order within `priority`, until one unit of work may start. Start the work's
     /// timeouts afterward, and drop the permit when it ends.
     pub async fn acquire_permit(self: &Arc<Self>, priority: Priority) -> LoadPermit {
+        self.acquire_tokens(priority, 1).await
+    }
+
+    async fn acquire_tokens(self: &Arc<Self>, priority: Priority, cost: usize) -> LoadPermit {
         let queue = &self.queues[priority as usize];
         let _head = queue.head.lock().await;
         loop {
-            let Err(delay) = self.lock_controller().try_start_work(priority) else {
+            let Err(delay) = self.lock_controller().try_start_work(priority, cost) else {
                 let load = self.clone();
                 return LoadPermit {
                     load,
                     priority,
+                    cost,
                     started_at: Instant::now(),
                 };
             };
@@ -65,8 +70,8 @@ impl Load {
     }
 
     /// Admits a client's request of `record_count` records, or returns the time after which to retry.
-    /// After `max_wait`, it is refused if writes have caused a delay meanwhile, and otherwise admitted
-    /// without a permit: the requests before it then wait for holders that are offline.
+    /// After `max_wait`, it is refused if the peer sheds load, and otherwise admitted without a permit:
+    /// the requests before it then wait for holders that are offline.
     pub async fn admit_request(
         self: &Arc<Self>,
         record_count: usize,
@@ -74,19 +79,17 @@ impl Load {
         count_backlog: impl Fn() -> usize,
     ) -> Result<Option<LoadPermit>, Duration> {
         let waiting_count = Arc::strong_count(&self.waiting_requests) - 1;
-        (self.lock_controller()).check_backlog(count_backlog() + waiting_count, record_count)?;
-        let (started_at, _waiting_request) = (Instant::now(), self.waiting_requests.clone());
-        let permit = timeout(max_wait, self.acquire_permit(Priority::Request)).await;
         let backlog_count = count_backlog();
-        let controller = self.lock_controller();
-        let result = if permit.is_err() && controller.has_overload_since(started_at) {
-            Err(max_wait)
-        } else {
-            controller.check_backlog(backlog_count, record_count)
-        };
-        // Dropping the permit locks the controller.
-        drop(controller);
-        result.map(|()| permit.ok())
+        (self.lock_controller()).admit_request(waiting_count, backlog_count, record_count)?;
+        let _waiting_request = self.waiting_requests.clone();
+        let acquisition = self.acquire_tokens(Priority::Request, record_count);
+        let permit = timeout(max_wait, acquisition).await.ok();
+        if permit.is_none() && self.lock_controller().is_shedding() {
+            return Err(max_wait);
+        }
+        let backlog_count = count_backlog();
+        (self.lock_controller()).admit_request(0, backlog_count, record_count)?;
+        Ok(permit)
     }
 
     /// Reports how long this peer, as a holder, took to verify and store `byte_count` bytes.
@@ -123,14 +126,17 @@ impl Load {
 pub struct LoadPermit {
     load: Arc<Load>,
     priority: Priority,
+    cost: usize,
     started_at: Instant,
 }
 
 impl Drop for LoadPermit {
     fn drop(&mut self) {
-        self.load
-            .lock_controller()
-            .finish_work(self.priority, self.started_at.elapsed());
+        self.load.lock_controller().finish_work(
+            self.priority,
+            self.cost,
+            self.started_at.elapsed(),
+        );
         (self.load.queues[self.priority as usize].work_finished).notify_one();
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 const MAX_SAMPLE_COUNT: usize = 9;
 const MIN_SAMPLE_COUNT: usize = 3;
 /// Beyond [`MIN_SAMPLE_COUNT`], older samples count only toward the baseline.
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
+pub const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// A smaller excess over the baseline can come from the distances of the contacts alone.
 const MIN_QUEUING_DELAY: Duration = Duration::from_millis(250);
 /// High enough that a satellite link or a slow disk does not start as saturated.
@@ -20,7 +20,7 @@ const INITIAL_BASELINE: Duration = Duration::from_millis(500);
 /// Lets the baseline follow a move to a slower link. Growth per sample would hide a long
 /// overload, which has many samples.
 const BASELINE_GROWTH_PER_SECOND: Duration = Duration::from_micros(500);
-const ESTIMATE_LIFETIME: Duration = Duration::from_secs(15);
+pub const ESTIMATE_LIFETIME: Duration = Duration::from_secs(15);
 
 struct Sample {
     added_at: Instant,
@@ -68,8 +68,9 @@ impl QueuingDelayEstimator {
         self.excess = tercile.saturating_sub(self.baseline);
     }
 
-    pub fn get_queuing_delay(&self, now: Instant) -> Duration {
-        if self.excess >= MIN_QUEUING_DELAY && now - self.updated_at < ESTIMATE_LIFETIME {
+    /// Zero once the latest sample is `lifetime` old.
+    pub fn get_queuing_delay(&self, now: Instant, lifetime: Duration) -> Duration {
+        if self.excess >= MIN_QUEUING_DELAY && now - self.updated_at < lifetime {
             self.excess
         } else {
             Duration::ZERO
@@ -104,7 +105,9 @@ mod tests {
                 estimator.add_sample(now, peer_id, Duration::from_millis(time_ms));
             }
         }
-        estimator.get_queuing_delay(now).as_millis()
+        estimator
+            .get_queuing_delay(now, ESTIMATE_LIFETIME)
+            .as_millis()
     }
 
     #[test]

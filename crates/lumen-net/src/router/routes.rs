@@ -380,6 +380,17 @@ impl Router {
         mut frames: Vec<Frame>,
     ) {
         frames.extend(self.start_traversal(now, peer_id, route));
+        self.send_with_introduction(now, peer_id, (route, trust), &frames);
+    }
+
+    /// Sends `frames` on `route`. A TCP-only sender first has its forwarder contact a public peer.
+    fn send_with_introduction(
+        &mut self,
+        now: Instant,
+        peer_id: PeerId,
+        (route, trust): (Route, Trust),
+        frames: &[Frame],
+    ) {
         if let Route::Forwarded { forwarder_id, link } = route
             && self.links.is_udp_blocked()
             && let address = &self.get_peer(now, peer_id).address
@@ -397,7 +408,7 @@ impl Router {
                 &[introduction],
             );
         }
-        self.send_frames(now, peer_id, route, trust, &frames);
+        self.send_frames(now, peer_id, route, trust, frames);
     }
 
     /// Opens the own NAT toward the peer, and returns the frame that asks it to do the same.
@@ -482,6 +493,15 @@ impl Router {
             self.record_address(now, &newer_address);
         }
         self.caused_bytes - initial_bytes
+    }
+
+    /// Sends `payload`, which has no answer. It starts no hole punching, which would cost more packets
+    /// than forwarding it does.
+    pub fn send_notification(&mut self, now: Instant, address: &PeerAddress, payload: &[u8]) {
+        self.record_address(now, address);
+        for route in self.select_routes(now, address.peer_id, 0) {
+            self.send_with_introduction(now, address.peer_id, route, &[Frame::Datagram(payload)]);
+        }
     }
 
     /// Sends `payload` on the route by which a datagram of `peer_id` has arrived.

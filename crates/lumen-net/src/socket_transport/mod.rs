@@ -247,6 +247,10 @@ impl DatagramSocket for RoutedSocket {
         (self.driver).with_router(|router, now| router.send_request(now, address, attempt, payload))
     }
 
+    fn send_notification(&self, address: &PeerAddress, payload: &[u8]) {
+        (self.driver).with_router(|router, now| router.send_notification(now, address, payload));
+    }
+
     fn send_reply(&self, remote_id: PeerId, route: Route, payload: &[u8]) {
         (self.driver).with_router(|router, now| router.send_reply(now, remote_id, route, payload));
     }

@@ -305,6 +305,10 @@ impl DatagramSocket for Host {
         self.with_router(|router, now| router.send_request(now, address, attempt, payload))
     }
 
+    fn send_notification(&self, address: &PeerAddress, payload: &[u8]) {
+        self.with_router(|router, now| router.send_notification(now, address, payload));
+    }
+
     fn send_reply(&self, remote_id: PeerId, route: Route, payload: &[u8]) {
         self.with_router(|router, now| router.send_reply(now, remote_id, route, payload));
     }

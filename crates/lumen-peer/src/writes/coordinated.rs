@@ -37,6 +37,7 @@ impl BatchSender {
             let timeliness = writes.late_coordinators.lock().get_timeliness(peer_id);
             (
                 timeliness == Timeliness::Silent,
+                !writes.network.has_direct_path(&peer.address),
                 !writes.network.is_recent_peer(peer_id),
                 timeliness,
             )

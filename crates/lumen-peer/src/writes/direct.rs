@@ -1,7 +1,7 @@
 //! Sends a small batch from the author straight to its holders, in datagrams.
 //!
-//! Holders on 7 machines are asked to acknowledge, so the fastest 3 decide the latency. The others
-//! then get one datagram each and do not respond.
+//! Holders on 5 machines, with a direct route if possible, are asked to acknowledge, so the fastest 3
+//! decide the latency. The others then get one datagram each and do not respond.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -37,6 +37,9 @@ impl BatchSender {
     pub(super) async fn send_directly(&self) {
         let writes = &*self.writes;
         let mut unasked = self.list_recipients().await;
+        unasked.sort_by_cached_key(|recipient| {
+            !writes.network.has_direct_path(&recipient.holder.address)
+        });
         let mut needs_push = writes.config.is_push_enabled;
         let mut selected = self.select_recipients(&mut unasked, &[], false);
         let mut requests = FuturesUnordered::new();

@@ -28,6 +28,7 @@ mod timing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lumen_core::{Problem, RecordError, RecordId};
 use lumen_store::{Replica, StoreError};
@@ -51,7 +52,7 @@ use crate::slice::SliceManager;
 /// The machines, other than the author's, that must acknowledge a record before it is saved.
 pub(crate) const QUORUM_MACHINE_COUNT: usize = 3;
 /// The machines, other than the author's, that are asked to acknowledge a record.
-const TARGET_MACHINE_COUNT: usize = 7;
+const TARGET_MACHINE_COUNT: usize = 5;
 /// The memory of all client requests in progress; further ones are refused as overloaded.
 const MAX_SUBMITTED_BYTES: usize = 128 << 20;
 /// The most attempts that wait for a quorum at once.
@@ -99,7 +100,10 @@ impl WriteResult {
 pub enum WriteError {
     /// The request was refused and nothing was stored.
     #[error("too many writes are in progress; retry later")]
-    Overloaded,
+    Overloaded {
+        /// When a retry may be admitted.
+        retry_after: Duration,
+    },
     /// The own store failed.
     #[error(transparent)]
     Store(#[from] StoreError),

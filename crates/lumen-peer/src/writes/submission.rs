@@ -12,13 +12,16 @@ use tokio::time::{Instant, timeout_at};
 
 use super::grouping::OutgoingRecord;
 use super::queue::{SendQueue, WaiterKey};
-use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
+use super::timing::{ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use super::{MAX_SUBMITTED_BYTES, WriteError, WriteResult, WriteStatus, Writes};
 use crate::ingest::{IngestSource, verify_records};
 
 /// Charged against [`MAX_SUBMITTED_BYTES`] for each request and each record, besides their bytes.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const RECORD_OVERHEAD_BYTES: usize = 256;
+const FULL_QUEUE_ERROR: WriteError = WriteError::Overloaded {
+    retry_after: TARGET_SAVE_LATENCY,
+};
 
 /// Signs `payload` with the author key and saves it.
 pub(crate) async fn write_payload(
@@ -67,19 +70,19 @@ async fn save_records(
         .submission_permits
         .try_acquire_many(charged_bytes as u32);
     if permit.is_err() || writes.queue.lock().is_overloaded() {
-        return Err(WriteError::Overloaded);
+        return Err(FULL_QUEUE_ERROR);
     }
     let count_backlog = || writes.queue.lock().get_first_submission_count();
     let _load_permit = (writes.network.load())
         .admit_request(
             records.len(),
-            timeout.min(2 * SLOW_SAVE_LATENCY),
+            (timeout / 4).min(2 * SLOW_SAVE_LATENCY),
             count_backlog,
         )
         .await
-        .map_err(|_| WriteError::Overloaded)?;
+        .map_err(|retry_after| WriteError::Overloaded { retry_after })?;
     if writes.queue.lock().is_overloaded() {
-        return Err(WriteError::Overloaded);
+        return Err(FULL_QUEUE_ERROR);
     }
     let verified = verify_records(writes, records.clone()).await;
     // Waiters are added before the append, after which the retry loop may save the records.

@@ -28,6 +28,13 @@ impl DatagramSocket for SimulatedTransport {
         })
     }
 
+    fn send_notification(&self, address: &PeerAddress, payload: &[u8]) {
+        let class = self.0.state.lock().classify_datagram(payload);
+        (self.0).call_router(class, |router, now| {
+            router.send_notification(now, address, payload)
+        });
+    }
+
     fn send_reply(&self, remote_id: PeerId, route: Route, payload: &[u8]) {
         let class = self.0.state.lock().classify_datagram(payload);
         (self.0).call_router(class, |router, now| {

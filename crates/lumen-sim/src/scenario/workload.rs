@@ -298,7 +298,7 @@ async fn write_with_retries(
                 || measure_latency(peer.write_records(request.clone(), WRITE_TIMEOUT));
             for _ in 0..retry_count {
                 match send_request().await {
-                    (Err(WriteError::Overloaded), _) => sleep(Duration::from_secs(1)).await,
+                    (Err(WriteError::Overloaded { .. }), _) => sleep(Duration::from_secs(1)).await,
                     response => return response,
                 }
             }

@@ -55,7 +55,7 @@ async fn offer_load(
         match result.map(|mut results| results.remove(0).status) {
             Ok(WriteStatus::Saved) => outcomes.saved_count += 1,
             Ok(WriteStatus::Pending) => outcomes.pending_count += 1,
-            Err(WriteError::Overloaded) => outcomes.overloaded_count += 1,
+            Err(WriteError::Overloaded { .. }) => outcomes.overloaded_count += 1,
             other => panic!("unexpected result {other:?}"),
         }
     }

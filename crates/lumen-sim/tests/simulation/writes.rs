@@ -335,7 +335,7 @@ fn overload_is_refused_and_accepted_writes_are_saved() {
                         .all(|result| result.status == WriteStatus::Saved)
                 ),
                 Err(error) => {
-                    assert!(matches!(error, WriteError::Overloaded));
+                    assert!(matches!(error, WriteError::Overloaded { .. }));
                     assert!(!peers[0].has_record(first_id));
                     refused_count += 1;
                 }

@@ -34,6 +34,8 @@ pub(super) enum ApiError {
     BodyTooLarge { max_bytes: usize },
     #[error("too many requests are in progress; retry later")]
     Overloaded,
+    #[error("too many writes are in progress; retry in {retry_seconds} s")]
+    WriteOverloaded { retry_seconds: u64 },
     #[error("{0}")]
     Unavailable(String),
     #[error("cannot write a temporary file in the peer's TMPDIR: {0}")]
@@ -53,7 +55,9 @@ impl IntoResponse for ApiError {
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed"),
             Self::RequestTimeout => (StatusCode::REQUEST_TIMEOUT, "request_timeout"),
             Self::BodyTooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "record_too_large"),
-            Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Self::Overloaded | Self::WriteOverloaded { .. } => {
+                (StatusCode::TOO_MANY_REQUESTS, "overloaded")
+            }
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::Store(StoreError::Full) => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
             Self::Store(_) | Self::TemporaryFile(_) => {
@@ -61,15 +65,20 @@ impl IntoResponse for ApiError {
             }
         };
         let extra_header = match self {
-            Self::Unauthorized => Some((header::WWW_AUTHENTICATE, "Bearer")),
-            Self::Overloaded => Some((header::RETRY_AFTER, "1")),
+            Self::Unauthorized => {
+                Some((header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))
+            }
+            Self::Overloaded => Some((header::RETRY_AFTER, 1.into())),
+            Self::WriteOverloaded { retry_seconds } => {
+                Some((header::RETRY_AFTER, retry_seconds.into()))
+            }
             _ => None,
         };
         let error = ErrorDetail {
             code: code.into(),
             message: self.to_string(),
         };
-        let headers = extra_header.map(|(name, value)| [(name, HeaderValue::from_static(value))]);
+        let headers = extra_header.map(|header| [header]);
         // The server closes a connection with an unread body, so the client must not reuse it.
         let may_leave_body_unread = status.is_client_error() && status != StatusCode::NOT_FOUND;
         let closure = may_leave_body_unread.then_some([(header::CONNECTION, "close")]);
@@ -96,7 +105,9 @@ impl From<QueryError> for ApiError {
 impl From<WriteError> for ApiError {
     fn from(error: WriteError) -> Self {
         match error {
-            WriteError::Overloaded => Self::Overloaded,
+            WriteError::Overloaded { retry_after } => Self::WriteOverloaded {
+                retry_seconds: retry_after.as_secs() + 1,
+            },
             WriteError::Store(error) => Self::Store(error),
         }
     }

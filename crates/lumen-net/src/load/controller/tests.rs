@@ -24,17 +24,17 @@ fn create_controller(delay_ms: u64, write_percent: usize) -> LoadController {
 }
 
 fn start_all_work(controller: &mut LoadController, priority: Priority) -> usize {
-    std::iter::from_fn(|| controller.try_start_work(priority).ok()).count()
+    std::iter::from_fn(|| controller.try_start_work(priority, 1).ok()).count()
 }
 
 /// The units of work that start in 10 s, if at most 10 run at once and each takes a round trip.
 fn count_started_work(priority: Priority, delay_ms: u64, write_percent: usize) -> usize {
     let mut controller = create_controller(delay_ms, write_percent);
     let run_step = |_| {
-        let starts = std::iter::from_fn(|| controller.try_start_work(priority).ok());
+        let starts = std::iter::from_fn(|| controller.try_start_work(priority, 1).ok());
         let started_count = starts.take(10).count();
         advance_step(&mut controller, delay_ms, write_percent);
-        (0..started_count).for_each(|_| controller.finish_work(priority, ROUND_TRIP));
+        (0..started_count).for_each(|_| controller.finish_work(priority, 1, ROUND_TRIP));
         started_count
     };
     (0..100).map(run_step).sum()
@@ -48,7 +48,7 @@ fn concurrency_doubles_per_round_trip_without_a_delay() {
             start_all_work(&mut controller, Priority::Write),
             expected_count
         );
-        (0..expected_count).for_each(|_| controller.finish_work(Priority::Write, ROUND_TRIP));
+        (0..expected_count).for_each(|_| controller.finish_work(Priority::Write, 1, ROUND_TRIP));
     }
 }
 
@@ -57,7 +57,7 @@ fn work_that_times_out_does_not_raise_the_concurrency() {
     let mut controller = create_controller(0, 100);
     let started_count = start_all_work(&mut controller, Priority::Write);
     for _ in 0..started_count {
-        controller.finish_work(Priority::Write, Duration::from_secs(12));
+        controller.finish_work(Priority::Write, 1, Duration::from_secs(12));
     }
     assert_eq!(start_all_work(&mut controller, Priority::Write), 0);
 }
@@ -88,47 +88,72 @@ fn no_priority_starves() {
 }
 
 #[test]
-fn delay_that_other_work_causes_refuses_only_behind_25_seconds_of_writes() {
-    let controller = create_controller(3000, 40);
-    assert_eq!(controller.check_backlog(25, 1000), Ok(()));
-    assert!(controller.check_backlog(26, 1).is_err());
+fn batch_holds_back_further_requests_until_it_ends() {
+    let mut controller = create_controller(0, 100);
+    assert_eq!(controller.try_start_work(Priority::Request, 100), Ok(()));
+    (0..50).for_each(|_| advance_step(&mut controller, 0, 100));
+    assert_eq!(start_all_work(&mut controller, Priority::Request), 0);
+    controller.finish_work(Priority::Request, 100, Duration::from_secs(30));
+    (0..11).for_each(|_| advance_step(&mut controller, 0, 100));
+    assert_eq!(start_all_work(&mut controller, Priority::Request), 1);
+}
+
+fn create_shedding_controller(delay_ms: u64) -> LoadController {
+    let mut controller = create_controller(delay_ms, 100);
+    assert!(controller.admit_request(10, 0, 1).is_err());
+    controller
+}
+
+#[test]
+fn delay_that_other_work_causes_refuses_only_behind_a_long_backlog() {
+    let mut controller = create_controller(3000, 40);
+    assert_eq!(controller.admit_request(25, 50, 1000), Ok(()));
+    assert!(controller.admit_request(25, 51, 1).is_err());
+    assert!(!controller.is_shedding());
 }
 
 #[test]
 fn traffic_that_an_overload_causes_does_not_hide_it() {
     let mut controller = create_controller(3000, 90);
     (0..300).for_each(|_| advance_step(&mut controller, 3000, 10));
-    assert!(controller.check_backlog(0, 100).is_err());
+    assert!(controller.admit_request(0, 0, 100).is_err());
 }
 
 #[test]
-fn overloaded_author_admits_what_it_can_save_in_5_seconds() {
-    let mut controller = create_controller(1000, 100);
+fn author_with_little_demand_is_not_refused_a_small_batch() {
+    let mut controller = create_controller(3000, 100);
+    assert_eq!(controller.admit_request(2, 3, 50), Ok(()));
+    assert!(controller.admit_request(0, 0, 100).is_err());
+    assert!(!controller.is_shedding());
+}
+
+#[test]
+fn shedding_author_admits_what_it_can_save_in_5_seconds() {
+    let mut controller = create_shedding_controller(400);
     controller.add_saved_records(40);
-    assert_eq!(controller.check_backlog(40, 10), Ok(()));
+    assert_eq!(controller.admit_request(0, 40, 10), Ok(()));
     assert_eq!(
-        controller.check_backlog(40, 30),
+        controller.admit_request(0, 40, 30),
         Err(Duration::from_secs(2))
     );
     assert_eq!(
-        controller.check_backlog(0, 5000),
+        controller.admit_request(0, 0, 5000),
         Err(Duration::from_secs(5))
     );
 }
 
 #[test]
 fn jitter_refuses_a_large_request_only_behind_a_backlog() {
-    let controller = create_controller(400, 100);
-    assert_eq!(controller.check_backlog(0, 5000), Ok(()));
-    assert!(controller.check_backlog(5000, 1).is_err());
+    let mut controller = create_controller(400, 100);
+    assert_eq!(controller.admit_request(0, 0, 5000), Ok(()));
+    assert!(controller.admit_request(0, 5000, 1).is_err());
 }
 
 #[test]
 fn refusals_end_within_10_seconds_after_the_delay() {
-    let mut controller = create_controller(2000, 100);
-    assert!(controller.check_backlog(100, 1).is_err());
+    let mut controller = create_shedding_controller(2000);
     (0..100).for_each(|_| advance_step(&mut controller, 0, 100));
-    assert_eq!(controller.check_backlog(100, 1), Ok(()));
+    assert_eq!(controller.admit_request(0, 100, 1), Ok(()));
 }
 
 #[test]
@@ -140,7 +165,7 @@ fn slow_service_is_overload_unless_the_bodies_are_large() {
         }
         advance_step(&mut controller, 0, 100);
         assert_eq!(
-            controller.check_backlog(0, 100).is_err(),
+            controller.admit_request(0, 0, 100).is_err(),
             is_overload_expected
         );
     }
