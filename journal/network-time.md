@@ -75,4 +75,5 @@ Two of 300 simulated seeds with skewed clocks took 223 and 184 s. In each, one s
 | Lost machines keep their vote | Chosen. Both sides keep the common median, and deaths no longer step it. Both seeds then converge in time. |
 
 The own samples still expire after 15 minutes and then bound the median, which limits the drift of the kept clocks. A peer that restarts during the partition
-has only its side's clocks. So the wait that P4 requires is rarer, not impossible.
+has only its side's clocks. So the wait that P4 requires is rarer, not impossible: 2 of about 1,600 further seeds with skewed clocks took 191 and
+243 s. In the latter, P4 alone required 209 s; the former was not traced.

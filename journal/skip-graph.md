@@ -56,8 +56,18 @@ introducer vanish; and the end of a range often depended on one dead link. Alter
 | Two links | 3 | 11 |
 | Two links that answer (chosen) | 0 | 7 |
 
-The first version of that rule also added links during a 6 s outage of the own connection, and then suspected them. A link now counts as failing only by the
-time at which another was last heard.
+The first version of that rule also added links during a 6 s outage of the own connection, and then suspected them. A link now counts as failing only if
+another has been heard since.
+
+**Twenty seeds were too few: the final code still misses 10 s in 9 of 100.** In the 4 of those that were traced, every view was repaired within 7 s, except that one peer lacked
+the record of one neighbor 21 to 31 positions away, at or near the end of its range. Heartbeats to all links after a burst of new addresses
+were added for this, and made no measurable difference: 3 of 42 seeds failed before, and 8 of 100 after.
+
+## False suspicions under load
+
+When half of 160 peers restarted, each late write made its author probe the holder, and one of about 100 probes failed and flooded a suspicion (simulated).
+Without any such probes the restart took 30 s instead of 75 s. Probing only links delayed a catch-up with dead holders beyond its test's 20 s. So failed rounds
+still probe, and reads and writes, which caused 85% of the reports, do not. That final rule was not measured on the restart.
 
 ## A restart of all 140 peers
 
