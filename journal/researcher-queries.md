@@ -64,6 +64,21 @@ The worst gap was `read_table`, at 5 times the command.
 Starting every walk with 12 long ranges, which selective queries need, made a plain export 20 to 35% slower than before (3 alternating runs) and doubled its memory: the
 requests drain at the end of each long range. Only selective walks start long now. Afterward, new and old took 5.4-7.1 and 4.8-5.8 s as JSON Lines, and 9.2-10.3 and 8.8-10.5 s as CSV.
 
+## The measurement
+
+[Queries](../docs/queries.md#measurement) has the results, from real processes. Two rehearsals on one host, with 30 and 200 peers, showed two errors in the method:
+
+- The kernel's `rchar` said that a filter with a cursor read the archive 15 times, and I reported a fault. It was the scrub, which all peers run in bursts and in phase, so a
+  10 s idle sample does not cancel it. In the large run, `rchar` was 2.2 to 2.4 times the archive during a filter, and 0.002%, 0.8% and 22% during the three listings by author.
+  The figures therefore use the stores' own counter, which is not independent of the product. Where no burst fell into a run, both agreed: 0.10 MB, and twice 4.31 MB.
+- Each peer's namespace has a second link, on which the harness polls the status. Counting it made the idle network send 400 to 500 kB/s instead of 65 to 90.
+
+The large run was stopped after the author and species queries, for lack of machine time, and continued on the same network with `--queries cursor,writes`. So `--area`, and a filter
+with a cursor, were checked only in the rehearsals, on 150,000 and 300,000 records. Both were exact there.
+
+A filter takes 200 s for 4 GB, although the machines were 80 to 90% idle in one sample of 2 s, and at most 11 of 20 read their disks. The walk's 12 requests are for adjacent ranges, which have the same holders, and
+each record is a separate read from a cold disk. More requests, spread over the ring, should shorten it, but the output would have to be reordered. That was not tried.
+
 ## Import's privacy check
 
 A bare number now counts as a telephone number in a column `cell`, or in a row that has a cell such as `phone`. "Beside" became "in the same row", because JSON has no order;
