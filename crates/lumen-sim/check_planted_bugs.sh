@@ -72,7 +72,7 @@ file=lumen-peer/src/repair/confirmations.rs
 plant_bug declined-record-confirmed 'full-quotas Durability' $file '!declined_ids.contains(&entry.id)' true
 plant_bug own-machine-confirms 'shared-machine-departure Leave' \
     $file '*machine_id == self.own_machine_id' false
-plant_bug partial-holder-confirms 'partitioned-departure Durability.* without a complete holder' \
+plant_bug partial-holder-confirms 'staggered-outage Durability.* without a complete holder' \
     $file 'chunk.state >= self.min_state' true
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \

@@ -337,22 +337,26 @@ impl AbsenceClaim<'_> {
     }
 
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
+        let is_disconnected =
+            |peer: &PeerTimeline| self.reader.is_disconnected_from(peer, self.interval);
         (self.timeline.get_partitions(self.interval))
             .any(|partition| partition.separates(self.reader, peer) && !self.is_merged(partition))
-            || (!self.assumes_merge && self.reader.is_disconnected_from(peer, self.interval))
+            || (is_disconnected(peer) && !self.may_assume_merge(is_disconnected))
     }
 
-    /// Whether `partition` is assumed to have no further effect. One that hides a copy has, unless that
-    /// has just returned.
+    /// Whether `partition` is assumed to have no further effect.
     fn is_merged(&self, partition: &Partition) -> bool {
-        let is_hidden = |peer_id: &PeerId| {
-            let peer = self.timeline.get_peer(peer_id);
-            partition.separates(self.reader, peer)
-                && peer.is_online_throughout(self.interval.extend_backward(RING_MERGE_TIME))
-        };
+        partition.has_healed_by(self.interval.end)
+            && self.may_assume_merge(|peer| partition.separates(self.reader, peer))
+    }
+
+    /// A merged ring would have found a copy on the other side, unless that has just returned.
+    fn may_assume_merge(&self, is_on_other_side: impl Fn(&PeerTimeline) -> bool) -> bool {
+        let merge_interval = self.interval.extend_backward(RING_MERGE_TIME);
+        let mut copies = (self.iter_copies(self.interval)).map(|id| self.timeline.get_peer(id));
         self.assumes_merge
-            && partition.has_healed_by(self.interval.end)
-            && !self.iter_copies(self.interval).any(is_hidden)
+            && !copies
+                .any(|peer| is_on_other_side(peer) && peer.is_online_throughout(merge_interval))
     }
 
     /// Whether a partition separates the reader from the peer, or has healed so recently that they

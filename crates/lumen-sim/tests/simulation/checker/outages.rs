@@ -275,3 +275,17 @@ fn copy_to_which_no_address_leads_is_unreachable() {
         &[9]
     )));
 }
+
+#[test]
+fn peer_without_an_address_of_any_holder_may_not_confirm_an_absence() {
+    let history = (History::new().stop_peers(500, &[9]))
+        .start_peers(SAVE_SECONDS + 1000, &[9])
+        .add_slice(
+            SAVE_SECONDS + 1000,
+            9,
+            AddressRange::FULL,
+            ChunkState::Syncing,
+        )
+        .add_unreachable_peers(SAVE_SECONDS + 1001, &[9], &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    assert!(is_miss_wrong(history));
+}
