@@ -31,13 +31,13 @@ const SEGMENT_LENGTH: u64 = RING_LENGTH / SEGMENT_COUNT as u64;
 pub struct Arguments {
     /// The value of --archive-records of `machine`
     #[arg(long = "records")]
-    record_count: u64,
+    pub record_count: u64,
     /// The value of --seed of `machine`
     #[arg(long, default_value_t = 1)]
-    seed: u64,
+    pub seed: u64,
     /// The value of --start-time of `machine`
     #[arg(long)]
-    start_time: u32,
+    pub start_time: u32,
 }
 
 /// Prints the ID, author, timestamp in microseconds and payload of each record, separated by tabs.

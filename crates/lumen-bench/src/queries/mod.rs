@@ -1,4 +1,6 @@
 //! `lumen-bench queries`: checks and measures a researcher's exports on the network of `machine`.
+//!
+//! That network must have no load. The first query waits for `--start-time`.
 
 pub mod counters;
 mod reference;
@@ -16,7 +18,7 @@ use serde::Deserialize;
 
 use self::counters::{read_pid, request_counters};
 use self::reference::{AREA, Reference};
-use crate::archive::Archive;
+use crate::archive::{self, Archive};
 use crate::plan::{convert_unix_seconds, get_true_time};
 use crate::statistics::compute_quantile;
 
@@ -38,16 +40,10 @@ enum Query {
 }
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Arguments {
-    /// The value of --archive-records of `machine`, which must have no load
-    #[arg(long = "records")]
-    record_count: u64,
-    /// The value of --seed of `machine`
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// The value of --start-time of `machine`. The first query waits for it
-    #[arg(long)]
-    start_time: u32,
+    #[command(flatten)]
+    archive: archive::Arguments,
     /// The address of `lumen-bench counters` on every machine
     #[arg(
         long,
@@ -95,8 +91,12 @@ struct Benchmark {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let start = convert_unix_seconds(arguments.start_time.into());
-    let archive = Archive::new(arguments.record_count, arguments.seed, start);
+    let start = convert_unix_seconds(arguments.archive.start_time.into());
+    let archive = Archive::new(
+        arguments.archive.record_count,
+        arguments.archive.seed,
+        start,
+    );
     let reference = Reference::from_archive(&archive)?;
     std::thread::sleep(Duration::from_micros(
         (start.0 - get_true_time().0).max(0) as u64
@@ -104,7 +104,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     println!(
         "{} peers; {} records of {} B",
         request_counters(&arguments.counters)?.peer_count,
-        arguments.record_count,
+        arguments.archive.record_count,
         reference.archive_bytes
     );
     let mut benchmark = Benchmark {
@@ -161,8 +161,8 @@ impl Benchmark {
 
     /// Saves 0.1% more records, a third of them backdated by up to three years. Returns them in ID order.
     fn write_new_records(&self, run_index: u64) -> anyhow::Result<Vec<VerifiedRecord>> {
-        let workload = Workload::new(self.arguments.seed);
-        let count = self.arguments.record_count / NEW_RECORD_DIVISOR;
+        let workload = Workload::new(self.arguments.archive.seed);
+        let count = self.arguments.archive.record_count / NEW_RECORD_DIVISOR;
         let (first_index, backdated_count) = (run_index * count, count / 3);
         // An author's clock and this machine's can each be 4 minutes off.
         let now = get_true_time().saturating_sub(Duration::from_mins(8));
