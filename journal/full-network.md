@@ -40,7 +40,7 @@ outward, must fill less than the room without the headroom.
 
 ## Results
 
-Real processes, five runs of the unchanged script, started 25 s apart: 20, 19, 20, 19 and 20 members saved a write in the tenth minute. The author had 0 to 120 writes pending when it was killed.
+Real processes, five runs of the unchanged script, started 25 s apart: 20, 19, 20, 19 and 20 members saved a write in the tenth minute. Five more on b41d68d gave 19, 19, 20, 20 and 20. In the first five, the author had 0 to 120 writes pending when it was killed.
 After the second minute, all peers together received 0.4 to 1.2 MB a minute, with 20 writes of 20 kB in it.
 
 The price is capacity below a quota of 64 MB: replicas get 66% of it instead of 91%. In these runs 4 to 5 copies of each record fit, and most members stay `partial`.

@@ -80,4 +80,4 @@ In a simulation at a tenth of the size, 5 to 7 of 20 peers end full, and a write
 that can move or split, or a limit on each author's share.
 
 A share of the quota for the peer's own records (1/32, at most 16 MiB) turned every `507` into a pending write, which is on disk and is retried. It did not
-raise the count of saved writes: three runs ended with 9, 13 and 5 of 20, since the holders are as full as before.
+raise the count of saved writes: three runs ended with 9, 13 and 5 of 20, since the holders are as full as before. [A headroom for occasional authors](full-network.md) later did.
