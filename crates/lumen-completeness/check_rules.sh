@@ -61,9 +61,9 @@ check_rule "damage" 6,0,1,1:Damage machine/mod.rs 'self.reset_range(range, retur
 check_rule "departed holders stay in the set" 6,3,0,1 holders.rs 'now - time < DEPARTED_HOLDER_RETENTION' 'false'
 
 check_rule "a transfer counts toward no quorum" 6,1,1,0:Slowness evidence.rs '|it| it.checked_at.is_some()' '|_| true'
-check_rule "lagging sources exempt no holder" 6,2,2,1:FullDisk+Slowness evidence.rs '&& lagging_claims.is_empty())' ')'
+check_rule "lagging sources exempt no holder" rules evidence.rs '&& lagging_claims.is_empty())' ')'
 check_rule "newer claims are inherited" 5,3,1,1:Restart evidence.rs '!open_claims.iter().any(is_own)' 'false'
-check_rule "a complete store inherits no claim" 6,2,2,1:FounderImage+FullDisk evidence.rs '!is_current(self.own_claim)' 'true'
+check_rule "a complete store inherits no claim" 5,2,2,1:FounderImage+FullDisk evidence.rs '!is_current(self.own_claim)' 'true'
 check_rule "only known ranges are judged" 7,2,1,0:Restart machine/judgment.rs 'self.view.known_range' 'AddressRange::FULL'
 check_rule "withdrawn ranges keep their claims" 5,2,2,0:Departure+FounderImage machine/mod.rs '.take(MAX_WITHDRAWN_CLAIM_COUNT)' '.take(0)'
 check_rule "deleted records are not claimed" rules machine/mod.rs 'claim.stored_through = Timestamp::MIN' 'drop(claim)'

@@ -82,6 +82,9 @@ impl World {
                 other.complete_periods & 1 << last.period != 0
                     && (is_later || self.peers[other_index].was_complete)
             });
+            // The reader has fetched from a store that was complete then and later.
+            let later_periods = self.peers[reader].inherited_periods >> last.period;
+            let is_continued = is_continued || (later_periods & 1 == 1 && later_periods > 1);
             if !is_continued
                 && !outages
                     .get(&last.period)

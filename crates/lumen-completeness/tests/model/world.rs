@@ -269,14 +269,9 @@ impl World {
             let peer = &self.peers[index];
             let copies = (self.get_neighbors(index))
                 .filter(|it| self.peers[it].disk.has_record && self.get_state(it).is_some());
-            // Every source has refused the record, and a holder in this ring has had it for a wait.
-            let is_refusing = |it: usize| self.peers[it].is_full && self.peers[it].is_lagging;
-            let mut sources = (peer.contacted.iter()).filter(|it| self.peers[*it].was_complete);
-            let is_overdue =
-                copies.count() > 0 && sources.clone().any(is_refusing) && sources.all(is_refusing);
             let has_all_replicas = self.replicas.subtract(copies).count() == 0;
             self.has_false_completion |=
-                peer.needs_record && !peer.disk.has_record && (has_all_replicas || is_overdue);
+                peer.needs_record && !peer.disk.has_record && has_all_replicas;
             self.record_completion(index);
         }
         self.peers[index].was_complete = is_complete;
