@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Disables one safety rule at a time in a temporary copy of the source, and fails unless the model,
-# or else a test in tests/rules.rs, then fails. Arguments select rules by a part of their names.
+# or else a test in tests/rules, then fails. Arguments select rules by a part of their names.
 set -euo pipefail
 
 repository=$(cd "$(dirname "$0")/../.." && pwd)

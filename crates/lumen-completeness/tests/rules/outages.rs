@@ -1,0 +1,149 @@
+//! Claims after an outage, and the founder's first image.
+
+use super::*;
+
+#[test]
+fn newer_claim_is_inherited_and_outlasts_its_peer() {
+    let claims = RingMap::from_iter([(FULL, create_claim(Timestamp(0), &[0, 1]))]);
+    let mut peer = Peer::start(claims, 3 * HOUR, create_view(&[1], ChunkState::Syncing));
+    peer.finish_round(1, create_claim(Timestamp(3_600_000_000), &[1, 2]), None);
+    assert_eq!(peer.list_holders(0), [1, 2]);
+    assert_eq!(peer.get_claim(0).stored_through, Timestamp(0));
+    let expected = Obstacle::MissingHolders([get_machine_id(2)].into());
+    assert_eq!(peer.machine.duties().obstacles, [(FULL, expected)]);
+}
+
+#[test]
+fn last_holder_outside_the_view_is_checked() {
+    let claim = create_claim(Timestamp(0), &[0, 1, 2]);
+    let mut peer = Peer::start(
+        RingMap::from_iter([(FULL, claim.clone())]),
+        HOUR,
+        create_view(&[1], ChunkState::Syncing),
+    );
+    peer.finish_round(1, claim.clone(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+    assert_eq!(
+        Vec::from_iter(peer.machine.duties().checks.keys()),
+        [&get_id(2)]
+    );
+    peer.finish_round(2, claim, None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn complete_store_inherits_no_claim_that_it_does_not_continue() {
+    let mut peer = Peer::found_network();
+    let gaps = peer.get_claim(0).gaps.clone();
+    peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
+    peer.send_event(Event::RecordsUnstored(FULL));
+    peer.finish_round(1, create_claim(Timestamp(0), &[1, 2]), None);
+    for _ in 0..2 {
+        peer.send_event(Event::Tick);
+        peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
+    }
+    assert_eq!(peer.get_claim(0).gaps, gaps);
+    assert_eq!(peer.get_answer().verdict, Verdict::Vetoed(Veto::Lagging));
+}
+
+#[test]
+fn short_outage_awaits_no_holder_that_another_store_saw_depart() {
+    let witness_claim = lose_three_holders(|_| {}).get_claim(0).clone();
+    let now = HOUR + Duration::from_mins(3);
+    let newest_claim = create_claim(Timestamp(now.as_micros() as i64), &[0, 1, 2, 3, 4]);
+    let unaware_claim = Claim {
+        departed_ids: Arc::default(),
+        ..witness_claim.clone()
+    };
+    for (claim, outage_duration, expected) in [
+        (&witness_claim, Duration::ZERO, ChunkState::Complete),
+        (&witness_claim, HOUR, ChunkState::Partial),
+        (&unaware_claim, Duration::ZERO, ChunkState::Partial),
+    ] {
+        let claims = RingMap::from_iter([(FULL, newest_claim.clone())]);
+        let view = create_view(&[1], ChunkState::Syncing);
+        let mut peer = Peer::start(claims, now + outage_duration, view);
+        peer.finish_round(1, claim.clone(), None);
+        assert_eq!(peer.get_state(0), Some(expected));
+    }
+}
+
+#[test]
+fn store_of_another_range_exposes_a_founder_image() {
+    let image = Peer::found_network().machine.claims().clone();
+    let mut member = Peer::found_network();
+    member.now += Duration::from_mins(1);
+    member.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Complete)));
+    member.send_event(Event::Tick);
+    let claims = RingMap::from_iter([(FIRST_HALF, member.get_claim(0).clone())]);
+    for (founder_claims, expected) in [
+        (member.machine.claims().clone(), ChunkState::Complete),
+        (image, ChunkState::Partial),
+    ] {
+        let mut founder = Peer::start(
+            founder_claims,
+            2 * HOUR,
+            create_view(&[], ChunkState::Complete),
+        );
+        founder.send_event(Event::LossAccepted);
+        let view = create_view(&[1], ChunkState::Complete);
+        let mut grown = Peer::start(claims.clone(), 2 * HOUR, view);
+        grown.finish_round(1, founder.get_remote_claim(), None);
+        assert_eq!(grown.get_state(u32::MAX), Some(expected));
+    }
+}
+
+#[test]
+fn founder_image_continues_no_store_of_its_earlier_network() {
+    let mut founder = Peer::found_network();
+    let image = founder.machine.claims().clone();
+    founder.now += Duration::from_secs(60);
+    founder.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Complete)));
+    founder.send_event(Event::Tick);
+    let member = Peer::start(founder.machine.claims().clone(), 2 * HOUR, View::default());
+    for (claims, expected) in [(founder.machine.claims().clone(), true), (image, false)] {
+        let mut restarted = Peer::start(
+            claims,
+            HOUR + Duration::from_secs(120),
+            create_view(&[], ChunkState::Complete),
+        );
+        restarted.send_event(Event::LossAccepted);
+        restarted.now += Duration::from_secs(180);
+        restarted.send_event(Event::Tick);
+        assert!(is_proven(&[restarted.get_answer()]));
+        assert_eq!(
+            is_proven(&[restarted.get_answer(), member.get_answer()]),
+            expected
+        );
+    }
+}
+
+#[test]
+fn concurrent_recoveries_without_a_store_continue_each_other() {
+    let recover = |now| {
+        let mut peer = Peer::start(
+            RingMap::default(),
+            now,
+            create_view(&[], ChunkState::Syncing),
+        );
+        peer.send_event(Event::LossAccepted);
+        peer.now += Duration::from_mins(6);
+        peer.send_event(Event::Tick);
+        peer
+    };
+    let (first, second) = (recover(HOUR), recover(HOUR + Duration::from_secs(1)));
+    let restarted = Peer::start(first.machine.claims().clone(), 2 * HOUR, View::default());
+    assert!(is_proven(&[second.get_answer(), restarted.get_answer()]));
+}
+
+#[test]
+fn founder_without_a_neighbor_does_not_resume_before_its_stored_time() {
+    let image = Peer::found_network().machine.claims().clone();
+    for (now, expected) in [
+        (HOUR / 2, ChunkState::Partial),
+        (2 * HOUR, ChunkState::Complete),
+    ] {
+        let founder = Peer::start(image.clone(), now, create_view(&[], ChunkState::Complete));
+        assert_eq!(founder.get_state(0), Some(expected));
+    }
+}
