@@ -9,7 +9,8 @@ use lumen_core::{ChunkState, PeerId, RecordId, Timestamp};
 use super::CONVERGENCE_DEADLINE;
 use super::lineage::trace_lineages;
 use super::timeline::{
-    Interval, MAX_SAMPLING_DELAY, Partition, PeerTimeline, RING_MERGE_TIME, Save, Timeline,
+    Interval, MAX_RECENT_IMAGE_AGE, MAX_SAMPLING_DELAY, Partition, PeerTimeline, RING_MERGE_TIME,
+    Save, Timeline,
 };
 
 /// No reachable holder descends from the founder by a chain of complete stores.
@@ -23,8 +24,6 @@ const NO_LINEAGE: Outage = Outage {
 const RECONNECTION_DELAY: Duration = Duration::from_secs(3);
 /// How long a holder must be online before every reader is sure to ask it.
 const DISCOVERY_TIME: Duration = Duration::from_secs(30);
-/// A peer that returns with a younger image catches up from holders that have kept running.
-const MAX_RECENT_IMAGE_AGE: Duration = Duration::from_secs(120);
 /// See [`MassLoss`].
 const MASS_LOSS_WINDOW: Duration = Duration::from_mins(5);
 /// Machines that stop within this time of each other stop at once.
@@ -336,9 +335,14 @@ impl AbsenceClaim<'_> {
         ring.is_disjoint(&saving_ids) && self.timeline.peers.iter().any(may_have_record)
     }
 
+    /// Only an old image can form a ring that has neither an address of the others nor evidence of them.
+    fn is_disconnected_from(&self, peer: &PeerTimeline) -> bool {
+        self.timeline.has_old_image_before(self.interval.end)
+            && self.reader.is_disconnected_from(peer, self.interval)
+    }
+
     fn is_separated_from(&self, peer: &PeerTimeline) -> bool {
-        let is_disconnected =
-            |peer: &PeerTimeline| self.reader.is_disconnected_from(peer, self.interval);
+        let is_disconnected = |peer: &PeerTimeline| self.is_disconnected_from(peer);
         (self.timeline.get_partitions(self.interval))
             .any(|partition| partition.separates(self.reader, peer) && !self.is_merged(partition))
             || (is_disconnected(peer) && !self.may_assume_merge(is_disconnected))
@@ -371,7 +375,7 @@ impl AbsenceClaim<'_> {
                 .get_rings(self.reader_id, Interval::new(start, latest_time)))
             .any(|ring| ring.contains(peer_id))
         };
-        (self.reader.is_disconnected_from(peer, self.interval) && !has_shared_ring(latest_time))
+        (self.is_disconnected_from(peer) && !has_shared_ring(latest_time))
             || self
                 .timeline
                 .get_partitions(self.interval)

@@ -44,9 +44,14 @@ pub(super) fn check_catch_ups(timeline: &Timeline, report: &mut Report) {
         // A side of a partition can consist of several rings that have no address of each other.
         let can_find_others = !is_partitioned
             && timeline.has_introducer(peer, Interval::from_instant(interval.start));
+        // A peer that is complete without any neighbor must be a founder's image.
+        let may_be_in_own_ring =
+            !neighbor_ids.is_empty() || timeline.has_old_image_before(event.time);
         let is_in_ring = |id: &PeerId| {
             neighbor_ids.contains(id)
-                || can_find_others && !peer.is_disconnected_from(timeline.get_peer(id), interval)
+                || can_find_others
+                    && !(may_be_in_own_ring
+                        && peer.is_disconnected_from(timeline.get_peer(id), interval))
         };
         let due_id = (missing_ids.iter())
             .find(|id| is_record_obtainable(timeline, peer, id, interval, is_in_ring));

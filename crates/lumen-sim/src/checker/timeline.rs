@@ -22,6 +22,9 @@ pub(crate) const INDEX_SAMPLING_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two samples of the addresses that peers know.
 pub(crate) const CONTACT_SAMPLING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A peer that returns with a younger image catches up from holders that have kept running.
+pub(super) const MAX_RECENT_IMAGE_AGE: Duration = Duration::from_secs(120);
+
 /// How long peers behind NAT take to register with a public peer that has become a member.
 const REGISTRATION_TIME: Duration = Duration::from_secs(15);
 
@@ -472,6 +475,13 @@ impl<'a> Timeline<'a> {
     ) -> impl Iterator<Item = &BTreeSet<PeerId>> {
         (self.rings.get_values(interval))
             .filter_map(move |rings| rings.iter().find(|ring| ring.contains(&peer_id)))
+    }
+
+    pub fn has_old_image_before(&self, time: Timestamp) -> bool {
+        self.rollbacks.iter().any(|(_, rollback)| {
+            rollback.end <= time
+                && rollback.end.saturating_duration_since(rollback.start) > MAX_RECENT_IMAGE_AGE
+        })
     }
 
     pub fn is_partitioned_during(&self, interval: Interval) -> bool {

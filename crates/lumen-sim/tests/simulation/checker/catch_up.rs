@@ -11,7 +11,7 @@ fn add_empty_catch_up(history: History, age_seconds: i64) -> History {
         peer_id: get_peer_id(9),
         started_at: get_time(SAVE_SECONDS + age_seconds),
         range: AddressRange::FULL,
-        neighbor_ids: Vec::new(),
+        neighbor_ids: vec![get_peer_id(8)],
         stored_ids: [].into(),
     };
     history.add_event(SAVE_SECONDS + age_seconds + 300, observation)

@@ -262,18 +262,24 @@ fn store_that_had_withdrawn_needs_only_the_holders_of_that_time() {
 }
 
 #[test]
-fn copy_to_which_no_address_leads_is_unreachable() {
-    let history = || create_history().start_peers(SAVE_SECONDS + 100, &[0]);
-    assert!(!is_miss_wrong(history().add_unreachable_peers(
-        SAVE_SECONDS + 101,
-        &[9],
-        &[0]
-    )));
-    assert!(is_miss_wrong(history().add_unreachable_peers(
-        SAVE_SECONDS + 101,
-        &[0],
-        &[9]
-    )));
+fn copy_to_which_no_address_leads_is_unreachable_only_after_an_old_image() {
+    let is_wrong = |has_old_image, ring: &[u8], others: &[u8]| {
+        let (peer_id, image_time) = (get_peer_id(8), get_time(10));
+        let mut history = create_history().start_peers(SAVE_SECONDS + 100, &[0]);
+        if has_old_image {
+            history = history.add_event(
+                900,
+                Observation::DiskRestored {
+                    peer_id,
+                    image_time,
+                },
+            );
+        }
+        is_miss_wrong(history.add_unreachable_peers(SAVE_SECONDS + 101, ring, others))
+    };
+    assert!(!is_wrong(true, &[9], &[0]));
+    assert!(is_wrong(true, &[0], &[9]));
+    assert!(is_wrong(false, &[9], &[0]));
 }
 
 #[test]
