@@ -1,4 +1,4 @@
-//! Admission control under load that is spread over all authors.
+//! The load controller, under load that is spread over all authors and under faults that are no load.
 
 use std::time::Duration;
 
@@ -133,6 +133,34 @@ fn jitter_does_not_refuse_a_client_that_sends_one_batch_at_a_time() {
                 assert_eq!(result.status, WriteStatus::Saved);
             }
         }
+    });
+}
+
+#[test]
+fn packet_loss_and_slow_disks_of_holders_refuse_no_write() {
+    run_simulation(9, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        offer_load(&simulation, &peers, 0..20, 1).await;
+        for peer in &peers[8..] {
+            peer.process().set_disk_latency(Duration::from_secs(3));
+        }
+        simulation.network().set_packet_faults(PacketFaults {
+            loss_probability: 0.15,
+            jitter: Duration::from_millis(300),
+            ..PacketFaults::default()
+        });
+        let authors = &peers[..8];
+        let write_batches = async {
+            for author in authors.iter().cycle().take(24) {
+                let records = encode_records(&simulation.create_records(16, 300));
+                for result in write_records(author, records).await.unwrap() {
+                    assert_eq!(result.status, WriteStatus::Saved);
+                }
+            }
+        };
+        let (outcomes, ()) =
+            tokio::join!(offer_load(&simulation, authors, 0..90, 2), write_batches);
+        assert_eq!(outcomes.saved_count, 180);
     });
 }
 
