@@ -4,16 +4,23 @@
 use bytes::Bytes;
 use data_encoding::BASE32_DNSSEC;
 use lumen_core::{
-    PeerId, Record, VerifiedRecord, append_to_record_stream, split_record_stream, verify_batch,
+    MAX_PAYLOAD_BYTES, PeerId, PublicKey, RECORD_VERSION, Record, VerifiedRecord,
+    append_to_record_stream, split_record_stream, verify_batch,
 };
-use lumen_fuzz::{create_records, write_seeds};
+use lumen_fuzz::{SEPARATOR, create_records, split_parts, write_seeds};
 use lumen_net::{
-    MAX_BATCH_BYTES, NetworkSecret, PeerAddress, RelayUrl, Ticket, TicketError, decode_batch,
-    encode_batch,
+    AuthorEncoder, MAX_BATCH_BYTES, NetworkSecret, PeerAddress, RelayUrl, Ticket, TicketError,
+    decode_batch, encode_batch,
 };
 
 const TICKET_PREFIX: &str = "lumen2";
 const TICKET_CHECKSUM_BYTES: usize = 4;
+/// Above the count from which the batch codec transposes a column.
+const MIN_PAYLOAD_COUNT: usize = 70;
+/// The tag of the batch codec's `Format::Columns`.
+const COLUMNS_FORMAT: u8 = 1;
+const AUTHOR: PublicKey = PublicKey([2; 32]);
+const SIGNATURE: [u8; 64] = [3; 64];
 
 libfuzzer_sys::fuzz_target!(init: write_seeds("codecs", create_seeds()), |input: &[u8]| {
     match input {
@@ -23,6 +30,8 @@ libfuzzer_sys::fuzz_target!(init: write_seeds("codecs", create_seeds()), |input:
         [3, body @ ..] => check_ticket(&encode_ticket_body(body)),
         [4, body @ ..] => check_ticket(&format!("lumen1{}", BASE32_DNSSEC.encode(&append_checksum(body)))),
         [5, text @ ..] => check_relay_url(&String::from_utf8_lossy(text)),
+        [6, record_count, sections @ ..] => check_batch(&encode_sections(*record_count, sections)),
+        [7, payloads @ ..] => check_payloads(payloads),
         _ => {}
     }
 });
@@ -54,6 +63,65 @@ fn check_batch(batch: &[u8]) {
         decode_batch(&encode_batch(&records.unwrap())).unwrap(),
         decoded
     );
+}
+
+/// The bytes that precede the format tag in a batch of `record_count` records of one author.
+fn encode_batch_prefix(record_count: u8) -> Vec<u8> {
+    let authors = vec![AUTHOR; record_count.into()];
+    let author_column = AuthorEncoder::default().encode_authors(&authors);
+    [author_column, SIGNATURE.repeat(authors.len())].concat()
+}
+
+/// A batch with these uncompressed `sections`, so that mutations reach the column parser.
+fn encode_sections(record_count: u8, sections: &[u8]) -> Vec<u8> {
+    [
+        encode_batch_prefix(record_count),
+        postcard::to_vec(&(COLUMNS_FORMAT, sections.len())).unwrap(),
+        zstd::bulk::compress(sections, 1).unwrap(),
+    ]
+    .concat()
+}
+
+/// The inverse of [`encode_sections`].
+fn extract_sections(record_count: u8, batch: &[u8]) -> Vec<u8> {
+    let contents = batch.strip_prefix(&encode_batch_prefix(record_count)[..]);
+    let ((_, byte_count), frame): ((u8, usize), _) =
+        postcard::take_from_bytes(contents.unwrap()).unwrap();
+    zstd::bulk::decompress(frame, byte_count).unwrap()
+}
+
+/// One record with an invalid signature per part of `input`. Parts repeat up to
+/// [`MIN_PAYLOAD_COUNT`], as far as they fit in a batch.
+fn split_records(input: &[u8]) -> Vec<Record> {
+    let mut payloads = split_parts(input);
+    payloads.retain(|payload| payload.len() <= MAX_PAYLOAD_BYTES);
+    let mut byte_count = 0;
+    (payloads.iter().cycle())
+        .take(payloads.len().max(MIN_PAYLOAD_COUNT))
+        .map(|payload| {
+            let hash = blake3::hash(payload);
+            let timestamp = &hash.as_bytes()[..size_of::<i64>()];
+            [
+                &[RECORD_VERSION][..],
+                &AUTHOR.0,
+                timestamp,
+                payload,
+                &SIGNATURE,
+            ]
+            .concat()
+        })
+        .take_while(|bytes| {
+            byte_count += bytes.len();
+            byte_count <= MAX_BATCH_BYTES
+        })
+        .map(|bytes| Record::decode(bytes.into()).unwrap())
+        .collect()
+}
+
+fn check_payloads(input: &[u8]) {
+    let records = split_records(input);
+    let decoded = decode_batch(&encode_batch(&records)).unwrap();
+    assert!(decoded.iter().eq(records.iter().map(Record::bytes)));
 }
 
 fn check_ticket(text: &str) {
@@ -118,6 +186,34 @@ fn create_seeds() -> Vec<Vec<u8>> {
             .for_each(|record| append_to_record_stream(&mut stream, record.bytes()));
         let batch = encode_batch(records.iter().map(|record| &**record));
         seeds.extend([stream, [&[1], &batch[..]].concat()]);
+    }
+    let payload_formats: [fn(usize) -> String; 3] = [
+        |index| {
+            format!(
+                r#"{{"lat":"5{index},7","n":{},"species":"Pieris rapae"}}"#,
+                index % 3
+            )
+        },
+        |index| {
+            format!(
+                r#"{{"a": {{"b": [{index}, 2]}}, "k{}": "\"x\\", "c": null}}"#,
+                index % 5
+            )
+        },
+        |index| format!("{index} herons, not JSON"),
+    ];
+    for format_payload in payload_formats {
+        let payloads =
+            Vec::from_iter((0..MIN_PAYLOAD_COUNT).map(|it| format_payload(it).into_bytes()));
+        let input = payloads.join(SEPARATOR);
+        let record_count = MIN_PAYLOAD_COUNT as u8;
+        let sections = extract_sections(record_count, &encode_batch(&split_records(&input)));
+        let decoded = decode_batch(&encode_sections(record_count, &sections)).unwrap();
+        assert_eq!(decoded.len(), MIN_PAYLOAD_COUNT);
+        seeds.extend([
+            [vec![6, record_count], sections].concat(),
+            [vec![7], input].concat(),
+        ]);
     }
     seeds
 }
