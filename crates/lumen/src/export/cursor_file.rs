@@ -1,7 +1,7 @@
 //! The cursor of an incremental export: the IDs of the records that earlier runs have written.
 //!
 //! It has no time and no holder, so clock skew, handoff and uncovered ranges cannot make it skip a
-//! record. `docs/import-export.md` has the format, which the Python client shares.
+//! record. `docs/queries.md` has the format, which the Python client shares.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
