@@ -116,10 +116,17 @@ impl Schedule {
             {
                 let offset = *start + end.saturating_sub(*start) * return_index / *count;
                 let time = plan.get_load_start().saturating_add(offset);
-                absences.push(Absence {
-                    interval: time.saturating_sub(WEEK_DOWNTIME)..time,
-                    is_week: true,
-                });
+                let interval = time.saturating_sub(WEEK_DOWNTIME)..time;
+                // A peer that is away for another reason does not return.
+                let is_free = |other: &Absence| {
+                    other.interval.end < interval.start || interval.end < other.interval.start
+                };
+                if absences.iter().all(is_free) {
+                    absences.push(Absence {
+                        interval,
+                        is_week: true,
+                    });
+                }
             }
         }
         absences.sort_by_key(|absence| absence.interval.start);
@@ -143,4 +150,26 @@ fn shuffle_peers(plan: &Plan, peer_count: u16, purpose: &str) -> Vec<usize> {
     let mut peer_indexes = Vec::from_iter(0..plan.machine_count as usize * usize::from(peer_count));
     peer_indexes.shuffle(&mut plan.create_rng(purpose));
     peer_indexes
+}
+
+#[test]
+fn returns_are_spread_over_the_survivors_and_avoid_outages() {
+    use clap::{Args, FromArgMatches};
+
+    let command = Schedule::augment_args(Plan::augment_args(clap::Command::new("test")))
+        .args(["listen", "archive_record_count"].map(|id| clap::Arg::new(id).long(id)));
+    let options = "test --machine-count=10 --start-time=0 --load=1@1 --archive_record_count=1 \
+        --returns=100:200:20 --returns=400:400:80 --outage=390:999:0-2";
+    let matches = command.get_matches_from(options.split_whitespace());
+    let plan = Plan::from_arg_matches(&matches).unwrap();
+    let schedule = Schedule::from_arg_matches(&matches).unwrap();
+    for peer_index in 0..80 {
+        let absences = schedule.list_absences(&plan, 8, peer_index);
+        let mut expected_flags = vec![peer_index >= 24];
+        if schedule.is_survivor(&plan, 8, peer_index) {
+            expected_flags.insert(0, true);
+        }
+        let week_flags = Vec::from_iter(absences.iter().map(|absence| absence.is_week));
+        assert_eq!(week_flags, expected_flags, "peer {peer_index}");
+    }
 }
