@@ -24,7 +24,7 @@ partitions and restored images. A peer's log was rarely needed. Campaigns of one
 | 32230057 | A founder's first image started with a clock a day slow, so its founding gap ended before the true one and looked continued. | A founding claim is not resumed before its stored time. |
 | 32240050, 33230109 | After `lumen recover`, the sources reported that they lagged, and the others never asked again. | Lagging sources are checked again. |
 | 32230050 | Clock steps started an epoch every few seconds, and a write attempt outlived them. | An attempt ends with its epoch. |
-| 33250129 and others | The new load controller took jitter or slow replicas for an overload, and refused a batch of 16 at an idle author. | See the final campaign below. |
+| 33250129 and others | The new load controller took jitter or slow replicas for an overload, and refused a batch of 16 at an idle author. | An author with little demand is always admitted 50 records. |
 
 Options for the audit's period, compared on paper:
 
@@ -50,10 +50,13 @@ Two of the three original seeds were right answers, and so were most later failu
 | 30240049 | A holder that had 10 minutes must still have the record. It had handed it off. | It does not count. |
 | 31240025, 32250055 | A store that has withdrawn knows nothing. It had the newest holder set, and those holders had returned. | The lineage keeps the holders of a withdrawal. |
 | 33240062 | Near a partition, a restarted copy is reachable at once. It had run for 5 ms. | After 3 s |
+| 34230014 | A round that moves no record is between peers that agree. One was catching up, and got the difference elsewhere during the dial. | A round is not judged if the peers differed by over 48 records at its start. |
 
 Wrong guesses:
 
 - Undirected groups explained 20005633, and missed three seeds in which only the running ring had an address of the returning one.
+- The first exemption for a missing address let an isolated peer confirm any absence, which an independent reading found and no seed did. It now needs an old
+  image in the run, and a merge is not assumed with a ring that has a copy.
 - Ignoring every healed partition without a copy beyond it failed an old test of the checker: the record's spread before the partition is still evidence.
 - The first directed test for 20008605 "reproduced" it by waiting for peers that had left successfully. The real one fails on 1 of 12 seeds without the fix.
 
@@ -80,16 +83,19 @@ A store that returns outdated still counts as returned, and a loss is still evid
 |---|---|---|
 | No growth during a deletion; no deletion after growth | `canceled-departure`, with a new predicate: no peer deletes a record of its slice | 0; 0 |
 | The own machine does not confirm | `shared-machine-departure` | 1 |
-| A `partial` holder does not confirm | `partitioned-departure` | 62 |
+| A `partial` holder does not confirm | `partitioned-departure` at first, but only through the fault of 20008605. Now `staggered-outage`, with a new predicate: a deletion needs a complete holder. | 9 |
+| A withdrawal needs other holders | `range-shrink` caught it only through the same fault. A new predicate: the complete holders of an address do not all withdraw. | 26 |
 | Recheck | `replica-loss` | 0 |
 | Audit after a reconnection | `network-rollback` | 7 |
 | A faster audit once a sample is missing | None in 124 seeds, also with mostly intact saves. A job that repairs is not paced, so the rule was deleted. | |
 
-`docs/simulation.md` lists the four rules that remain with directed tests.
+A predicate of 4 complete holders per deletion gave a false alarm: a holder that completes from lagging sources reports `partial` throughout.
+
+`docs/simulation.md` lists the four rules that remain with directed tests. Without the upload before a withdrawal, 300 seeds of `long-partition` pass.
 
 ## Not fixed
 
-- An author's copy outside its slice is reachable before its audit has delivered it, which starts 10 to 30 s after a reconnection (seed 33250021 of
-  `network-rollback`). P3 has no exception for that, and the checker still fails it. Announcing every unaudited range would make misses `unavailable`
+- An author's copy outside its slice is reachable before its audit has delivered it, which starts 10 to 30 s after a reconnection (seeds 33250021 and
+  35890802, both `network-rollback`). P3 has no exception for that, and the checker still fails it. Announcing every unaudited range would make misses `unavailable`
   after each restart under plain churn.
 - A complete holder forgets that it has met an uncontinued claim, so `not_found` returns when that claim's holder departs (seed 33260046).
