@@ -36,4 +36,4 @@ A first draft ended an overflowing stream with one unacknowledged packet, whose 
 ## What remains
 
 A round dials if the counts are over 48 apart, or if its frames overflow. If that whole difference then arrives from elsewhere, the round moves no record
-and can exceed 16 kB. Those peers did not agree, but the checker would report it.
+and can exceed 16 kB. Those peers did not agree, but the checker judges a round by the records that it moved. One seed in about 6,000 (34230014 at 17de390) did that with a peer that was catching up.
