@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lumen_core::{Address, IdPrefix, RING_LENGTH, Record};
 use lumen_peer::reads::MAX_KNOWN_ID_COUNT;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::{ListParameters, MAX_PAGE_RECORDS, RecordPage, WriteListParameters};
@@ -22,6 +23,9 @@ const MAX_RANGE_LENGTH: u64 = RING_LENGTH.div_ceil(CONCURRENT_REQUEST_COUNT as u
 const MAX_RANGE_GROWTH_FACTOR: u64 = 64;
 /// Below the size at which the peer ends a page, so that most ranges need one request.
 const TARGET_PAGE_BYTES: u64 = 800 << 10;
+/// The duration for which a sparse range is sized. Its request ends after twice as long, which bounds
+/// the work that an interruption discards.
+const TARGET_RANGE_DURATION: Duration = Duration::from_secs(10);
 /// The total time that one walk spends on requesting uncovered ranges again.
 const MAX_RETRY_DURATION: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,7 +62,7 @@ impl IdRange {
 
 struct PageRequest {
     started_at: Instant,
-    response: AbortOnDropHandle<Result<RecordPage<Record>, ClientError>>,
+    response: AbortOnDropHandle<Result<(RecordPage<Record>, Duration), ClientError>>,
 }
 
 /// The records that a walk lists.
@@ -163,9 +167,8 @@ impl RingWalk {
         let Some((range, Some(request))) = self.ranges.pop_front() else {
             return Ok(None);
         };
-        let mut page = self.receive_page(&range, request).await?;
-        self.range_length =
-            estimate_range_length(&page, range.cursor.address(), range.last_address);
+        let (mut page, duration) = self.receive_page(&range, request).await?;
+        self.range_length = estimate_range_length(&page, &range, duration);
         match page.next_cursor {
             Some(cursor) => self.ranges.push_front((IdRange { cursor, ..range }, None)),
             None => page.next_cursor = get_cursor_after(range.last_address),
@@ -225,25 +228,35 @@ impl RingWalk {
         &mut self,
         range: &IdRange,
         mut request: PageRequest,
-    ) -> anyhow::Result<RecordPage<Record>> {
-        let mut page = (&mut request.response).await??;
+    ) -> anyhow::Result<(RecordPage<Record>, Duration)> {
+        let (mut page, mut duration) = (&mut request.response).await??;
         while !page.uncovered_ranges.is_empty() && self.retry_duration < MAX_RETRY_DURATION {
             let failed_at = Instant::now();
-            tokio::time::sleep_until((request.started_at + RETRY_INTERVAL).into()).await;
+            tokio::time::sleep_until(request.started_at + RETRY_INTERVAL).await;
             request = self.start_request(range.clone());
-            page = (&mut request.response).await??;
+            (page, duration) = (&mut request.response).await??;
             self.retry_duration += failed_at.elapsed();
         }
-        Ok(page)
+        Ok((page, duration))
     }
 
     fn start_request(&self, range: IdRange) -> PageRequest {
         let (client, listing) = (self.client.clone(), self.listing.clone());
+        let started_at = Instant::now();
         let task = tokio::spawn(async move {
-            retry_while_overloaded(|| listing.request_page(&client, &range)).await
+            let (client, listing) = (&client, &listing);
+            let request_page = |cursor| {
+                let range = IdRange {
+                    cursor,
+                    ..range.clone()
+                };
+                async move { retry_while_overloaded(|| listing.request_page(client, &range)).await }
+            };
+            let page = join_short_pages(range.cursor, request_page).await?;
+            Ok((page, started_at.elapsed()))
         });
         PageRequest {
-            started_at: Instant::now(),
+            started_at,
             response: AbortOnDropHandle::new(task),
         }
     }
@@ -258,23 +271,96 @@ fn get_cursor_after(address: Address) -> Option<IdPrefix> {
     address.checked_add(1).map(get_first_id)
 }
 
-/// Estimates how many addresses fit one page, from the `page` that answered a request.
-fn estimate_range_length(
-    page: &RecordPage<Record>,
-    first_address: Address,
-    last_address: Address,
-) -> u64 {
+/// Continues a page that the peer ended by its time limit. Otherwise the remainder of a sparse range
+/// would start only after all earlier ranges had finished.
+async fn join_short_pages<F: Future<Output = Result<RecordPage<Record>, ClientError>>>(
+    cursor: IdPrefix,
+    request_page: impl Fn(IdPrefix) -> F,
+) -> Result<RecordPage<Record>, ClientError> {
+    let deadline = Instant::now() + 2 * TARGET_RANGE_DURATION;
+    let mut page = request_page(cursor).await?;
+    while let Some(cursor) = page.next_cursor
+        && page.uncovered_ranges.is_empty()
+        && count_page_bytes(&page) < TARGET_PAGE_BYTES
+        && Instant::now() < deadline
+    {
+        let mut next_page = request_page(cursor).await?;
+        page.records.append(&mut next_page.records);
+        page = RecordPage {
+            records: page.records,
+            ..next_page
+        };
+    }
+    Ok(page)
+}
+
+fn count_page_bytes(page: &RecordPage<Record>) -> u64 {
+    page.records
+        .iter()
+        .map(|record| record.bytes().len() as u64)
+        .sum()
+}
+
+/// Estimates how many addresses fit one request, from the `page` that answered `range` in `duration`.
+fn estimate_range_length(page: &RecordPage<Record>, range: &IdRange, duration: Duration) -> u64 {
+    let first_address = range.cursor.address();
     let length = match page.next_cursor {
         Some(cursor) => u64::from(cursor.address().saturating_sub(first_address)) * 3 / 4,
         None => {
-            let page_bytes: u64 = page
-                .records
-                .iter()
-                .map(|record| record.bytes().len() as u64)
-                .sum();
-            (u64::from(last_address - first_address) + 1) * TARGET_PAGE_BYTES
-                / page_bytes.max(TARGET_PAGE_BYTES / MAX_RANGE_GROWTH_FACTOR)
+            let length = u64::from(range.last_address - first_address) + 1;
+            let page_bytes =
+                count_page_bytes(page).max(TARGET_PAGE_BYTES / MAX_RANGE_GROWTH_FACTOR);
+            // A finished range never shrinks for its duration, which may be a timeout at any length.
+            let max_growth = TARGET_RANGE_DURATION.div_duration_f64(duration).max(1.0);
+            (length * TARGET_PAGE_BYTES / page_bytes).min((length as f64 * max_growth) as u64)
         }
     };
     length.clamp(1, MAX_RANGE_LENGTH)
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::{AddressRange, Timestamp};
+
+    use super::*;
+    use crate::workload::Workload;
+
+    /// Each page covers one address in 2 s. Returns the joined record count and the next address.
+    async fn join_test_pages(
+        page_record_count: u64,
+        last_address: Address,
+        uncovered_address: Option<Address>,
+    ) -> (usize, Option<Address>) {
+        let records = Workload::new(0).generate_records(0..1, Timestamp(0)..Timestamp(1));
+        let record = Record::clone(&records[0]);
+        let request_page = async |cursor: IdPrefix| {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            let address = cursor.address();
+            let is_uncovered = uncovered_address == Some(address);
+            Ok(RecordPage {
+                records: vec![record.clone(); page_record_count as usize],
+                uncovered_ranges: Vec::from_iter(
+                    is_uncovered.then(|| AddressRange::new(address, 1)),
+                ),
+                next_cursor: get_cursor_after(address).filter(|_| address < last_address),
+            })
+        };
+        let page = join_short_pages(get_first_id(0), request_page)
+            .await
+            .unwrap();
+        let uncovered_start = page.uncovered_ranges.first().map(|range| range.start());
+        assert_eq!(uncovered_start, uncovered_address);
+        (
+            page.records.len(),
+            page.next_cursor.map(|cursor| cursor.address()),
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pages_are_joined_until_the_end_an_uncovered_range_or_a_limit() {
+        assert_eq!(join_test_pages(1, 4, None).await, (5, None));
+        assert_eq!(join_test_pages(1, 4, Some(2)).await, (3, Some(3)));
+        assert_eq!(join_test_pages(1, 99, None).await, (10, Some(10)));
+        assert_eq!(join_test_pages(9000, 4, None).await, (9000, Some(1)));
+    }
 }
