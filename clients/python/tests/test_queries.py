@@ -76,6 +76,23 @@ def test_table_has_one_type_per_column_across_pages(writer, reader):
     assert (table.num_rows, table["rare"].null_count) == (61, 60)
 
 
+def test_table_keeps_the_text_of_a_column_whose_pages_differ_in_type(writer, reader):
+    key = AuthorKey.generate()
+    texts = ["1.10", "2,50", "NA", "+3"]
+    payloads = [{"n": n, "plot": texts[n % 4], "seen": "TRUE"} for n in range(60)]
+    payloads.append({"n": 60, "plot": "1.2a", "seen": "maybe"})
+    save_payloads(writer, key, payloads)
+    table = reader.read_table(author=key.author).select(list(payloads[0]))
+    assert table.sort_by("n").to_pylist() == payloads
+
+
+def test_table_does_not_round_a_long_integer_beside_fractions(writer, reader, monkeypatch):
+    monkeypatch.setattr(ring_walk, "PAGE_RECORD_COUNT", 1)
+    key, tags = AuthorKey.generate(), ["0.5", "9007199254740993"]
+    save_payloads(writer, key, [{"tag": tag} for tag in tags])
+    assert sorted(reader.read_table("tag", author=key.author)["tag"].to_pylist()) == tags
+
+
 def test_cursor_advances_only_when_saved(writer, reader, data_directories, tmp_path, monkeypatch):
     monkeypatch.setattr(ring_walk, "MAX_KNOWN_ID_COUNT", 3)
     monkeypatch.setattr(ring_walk, "PAGE_RECORD_COUNT", 2)

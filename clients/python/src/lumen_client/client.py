@@ -135,7 +135,7 @@ class Client:
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """
         selection = self._build_selection(since_us, until_us, author, filter)
-        for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE):
+        for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE, {}):
             for record in decode_record_stream(page):
                 yield record
                 if cursor is not None:
@@ -161,7 +161,8 @@ class Client:
 
         selection = self._build_selection(since_us, until_us, author, filter)
         names = None if columns is None else list_texts("columns", columns)
-        table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, names))
+        layout: Parameters = {"columns": names, "text_copies": "true"}
+        table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, layout))
         if cursor is not None:
             for record_id in table["record_id"].to_pylist():
                 cursor.add_id(record_id)
@@ -182,9 +183,9 @@ class Client:
         selection: Selection,
         cursor: Cursor | None,
         media_type: str,
-        columns: list[str] | None = None,
+        layout: Parameters,
     ) -> Iterator[bytes]:
-        query = {**selection.build_parameters(), "columns": columns}
+        query = {**selection.build_parameters(), **layout}
 
         def request_page(position: Parameters, known_ids: bytes) -> httpx.Response:
             method, path = ("POST", "/v1/new-records") if known_ids else ("GET", "/v1/records")

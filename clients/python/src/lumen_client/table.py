@@ -1,39 +1,63 @@
 """Joins pages in Parquet to one Arrow table."""
 
+import json
 from collections.abc import Iterable
 
 import pyarrow
+import pyarrow.compute
 import pyarrow.parquet
 
+# The peer does not convert an integer of this magnitude to a float, which may round it.
+MIN_LONG_INTEGER = 10**15
 
-def join_pages(pages: Iterable[bytes]) -> pyarrow.Table:
+
+class Page:
+    """The columns of a page, and the original text of those with another inferred type."""
+
+    def __init__(self, content: bytes) -> None:
+        file = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(content))
+        table = file.read(use_threads=False)
+        copied_indexes = json.loads(file.metadata.metadata[b"lumen.text_copies"])
+        names, columns = table.column_names, table.columns
+        column_count = len(names) - len(copied_indexes)
+        self.columns = dict(zip(names[:column_count], columns[:column_count], strict=True))
+        self.texts = {
+            names[index]: column
+            for index, column in zip(copied_indexes, columns[column_count:], strict=True)
+        }
+
+    def build_table(self, types: dict[str, pyarrow.DataType]) -> pyarrow.Table:
+        """Converts each column to its type in `types`."""
+        columns = dict(self.columns)
+        for name, column in self.columns.items():
+            if column.type != types[name]:
+                is_text = types[name] == pyarrow.string()
+                columns[name] = self.texts[name] if is_text else column.cast(types[name])
+        return pyarrow.table(columns)
+
+
+def join_pages(contents: Iterable[bytes]) -> pyarrow.Table:
     """The peer infers types per page, so a column gets the type that fits all of its pages."""
-    files = (pyarrow.parquet.ParquetFile(pyarrow.BufferReader(page)) for page in pages)
-    tables = [file.read(use_threads=False) for file in files]
-    # A page without a value for a column says nothing about its type, unless no page has one.
-    declared_types: dict[str, pyarrow.DataType] = {}
-    value_types: dict[str, set[pyarrow.DataType]] = {}
-    for table in tables:
-        for name, column in zip(table.column_names, table.columns, strict=True):
-            declared_types.setdefault(name, column.type)
-            if column.null_count < len(column):
-                value_types.setdefault(name, set()).add(column.type)
-    types = {
-        name: _unify_types(value_types.get(name, {declared_type}))
-        for name, declared_type in declared_types.items()
-    }
-    tables = [_cast_columns(table, types) for table in tables]
+    pages = [Page(content) for content in contents]
+    parts_by_name: dict[str, list[pyarrow.ChunkedArray]] = {}
+    for page in pages:
+        for name, column in page.columns.items():
+            parts_by_name.setdefault(name, []).append(column)
+    types = {name: _unify_types(parts) for name, parts in parts_by_name.items()}
+    tables = [page.build_table(types) for page in pages]
     return pyarrow.concat_tables(tables, promote_options="default")
 
 
-def _cast_columns(table: pyarrow.Table, types: dict[str, pyarrow.DataType]) -> pyarrow.Table:
-    for index, field in enumerate(table.schema):
-        if field.type != types[field.name]:
-            table = table.set_column(index, field.name, table[index].cast(types[field.name]))
-    return table
-
-
-def _unify_types(types: set[pyarrow.DataType]) -> pyarrow.DataType:
-    if types == {pyarrow.int64(), pyarrow.float64()}:
+def _unify_types(parts: list[pyarrow.ChunkedArray]) -> pyarrow.DataType:
+    # A page without a value for a column says nothing about its type, unless no page has one.
+    types = {part.type for part in parts if part.null_count < len(part)} or {parts[0].type}
+    if types == {pyarrow.int64(), pyarrow.float64()} and not any(map(_has_long_integer, parts)):
         return pyarrow.float64()
     return types.pop() if len(types) == 1 else pyarrow.string()
+
+
+def _has_long_integer(column: pyarrow.ChunkedArray) -> bool:
+    if column.type != pyarrow.int64():
+        return False
+    bounds = pyarrow.compute.min_max(column).as_py().values()
+    return any(abs(bound or 0) >= MIN_LONG_INTEGER for bound in bounds)

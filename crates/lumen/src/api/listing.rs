@@ -21,6 +21,12 @@ use crate::export::{self, write_json_line};
 
 const DEFAULT_PAGE_RECORDS: usize = 1000;
 
+/// The parameters that affect only the encoding of a page.
+struct PageLayout {
+    columns: Option<Columns>,
+    copies_text: bool,
+}
+
 /// List one page of the network's records, in ID order.
 #[utoipa::path(
     get, path = "/v1/records", params(ListParameters),
@@ -36,8 +42,8 @@ pub(super) async fn list_records(
     RawQuery(query): RawQuery,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let (query, columns) = parse_query(&state, query)?;
-    read_page(&state, query, columns, &headers).await
+    let (query, layout) = parse_query(&state, query)?;
+    read_page(&state, query, layout, &headers).await
 }
 
 /// List one page of the network's records, without those that the client already has.
@@ -57,7 +63,7 @@ pub(super) async fn list_new_records(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let (mut query, columns) = parse_query(&state, query)?;
+    let (mut query, layout) = parse_query(&state, query)?;
     let max_bytes = MAX_KNOWN_ID_COUNT * size_of::<IdPrefix>();
     let (body, _reservation) = read_body(&state, body, max_bytes).await?;
     let (first_id, last_address) = (query.cursor, query.last_address);
@@ -69,13 +75,13 @@ pub(super) async fn list_new_records(
         Ok::<_, ApiError>(ids)
     };
     query.known_ids = state.executor.run_compute_job(decode_ids).await?;
-    read_page(&state, query, columns, &headers).await
+    read_page(&state, query, layout, &headers).await
 }
 
 fn parse_query(
     state: &ApiState,
     query: Option<String>,
-) -> Result<(ListQuery, Option<Columns>), ApiError> {
+) -> Result<(ListQuery, PageLayout), ApiError> {
     let own_author_pair =
         std::cell::LazyCell::new(|| format!("author={}", state.peer.get_status().author));
     let pairs = query.as_deref().unwrap_or_default().split('&');
@@ -106,31 +112,35 @@ fn parse_query(
         last_address: parameters.last_address.unwrap_or(Address::MAX),
         max_record_count: limit,
     };
-    Ok((query, Columns::parse(&parameters.columns)?))
+    let layout = PageLayout {
+        columns: Columns::parse(&parameters.columns)?,
+        copies_text: parameters.text_copies.unwrap_or(false),
+    };
+    Ok((query, layout))
 }
 
 async fn read_page(
     state: &ApiState,
     query: ListQuery,
-    columns: Option<Columns>,
+    layout: PageLayout,
     headers: &HeaderMap,
 ) -> Result<Response, ApiError> {
     let encode_page = if accepts_media_type(headers, PARQUET_MEDIA_TYPE) {
         encode_parquet_page
     } else if !accepts_media_type(headers, RECORD_STREAM_MEDIA_TYPE) {
         encode_json_page
-    } else if columns.is_none() {
+    } else if layout.columns.is_none() {
         encode_stream_page
     } else {
         let message = "columns do not apply to a record stream, because a signature covers the whole payload; accept JSON or Parquet";
         return Err(ApiError::InvalidRequest(message.into()));
     };
     let page = state.peer.list_records(query).await?;
-    let job = move || encode_page(page, columns);
+    let job = move || encode_page(page, layout);
     Ok(state.executor.run_compute_job(job).await)
 }
 
-fn encode_json_page(page: reads::RecordPage, columns: Option<Columns>) -> Response {
+fn encode_json_page(page: reads::RecordPage, PageLayout { columns, .. }: PageLayout) -> Response {
     fn build_response(
         records: impl Iterator<Item: serde::Serialize>,
         page: &reads::RecordPage,
@@ -157,13 +167,17 @@ fn encode_json_page(page: reads::RecordPage, columns: Option<Columns>) -> Respon
     }
 }
 
-fn encode_stream_page(page: reads::RecordPage, _: Option<Columns>) -> Response {
+fn encode_stream_page(page: reads::RecordPage, _: PageLayout) -> Response {
     let records = page.records.iter().map(|record| &**record);
     encode_record_stream(records, &page.uncovered_ranges, page.next_cursor)
 }
 
-fn encode_parquet_page(page: reads::RecordPage, columns: Option<Columns>) -> Response {
-    let body = export::encode_parquet_page(page.records.iter().map(|record| &**record), columns);
+fn encode_parquet_page(page: reads::RecordPage, layout: PageLayout) -> Response {
+    let body = export::encode_parquet_page(
+        page.records.iter().map(|record| &**record),
+        layout.columns,
+        layout.copies_text,
+    );
     encode_binary_page(
         PARQUET_MEDIA_TYPE,
         body,

@@ -151,6 +151,9 @@ pub struct ListParameters {
     #[serde(default)]
     #[param(required = false)]
     pub columns: Vec<String>,
+    /// In Parquet, append a text copy of each column with another inferred type, for joining pages
+    /// whose types differ. The file's metadata `lumen.text_copies` lists the indexes of those columns.
+    pub text_copies: Option<bool>,
     /// The previous page's `next_cursor`: the first 16 bytes of the lowest ID to list.
     #[param(value_type = Option<String>)]
     pub cursor: Option<IdPrefix>,

@@ -9,15 +9,17 @@ use lumen_query::{Cell, ColumnType};
 use parquet::basic::{Compression, LogicalType, Repetition, TimeUnit, Type as PhysicalType};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
 use parquet::data_type::ByteArray;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{ColumnDescPtr, Type};
 use rayon::prelude::*;
 
-use super::table::{TIMESTAMP_COLUMN_INDEX, Table};
+use super::table::{TIMESTAMP_COLUMN_INDEX, Table, append_column};
 
 /// A row group has about 32 MiB of records.
 const JOBS_PER_ROW_GROUP: usize = 128;
+const TEXT_COPIES_KEY: &str = "lumen.text_copies";
 
 /// Consecutive cells of one column. Only the values of its type are used.
 #[derive(Clone, Default)]
@@ -77,7 +79,11 @@ pub(super) enum Destination {
     /// The rows of a row group are parsed in parallel, and its columns are then compressed in parallel.
     File,
     /// One thread and no compression, whose setup would take most of a small page's CPU time.
-    ApiPage,
+    ApiPage {
+        /// Appends a text copy of each column with another inferred type. The file's metadata lists
+        /// the indexes of those columns under [`TEXT_COPIES_KEY`].
+        copies_text: bool,
+    },
 }
 
 pub(super) fn write_table(
@@ -88,9 +94,18 @@ pub(super) fn write_table(
 ) -> anyhow::Result<()> {
     let (compression, min_items_per_thread) = match destination {
         Destination::File => (Compression::ZSTD(Default::default()), 1),
-        Destination::ApiPage => (Compression::UNCOMPRESSED, usize::MAX),
+        Destination::ApiPage { .. } => (Compression::UNCOMPRESSED, usize::MAX),
     };
-    let header = table.build_header(|name: Cow<str>| name);
+    let mut header = table.build_header(|name: Cow<str>| name);
+    let (mut copied_indexes, mut metadata) = (Vec::new(), None);
+    if let Destination::ApiPage { copies_text: true } = destination {
+        for (index, name) in table.iter_converted_columns() {
+            append_column(&mut header, format!("{name}:text"), ColumnType::Text);
+            copied_indexes.push(index);
+        }
+        let value = serde_json::to_string(&copied_indexes)?;
+        metadata = Some(vec![KeyValue::new(TEXT_COPIES_KEY.into(), value)]);
+    }
     let types = Vec::from_iter(header.values().copied());
     let fields = (header.iter().enumerate())
         .map(|(index, (name, &column_type))| build_field(index, name, column_type).map(Arc::new));
@@ -99,6 +114,7 @@ pub(super) fn write_table(
         .build()?;
     let properties = WriterProperties::builder()
         .set_compression(compression)
+        .set_key_value_metadata(metadata)
         .build();
     let mut writer = SerializedFileWriter::new(output, Arc::new(schema), Arc::new(properties))?;
     loop {
@@ -106,7 +122,7 @@ pub(super) fn write_table(
         if jobs.is_empty() {
             return Ok(writer.close().map(drop)?);
         }
-        let parse_job = |entries| parse_rows(table, &types, entries);
+        let parse_job = |entries| parse_rows(table, &types, &copied_indexes, entries);
         let jobs: anyhow::Result<Vec<_>> = jobs
             .into_par_iter()
             .with_min_len(min_items_per_thread)
@@ -149,12 +165,16 @@ fn build_field(index: usize, name: &str, column_type: ColumnType) -> parquet::er
 fn parse_rows(
     table: &Table,
     types: &[ColumnType],
+    copied_indexes: &[usize],
     entries: Vec<Bytes>,
 ) -> anyhow::Result<Vec<ColumnValues>> {
     let mut columns = vec![ColumnValues::default(); types.len()];
     let format_timestamp = |timestamp_us: i64| timestamp_us.to_string();
     for entry in entries {
-        table.visit_row(entry, format_timestamp, |row| {
+        table.visit_row(entry, format_timestamp, |mut row| {
+            for &index in copied_indexes {
+                row.push(row[index].clone());
+            }
             for ((values, column_type), text) in columns.iter_mut().zip(types).zip(row) {
                 values.push_cell(column_type.parse_cell(text));
             }

@@ -48,6 +48,7 @@ pub(super) struct Table {
 pub(crate) fn encode_parquet_page<'a>(
     records: impl IntoIterator<Item = &'a Record>,
     choice: Option<Columns>,
+    copies_text: bool,
 ) -> Vec<u8> {
     let mut table = Table::new(ExportFormat::Parquet, choice).expect("Parquet is a table");
     let (mut stream, mut content) = (Vec::new(), Vec::new());
@@ -55,9 +56,26 @@ pub(crate) fn encode_parquet_page<'a>(
         table.add_record(record);
         append_to_record_stream(&mut stream, record.bytes());
     }
-    parquet_table::write_table(&table, &stream[..], &mut content, Destination::ApiPage)
-        .expect("valid records are written to memory");
+    parquet_table::write_table(
+        &table,
+        &stream[..],
+        &mut content,
+        Destination::ApiPage { copies_text },
+    )
+    .expect("valid records are written to memory");
     content
+}
+
+/// Underscores are appended to a `name` that is taken, so that no payload can imitate the metadata.
+pub(super) fn append_column(
+    header: &mut IndexMap<String, ColumnType>,
+    mut name: String,
+    column_type: ColumnType,
+) {
+    while header.contains_key(&name) {
+        name.push('_');
+    }
+    header.insert(name, column_type);
 }
 
 impl Table {
@@ -132,8 +150,7 @@ impl Table {
         }
     }
 
-    /// The name and type of each column, metadata included. Underscores are appended to a name that
-    /// is taken, so that no payload can imitate the metadata.
+    /// The name and type of each column, metadata included.
     pub(super) fn build_header(
         &self,
         escape_name: impl Fn(Cow<str>) -> Cow<str>,
@@ -146,14 +163,21 @@ impl Table {
             (metadata.map(|&name| (name.into(), ColumnType::Text))).collect();
         header[TIMESTAMP_COLUMN_INDEX] = ColumnType::Integer;
         for (name, column) in &self.columns {
-            let mut name = escape_name(name.into()).into_owned();
-            while header.contains_key(&name) {
-                name.push('_');
-            }
+            let name = escape_name(name.into()).into_owned();
             let column_type = column.declared_type.or(column.inference.get_type());
-            header.insert(name, column_type.unwrap_or(ColumnType::Text));
+            append_column(&mut header, name, column_type.unwrap_or(ColumnType::Text));
         }
         header
+    }
+
+    /// The header index and name of each column whose inferred type is not text.
+    pub(super) fn iter_converted_columns(&self) -> impl Iterator<Item = (usize, &str)> {
+        let columns = (self.count_metadata_columns()..).zip(&self.columns);
+        columns.filter_map(|(index, (name, column))| {
+            let is_converted =
+                column.declared_type.is_none() && column.inference.get_type()? != ColumnType::Text;
+            is_converted.then_some((index, name.as_str()))
+        })
     }
 
     /// Calls `use_row` with the text of each cell of the record `entry`, in the order of the header.
