@@ -56,4 +56,7 @@ That gives an author the 10 minutes that P2 gives every other copy after a heal.
 The load controller paces it after a merge. With one pace for both audits, the samples and the acceleration had no effect left, and 124 campaign seeds with rolled-back disks passed
 without the latter, so both were deleted. The checkpoint remains, for an author with more IDs than 4 kB/s can verify in 10 minutes, or about 100,000.
 
-Still missed: the time until the audit; saves that are over a day old and not among the latest 4,096; and a loss of all other copies that gives an online author no cause for an audit.
+The audit first began 10 to 30 s after a reconnection, to let a catch-up finish. The load controller now ranks it below catch-up, so it begins after a second, like a handoff.
+In a simulated ring of 24, a returning author's 60 only copies all have a holder after 4.1, 5.7 and 7.7 s (three seeds).
+
+Still missed: the time until the audit reaches a save; saves that are over a day old and not among the latest 4,096; and a loss of all other copies that gives an online author no cause for an audit.
