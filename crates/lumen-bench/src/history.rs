@@ -5,7 +5,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 
 use anyhow::Context;
-use lumen_core::{AddressRange, PeerId, Timestamp, append_to_record_stream};
+use lumen_core::{AddressRange, PeerId, RecordId, Timestamp, append_to_record_stream};
 use lumen_peer::PeerStatus;
 use lumen_sim::checker::{Inventory, Observation};
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,24 @@ pub enum Entry {
         peer_id: PeerId,
         slot_index: u16,
         deleted_record_count: usize,
+    },
+    /// The covered parts of a listing's page that differ from the archive.
+    ArchiveListed {
+        peer_id: PeerId,
+        differing_ranges: Vec<AddressRange>,
+    },
+    /// The output of an export, whose cursor has the `ids` of the machine's earlier such entries.
+    Exported {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        ids: Vec<RecordId>,
+        uncovered_ranges: Vec<AddressRange>,
+    },
+    /// The response to `leave`. The disk is inspected before the request, and after a success.
+    Leave {
+        peer_id: PeerId,
+        started_at: Timestamp,
+        has_left: bool,
     },
 }
 

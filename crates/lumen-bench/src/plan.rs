@@ -88,6 +88,11 @@ impl Plan {
         self.get_convergence_time(1.0)
     }
 
+    /// Exports select the timestamps from this one on: most of the load, and none of the archive.
+    pub fn get_min_export_timestamp(&self) -> Timestamp {
+        (self.get_load_start()).saturating_sub(crate::archive::MIN_RECORD_AGE / 2)
+    }
+
     pub fn count_records(&self) -> u64 {
         self.load
             .iter()

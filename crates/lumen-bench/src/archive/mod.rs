@@ -20,7 +20,7 @@ use self::signer::Signer;
 use crate::plan::convert_unix_seconds;
 
 /// The last arrival is this long before the load, so that no peer finds a timestamp in its future.
-const MIN_RECORD_AGE: Duration = Duration::from_hours(1);
+pub const MIN_RECORD_AGE: Duration = Duration::from_hours(1);
 /// Keeps the archive's indexes in the workload apart from those of the load.
 const FIRST_WORKLOAD_INDEX: u64 = 1 << 48;
 const BATCH_RECORD_COUNT: u64 = 1 << 16;
@@ -110,6 +110,24 @@ pub struct Catalog {
     /// By record index.
     segment_indexes: Vec<u16>,
     digests: SegmentDigests,
+}
+
+impl Catalog {
+    /// The address segments in which `ids` are not exactly the archive's.
+    pub fn iter_differing_segments(
+        &self,
+        ids: impl IntoIterator<Item = IdPrefix>,
+    ) -> impl Iterator<Item = AddressRange> {
+        let mut digests = SegmentDigests::default();
+        ids.into_iter().for_each(|id| digests.add_id(id));
+        self.compare_digests(digests)
+    }
+
+    fn compare_digests(&self, digests: SegmentDigests) -> impl Iterator<Item = AddressRange> {
+        (0..SEGMENT_COUNT)
+            .filter(move |index| digests.0[*index] != self.digests.0[*index])
+            .map(get_segment)
+    }
 }
 
 /// The sum of the IDs in each address segment.

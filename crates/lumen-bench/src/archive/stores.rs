@@ -124,9 +124,7 @@ pub fn inspect_store(
             inventory.valid_ids.insert(id);
         }
     }
-    let differing_segments = (0..SEGMENT_COUNT)
-        .filter(|index| digests.0[*index] != expected.catalog.digests.0[*index])
-        .map(get_segment)
+    let differing_segments = (expected.catalog.compare_digests(digests))
         .filter(|segment| range.contains_range(*segment));
     drop((store, index));
     release_freed_memory();

@@ -1,4 +1,4 @@
-//! Judges the reads and inspections of the archive, and times the returns with week-old disks.
+//! Judges the reads, listings and inspections of the archive, and times the returns with week-old disks.
 
 use std::collections::BTreeMap;
 
@@ -92,6 +92,15 @@ impl ArchiveReport {
                         );
                         add_violation(Property::CatchUp, message);
                     }
+                }
+                Entry::ArchiveListed {
+                    peer_id,
+                    ref differing_ranges,
+                } if !differing_ranges.is_empty() => {
+                    let message = format!(
+                        "a listing through peer {peer_id:?} differs from the archive in {differing_ranges:?}"
+                    );
+                    add_violation(Property::Listing, message);
                 }
                 Entry::Returning {
                     peer_id,

@@ -1,6 +1,7 @@
 //! The verdict and the measurements of a run, as JSON or text.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lumen_core::Timestamp;
 use lumen_sim::checker::{self, JudgedPeers, Observation, Property, Violation};
@@ -33,6 +34,9 @@ pub(super) struct Report {
     excused_read_count: u64,
     agreeing_round_count: usize,
     max_agreeing_round_bytes: u64,
+    listings: Outcomes,
+    exports: Outcomes,
+    leaves: Outcomes,
     formation: Durations,
     catch_ups: CatchUps,
     archive: ArchiveReport,
@@ -42,6 +46,23 @@ pub(super) struct Report {
     idle_usage: Usage,
     idle_public_usage: Usage,
     periods: Vec<Period>,
+}
+
+/// The durations of one kind of request.
+#[derive(Default, Serialize)]
+struct Outcomes {
+    complete: Durations,
+    /// Those that named an uncovered range or timed out.
+    incomplete: Durations,
+}
+
+impl Outcomes {
+    fn add_request(&mut self, interval: Range<Timestamp>, is_complete: bool) {
+        match is_complete {
+            true => self.complete.add_interval(interval),
+            false => self.incomplete.add_interval(interval),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -59,6 +80,7 @@ impl Report {
         let (mut outside_partitions, mut during_partitions) = <(Activity, Activity)>::default();
         let (mut idle_usage, mut agreeing_round_count) = (Usage::default(), 0);
         let mut idle_public_usage = Usage::default();
+        let [mut listings, mut exports, mut leaves] = <[Outcomes; 3]>::default();
         let mut activities = BTreeMap::<i64, Activity>::new();
         for &(time, ref entry) in &run.entries {
             let start = get_start_time(run, time, entry);
@@ -82,6 +104,20 @@ impl Report {
                 Entry::Observed(Observation::Round {
                     record_count: 0, ..
                 }) => agreeing_round_count += 1,
+                Entry::Observed(Observation::Listing {
+                    started_at,
+                    scope,
+                    uncovered_ranges,
+                    ..
+                }) => {
+                    let outcomes = scope.since.map_or(&mut listings, |_| &mut exports);
+                    outcomes.add_request(*started_at..time, uncovered_ranges.is_empty());
+                }
+                Entry::Leave {
+                    started_at,
+                    has_left,
+                    ..
+                } => leaves.add_request(*started_at..time, *has_left),
                 _ => {}
             }
         }
@@ -127,6 +163,9 @@ impl Report {
             agreeing_round_count,
             max_agreeing_round_bytes: iter_values(|report| report.max_agreeing_round_bytes)
                 .fold(0, u64::max),
+            listings,
+            exports,
+            leaves,
             formation: replicas::measure_formation(run),
             catch_ups: replicas::measure_catch_ups(run, faults),
             convergence: replicas::measure_convergence(run),
@@ -165,6 +204,16 @@ impl Report {
             format_items(&self.catch_ups.incomplete_peers)
         );
         self.archive.print_text();
+        for (title, outcomes) in [
+            ("Listings", &self.listings),
+            ("Exports", &self.exports),
+            ("Leaves", &self.leaves),
+        ] {
+            println!(
+                "{title} complete: {}; incomplete: {}",
+                outcomes.complete, outcomes.incomplete
+            );
+        }
         println!(
             "Converged peers: {}; unconverged: {}",
             self.convergence.converged,

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use lumen_core::{AddressRange, PeerId, Slice, Timestamp};
-use lumen_sim::checker::{Event, Observation};
+use lumen_core::{Address, AddressRange, IdPrefix, PeerId, Slice, Timestamp};
+use lumen_sim::checker::{Event, ListingScope, Observation};
 
 use super::ExternalFaults;
+use super::shards::MAX_SAMPLING_DELAY;
 use crate::history::{Entry, PeerIdPrefix, WriteResponse, truncate_peer_id};
 use crate::plan::{Plan, convert_unix_seconds, format_machine_name};
 use crate::summary::{Inspection, RecordTable, Summary};
@@ -73,6 +74,12 @@ impl PeerHistory {
                 .iter_observations(interval)
                 .find_map(get_online_state)
                 .is_none()
+    }
+
+    /// Allows for the delay with which a withdrawal is sampled.
+    pub fn is_holder_throughout(&self, address: Address, interval: Range<Timestamp>) -> bool {
+        self.iter_slices(interval.start..interval.end.saturating_add(MAX_SAMPLING_DELAY))
+            .all(|slice| slice.range().contains(address))
     }
 
     pub fn has_lost_data_during(&self, interval: Range<Timestamp>) -> bool {
@@ -187,13 +194,15 @@ impl Run {
                     .any(|(_, entry)| matches!(entry, Entry::Finished)),
             "machine {machine_index} must either have finished or be listed in --destroyed"
         );
-        let mut peers = BTreeMap::new();
+        let (mut peers, mut exported_ids) = (BTreeMap::new(), BTreeSet::new());
         for (time, entry) in summary.entries {
             match entry {
                 Entry::Observed(
                     observation @ (Observation::PeerOnline { peer_id, .. }
                     | Observation::PeerOffline { peer_id }
                     | Observation::SliceChanged { peer_id, .. }
+                    | Observation::DiskImpaired { peer_id, .. }
+                    | Observation::LinkImpaired { peer_id, .. }
                     | Observation::DiskLost { peer_id }
                     | Observation::DiskDamaged { peer_id }),
                 ) => {
@@ -207,6 +216,31 @@ impl Run {
                 }
                 Entry::Observed(observation @ Observation::ClockSet { .. }) => {
                     self.add_global_event(time, observation);
+                }
+                Entry::Exported {
+                    peer_id,
+                    started_at,
+                    ids,
+                    uncovered_ranges,
+                } => {
+                    let scope = ListingScope {
+                        first_id: IdPrefix::from_u128(0),
+                        end_id: None,
+                        since: Some(self.plan.get_min_export_timestamp()),
+                        until: None,
+                        author: None,
+                        payload_prefix: String::new(),
+                        known_ids: exported_ids.iter().copied().collect(),
+                    };
+                    exported_ids.extend(ids.iter().map(|id| id.prefix()));
+                    let listing = Observation::Listing {
+                        peer_id,
+                        started_at,
+                        scope,
+                        ids,
+                        uncovered_ranges,
+                    };
+                    self.entries.push((time, Entry::Observed(listing)));
                 }
                 Entry::Write {
                     record_index,

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use lumen_core::ranges::iter_complete_ranges;
 use lumen_core::{AddressRange, PeerId, RING_LENGTH, RecordId, Timestamp};
 use lumen_sim::checker::{
     Event, Inventory, JudgedPeers, Observation, Property, ReadOutcome, Report, WriteOutcome,
@@ -54,6 +55,10 @@ pub(super) fn check_shards(
                     .entry(peer_id)
                     .or_default()
                     .push(started_at..*time);
+                continue;
+            }
+            Entry::Leave { .. } => {
+                (shard_entries.iter_mut()).for_each(|entries| entries.push((*time, entry)));
                 continue;
             }
             _ => 0,
@@ -185,9 +190,60 @@ impl Shard<'_> {
                     },
                 }
             }
+            Entry::Leave {
+                peer_id,
+                started_at,
+                has_left: true,
+            } => {
+                self.named_peers.insert(peer_id);
+                Observation::Left {
+                    peer_id,
+                    started_at,
+                    copies: self.list_copies(peer_id, started_at..time),
+                }
+            }
             _ => return,
         };
         self.add_event(time, observation);
+    }
+
+    /// For each record that a peer had before or after its `leave` in `interval`, lists the peers
+    /// that were complete at its address, unless their next inspection shows that they lacked it.
+    fn list_copies(
+        &self,
+        peer_id: PeerId,
+        interval: Range<Timestamp>,
+    ) -> Vec<(RecordId, Vec<PeerId>)> {
+        let peer = &self.run.peers[&truncate_peer_id(peer_id)];
+        let inspections = (peer
+            .inspections
+            .iter()
+            .rfind(|it| it.time <= interval.start))
+        .into_iter()
+        .chain(peer.find_inspection_after(interval.end));
+        let ranks =
+            BTreeSet::from_iter(inspections.flat_map(|it| it.iter_ranks(self.ranks.clone())));
+        let sampled_interval = interval.start..interval.end.saturating_add(MAX_SAMPLING_DELAY);
+        let list_holders = |rank: u32| {
+            let id = self.run.table.sorted_ids[rank as usize];
+            let holders = self.run.peers.values().filter(|holder| {
+                (holder.iter_slices(sampled_interval.clone()))
+                    .flat_map(|slice| iter_complete_ranges(slice.chunks()))
+                    .any(|range| range.contains(id.address()))
+                    && holder
+                        .find_inspection_after(interval.end)
+                        .is_none_or(|inspection| {
+                            inspection.contains_rank(rank)
+                                || holder.has_lost_data_during(interval.start..inspection.time)
+                                || !holder.is_holder_throughout(
+                                    id.address(),
+                                    interval.start..inspection.time,
+                                )
+                        })
+            });
+            (id, holders.map(|holder| holder.peer_id).collect())
+        };
+        ranks.into_iter().map(list_holders).collect()
     }
 
     /// Removes from a listing the records beyond the shard, and the planned ones whose write a power
@@ -248,9 +304,7 @@ impl Shard<'_> {
             let is_stored = inspection.contains_rank(rank);
             let is_required = || {
                 peer.peer_id == author_id
-                    || peer
-                        .iter_slices(time..inspection.time.saturating_add(MAX_SAMPLING_DELAY))
-                        .all(|slice| slice.range().contains(id.address()))
+                    || peer.is_holder_throughout(id.address(), time..inspection.time)
             };
             (is_stored || is_required()).then_some(is_stored)
         };

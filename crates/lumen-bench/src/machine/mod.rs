@@ -1,6 +1,7 @@
 //! `lumen-bench machine`: the peers, clients and churn of one machine, and their history.
 
 mod disk_faults;
+mod exports;
 mod listings;
 mod loading;
 mod observed_peer;
@@ -84,8 +85,20 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1.0)]
     read_rate: f64,
     /// Also request a page of the listing, with this pause between two pages
-    #[arg(long, conflicts_with = "archive_record_count")]
+    #[arg(long)]
     listing_interval_seconds: Option<u64>,
+    /// Also export the new records of the load, with this mean pause between two exports
+    #[arg(long)]
+    export_interval_seconds: Option<u64>,
+    /// The percentage of the peers that run `leave` once under load. A new peer replaces each
+    #[arg(long, default_value_t = 0.0)]
+    leave_percent: f64,
+    /// The --upload-limit and --download-limit of one peer in 11
+    #[arg(long, value_name = "RATE")]
+    rate_limit: Option<String>,
+    /// The --disk-quota of another peer in 11, from its first restart under load
+    #[arg(long, value_name = "SIZE")]
+    disk_quota: Option<String>,
     /// Departures per 100 peers and hour. Three in four return, and a new peer replaces the others
     #[arg(long, default_value_t = 20.0)]
     churn_percent: f64,
@@ -276,6 +289,7 @@ impl Machine {
                 reads::send_reads(self),
                 reads::probe_rounds(self),
                 listings::request_listings(self),
+                exports::run_exports(self),
                 self.record_heartbeats(),
                 async { OptionFuture::from(scan).await.transpose() },
             )

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INSPECTION_INTERVAL: Duration = Duration::from_secs(240);
 /// An inspection fails if the peer removes a file meanwhile.
 const MAX_INSPECTION_ATTEMPT_COUNT: usize = 5;
+/// One peer in this many has each limit. It is prime, so that every kind of host has some.
+const LIMIT_PERIOD: usize = 11;
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct ObservedPeer<'a> {
     machine: &'a Machine,
@@ -106,12 +110,14 @@ impl<'a> ObservedPeer<'a> {
 
     /// From its next start on, the peer's clock is `lag` behind that of its machine.
     pub fn set_clock_lag(&mut self, lag: Duration) {
-        const OPTION: &str = "--clock-offset-ms";
         let offset_ms = self.machine.clock_offset_ms - lag.as_millis() as i64;
-        (self.spec.extra_arguments).retain(|argument| !argument.starts_with(OPTION));
-        self.spec
-            .extra_arguments
-            .push(format!("{OPTION}={offset_ms}"));
+        self.set_option("--clock-offset-ms", &offset_ms.to_string());
+    }
+
+    fn set_option(&mut self, name: &str, value: &str) {
+        let arguments = &mut self.spec.extra_arguments;
+        arguments.retain(|argument| !argument.starts_with(name));
+        arguments.push(format!("{name}={value}"));
     }
 
     /// The slice at the latest sample.
@@ -141,6 +147,20 @@ impl<'a> ObservedPeer<'a> {
     pub async fn start_process(&mut self) -> anyhow::Result<()> {
         self.spec.ticket = self.choose_ticket().await;
         let started_at = get_true_time();
+        let (arguments, limit_index) = (
+            &self.machine.arguments,
+            self.get_network_index() % LIMIT_PERIOD,
+        );
+        let rate_limit = arguments.rate_limit.as_ref().filter(|_| limit_index == 3);
+        let disk_quota = (arguments.disk_quota.as_ref())
+            .filter(|_| limit_index == 7 && started_at > arguments.plan.get_load_start());
+        if let Some(rate) = rate_limit {
+            self.set_option("--upload-limit", rate);
+            self.set_option("--download-limit", rate);
+        }
+        if let Some(size) = disk_quota {
+            self.set_option("--disk-quota", size);
+        }
         self.process = Some(PeerProcess::start(self.spec.clone()).await?);
         if self.spec.ticket.is_none() {
             let ticket = self.get_process()?.client().create_ticket().await?;
@@ -151,7 +171,50 @@ impl<'a> ObservedPeer<'a> {
             println!("{ticket}");
             self.machine.ticket.set(ticket)?;
         }
-        self.record_online(started_at).await
+        self.record_online(started_at).await?;
+        let is_impaired = true;
+        if rate_limit.is_some() {
+            self.record_observation(|peer_id| Observation::LinkImpaired {
+                peer_id,
+                is_impaired,
+            })?;
+        }
+        if disk_quota.is_some() {
+            self.record_observation(|peer_id| Observation::DiskImpaired {
+                peer_id,
+                is_impaired,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Requests `leave` while clients keep using the peer. Returns whether it has left and stopped.
+    pub async fn leave_network(&mut self) -> anyhow::Result<bool> {
+        self.inspect_disk().await?;
+        let (client, started_at) = (self.get_process()?.client().clone(), get_true_time());
+        let mut request = pin!(timeout(
+            LEAVE_TIMEOUT + STATUS_TIMEOUT,
+            client.leave_network(LEAVE_TIMEOUT)
+        ));
+        let response = tokio::select! {
+            response = &mut request => response,
+            // Sampling fails once the peer exits.
+            _ = self.observe_until(Timestamp::MAX) => request.await,
+        };
+        let has_left = response
+            .context("leave ignored its timeout")?
+            .context("leave failed")?
+            .has_left;
+        self.machine.record_entry(Entry::Leave {
+            peer_id: self.peer_id.context("the peer has never started")?,
+            started_at,
+            has_left,
+        })?;
+        if has_left {
+            self.kill_process()?;
+            self.inspect_disk().await?;
+        }
+        Ok(has_left)
     }
 
     /// The network forms from one ticket. Its contacts can be gone later, so a peer that replaces

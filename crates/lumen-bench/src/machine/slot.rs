@@ -38,6 +38,7 @@ pub(super) async fn run_slot(
         peer: ObservedPeer::new(machine, slot_index)?,
         rng: machine.create_rng(&format!("slot {slot_index}")),
         week_old_files: Vec::new(),
+        leave_time: None,
     };
     if let Err(error) = slot.run_peers().await {
         if machine.ticket.get().is_none() {
@@ -65,6 +66,7 @@ struct Slot<'a> {
     rng: ChaCha8Rng,
     /// Empty unless the present peer ran before the archive was loaded.
     week_old_files: Vec<StateFileCopy>,
+    leave_time: Option<Timestamp>,
 }
 
 impl Slot<'_> {
@@ -87,6 +89,11 @@ impl Slot<'_> {
         }
         self.peer.start_process().await?;
         let (plan, peer_index) = (&arguments.plan, self.peer.get_network_index());
+        let mut rng = plan.create_rng(&format!("leave {peer_index}"));
+        let leave_time =
+            Timestamp(rng.random_range(plan.get_load_start().0..=plan.get_load_end().0));
+        let is_leaving = rng.random_range(0.0..100.0) < arguments.leave_percent;
+        self.leave_time = (is_leaving && leave_time > get_true_time()).then_some(leave_time);
         let absences = (arguments.schedule).list_absences(plan, arguments.peer_count, peer_index);
         for absence in absences
             .iter()
@@ -131,7 +138,7 @@ impl Slot<'_> {
     async fn run_until(&mut self, end: Timestamp) -> anyhow::Result<()> {
         let arguments = &self.machine.arguments;
         while let Some((time, fault)) = self.draw_fault().filter(|(time, _)| *time < end) {
-            self.peer.observe_until(time).await?;
+            self.observe_until(time).await?;
             let deadline = match fault {
                 Fault::Restart | Fault::Replacement => arguments.plan.get_idle_start(),
                 _ => arguments
@@ -144,6 +151,18 @@ impl Slot<'_> {
                 eprintln!("{}: peer {}: {fault:?}", time.0 / 1_000_000, self.index);
                 let fault_end = deadline.min(time.saturating_add(Duration::from_secs_f64(seconds)));
                 self.inject_fault(fault, fault_end.min(end)).await?;
+            }
+        }
+        self.observe_until(end).await
+    }
+
+    /// Also runs the slot's `leave` if that is due, which can last beyond `end`.
+    async fn observe_until(&mut self, end: Timestamp) -> anyhow::Result<()> {
+        if let Some(time) = self.leave_time.take_if(|time| *time < end) {
+            self.peer.observe_until(time).await?;
+            eprintln!("{}: peer {}: Leave", time.0 / 1_000_000, self.index);
+            if self.peer.leave_network().await? {
+                self.inject_fault(Fault::Replacement, end).await?;
             }
         }
         self.peer.observe_until(end).await
