@@ -1,5 +1,6 @@
 //! Fixed-size identifiers and their hexadecimal text form.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -18,9 +19,25 @@ pub struct ParseIdentifierError {
 macro_rules! define_identifier {
     ($(#[$attribute:meta])* $name:ident, $length:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
         pub struct $name(pub [u8; $length]);
+
+        /// The order of the bytes. Comparing the first 8 as an integer avoids a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let read_prefix = |it: &Self| it.0.first_chunk().copied().map(u64::from_be_bytes);
+                (read_prefix(self).cmp(&read_prefix(other))).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
