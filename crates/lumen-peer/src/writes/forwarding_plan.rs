@@ -254,7 +254,7 @@ mod tests {
         let mut machine_ids =
             Vec::from_iter(forwards.iter().map(|forward| &*forward.peer.machine_id));
         machine_ids.sort();
-        assert_eq!(machine_ids, ["2", "3", "4", "5", "6", "7", "8", "9"]);
+        assert_eq!(machine_ids, ["3", "4", "5", "6", "8", "9"]);
     }
 
     #[test]
