@@ -64,3 +64,13 @@ The other counterexamples of the new property were errors of the model's facts, 
 - It counted any 3 copies as the write's replicas, also one that was fetched after its holder had been checked.
 
 A lesson: `check_rules.sh` reported three rules as caught by counterexamples that the correct code had too. It now runs each bound on the correct code first.
+
+## Tightening the model's facts again
+
+An independent reading found two of the loosened facts too lenient. A completing peer could omit any number of silent holders, and now at most 2. An outage that a
+store had seen in a round counted only if it was of the store's own period, and now also if it is later. The default bounds, `5,2,1,1`, `5,3,1,1:FounderImage`,
+`5,2,1,2:Slowness` and `6,2,1,1:Slowness` pass with both: 4.2 million states. The searches with two faults were not repeated, except as stated below.
+
+A third point stands: the model does not judge the completion of a peer that was itself one of the three replicas and lost its copy.
+
+Two disabled rules, "only known ranges are judged" and "a lagging store forgets no holder", produced no counterexample in the time allowed. `check_rules.sh` uses their directed tests.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lumen_completeness::Outage;
+use lumen_completeness::{Outage, WRITE_QUORUM};
 
 use crate::world::{PeerSet, WAIT_DURATION, World};
 
@@ -72,7 +72,7 @@ impl World {
         }
         let completions = ancestries().flat_map(|(_, ancestry)| {
             let own = ancestry.last_completion;
-            let is_relevant = |seen: &LastCompletion| own.is_none_or(|it| it.period == seen.period);
+            let is_relevant = |seen: &LastCompletion| own.is_none_or(|it| it.period <= seen.period);
             own.into_iter()
                 .chain(ancestry.seen_completion.filter(is_relevant))
         });
@@ -118,8 +118,9 @@ impl World {
         let peer = &self.peers[index];
         let earlier_sources = (self.get_neighbors(index))
             .filter(|it| peer.contacted.contains(it) && self.peers[it].was_complete);
+        let omitted = peer.silent.filter(|_| peer.silent.count() < WRITE_QUORUM);
         let responsive =
-            (self.get_responsive_peers(index).subtract(peer.silent)).union(earlier_sources);
+            (self.get_responsive_peers(index).subtract(omitted)).union(earlier_sources);
         let has_source = responsive.iter().any(|it| self.peers[it].was_complete);
         let reachable =
             (responsive.filter(|it| !has_source || !self.peers[it].has_left)).with(index);
