@@ -18,8 +18,10 @@ use crate::routing::get_ring_distance;
 const MAX_FORMER_NEIGHBORS: usize = 112;
 /// Bounds the stored neighbors, and so the period in which each is probed.
 const MAX_NEIGHBORS: usize = 128;
+/// The newest ticket contacts are kept. Failures evict none.
 const MAX_TICKET_CONTACTS: usize = 32;
 const MAX_LOST_CONTACTS: usize = 24;
+/// The most recently advertised relays are kept.
 const MAX_RELAYS: usize = 8;
 /// The nearest remembered neighbors are contacted first: they are the likely sources of a catch-up.
 const FIRST_NEIGHBOR_SEEDS: usize = 26;
@@ -163,7 +165,7 @@ impl Contacts {
         let mut seeds = Vec::new();
         let mut add_seeds = |addresses: &mut dyn Iterator<Item = &PeerAddress>, max_count| {
             let unlisted = addresses.filter(|address| peer_ids.insert(address.peer_id));
-            // Either the ticket or the own observation can be the newer source.
+            // Either the ticket or the stored contact can be the newer source.
             seeds.extend(unlisted.take(max_count).map(|address| {
                 let from_ticket = self.find_ticket_contact(address.peer_id);
                 merge_addresses(from_ticket.unwrap_or(address).clone(), Some(address))

@@ -28,13 +28,16 @@ const SURPLUS_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const SOFT_MAX_CONNECTIONS: usize = 512;
 /// Beyond this count, a connection that authenticates replaces the least recently used one.
 const MAX_CONNECTIONS: usize = 2048;
+/// Beyond this count, the least recently used connection to that peer closes.
 const MAX_CONNECTIONS_PER_PEER: usize = 4;
+/// Beyond this count, the oldest unauthenticated connection closes.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 256;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A dialed connection that never carried a proof is given up before the remote side's timeout.
 const UNUSED_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A draining connection is closed after this long without a stream, even if the exchange stalls.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Further concurrent dials are refused.
 const MAX_DIALS: usize = 1024;
 /// Bounds the running dials times the queuing delay: 5 dials at 250 ms, and one beyond a second.
 const DIAL_DELAY_BUDGET: Duration = Duration::from_secs(1);

@@ -20,6 +20,7 @@ use crate::{
 /// streams are exempt: their callers bound them, and no remote peer can then make them fail.
 const MAX_BUFFERED_BYTES_PER_PEER: usize = 16 << 20;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// At this count another stream is preempted, or else the new one is refused.
 const MAX_INCOMING_STREAMS: usize = 4096;
 
 /// The quotas that all connections of a network share.

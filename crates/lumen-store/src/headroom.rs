@@ -5,6 +5,7 @@
 
 use crate::Store;
 
+/// The headroom is this fraction of the quota, up to [`MAX_HEADROOM_BYTES`].
 const HEADROOM_DIVISOR: u64 = 4;
 const MAX_HEADROOM_BYTES: u64 = 16 << 20;
 

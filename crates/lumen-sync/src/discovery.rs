@@ -404,7 +404,7 @@ impl Discovery {
     }
 }
 
-/// Updates the history of `region` for an action of either side.
+/// Updates the state of `region` for an action of either side.
 fn record_action(region: &mut Region, action: &Action) {
     region.depth += 1;
     match action {

@@ -45,7 +45,7 @@ const LIST_ITEMS_PER_FAILED_SUM: usize = 3;
 /// A larger region in which two differences cancel is split, which usually separates the two records.
 const MAX_COLLISION_LIST_LENGTH: usize = 1024;
 /// With more than one difference in this many records, sketches read every record anyway, so
-/// splitting all of history by time adds little.
+/// splitting all records by time adds little.
 const FULL_SCAN_RECORDS_PER_DIFFERENCE: usize = 64;
 /// Otherwise the root's time segments cover at most this many recent records per difference.
 const RECENT_RECORDS_PER_DIFFERENCE: usize = 4;

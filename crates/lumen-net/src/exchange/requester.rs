@@ -17,9 +17,11 @@ use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
 use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic, TrafficMeter};
 
+/// The shortest wait before a request is retransmitted. Long round trips and queuing extend it.
 pub(super) const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
 /// A write waits for an fsync, and normally needs only some of its responses.
 const MIN_WRITE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(800);
+/// Later retransmissions wait up to this multiple of the first delay.
 const MAX_BACKOFF_FACTOR: u32 = 8;
 /// Beyond this, padding would cost more datagrams than the validation of the address.
 const MAX_PADDED_BYTES: usize = 2 * FRAGMENT_BYTES;

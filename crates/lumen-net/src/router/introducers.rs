@@ -18,7 +18,7 @@ pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// An introducer that is silent for this long is replaced, and a candidate is given up.
 const FAILURE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// That timeout grows by this many times the recent delay of answers. Each replacement changes the
-/// gossiped address, which must not add to an overload.
+/// advertised address, which must not add to an overload.
 const DELAY_FACTOR: u32 = 4;
 const MAX_ANSWER_DELAY: Duration = Duration::from_secs(2);
 /// A failed introducer without a replacement stays advertised for this long.
@@ -26,6 +26,7 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Maintenance runs at least this often. If it is this late, the process was stopped, and may be on
 /// another network now.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// The candidates are the latest public peers, introducers and relays that this peer has learned of.
 const MAX_CANDIDATES: usize = 64;
 /// While introducers are missing, this many candidates are tried per [`RESPONSE_TIMEOUT`].
 const TRIAL_BATCH_SIZE: usize = 4;

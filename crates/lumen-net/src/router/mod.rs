@@ -172,7 +172,7 @@ impl Router {
             true => self.list_introducers(),
             false => Vec::new(),
         };
-        // Each change is gossiped, so the observed address waits for the introducers or the check.
+        // Each change is advertised, so the observed address waits for the introducers or the check.
         let socket_addresses = match introducers.is_empty() && self.measurement.is_public.is_none()
         {
             true => self.measurement.list_addresses(None),

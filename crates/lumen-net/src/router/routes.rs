@@ -14,6 +14,7 @@ use crate::{Introducer, PeerAddress, Traffic};
 
 /// NATs and firewalls keep an idle UDP mapping for 30 s.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(25);
+/// Hole punching repeats at intervals that double up to this.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The bound on the socket addresses of one peer that are contacted.
 pub(super) const MAX_SOCKET_ADDRESSES: usize = 8;

@@ -23,6 +23,7 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 /// The time to connect, and then again to deliver the first packet that the router accepts.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// A new connection recovers from an outage sooner than TCP's exponential backoff.
+/// On Linux, a connection closes if sent bytes stay unacknowledged for this long.
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Exceeds the lifetime of a route.

@@ -13,6 +13,7 @@ pub(super) const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(30);
 const LONG_GRACE_PERIOD: Duration = Duration::from_secs(300);
 /// With fewer acknowledging machines, an author among them cannot save a write.
 pub const MIN_WRITABLE_MACHINE_COUNT: usize = 4;
+/// With fewer holders, growth waits only for [`SHORT_GRACE_PERIOD`].
 const SUFFICIENT_MACHINE_COUNT: usize = 10;
 /// The same while a partition is suspected, whose other side has further copies.
 pub(super) const SUFFICIENT_MACHINE_COUNT_IN_PARTITION: usize = 6;

@@ -21,7 +21,7 @@ use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 /// A slice that is unsettled or catching up reacts 4 times as fast.
 pub(super) const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
-/// How long after `max_slice_length` falls no history is withdrawn. Peers whose values fall at the
+/// How long after `max_slice_length` falls no range is withdrawn. Peers whose values fall at the
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
 const DENSITY_SOURCE_COUNT: usize = 3;
@@ -186,7 +186,7 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
     };
     let target = snapshot.compute_target(&mut state.sizing.sizer, elapsed);
     state.surplus_range = round_outward(snapshot.position, target.length).complement();
-    // Otherwise the successors could lack a source of the history, or of the acknowledged writes.
+    // Otherwise the successors could lack a source of old records, or of the acknowledged writes.
     let has_other_sources = |range: AddressRange| {
         let acknowledging_ranges = iter_acknowledging_ranges(snapshot.slice.chunks())
             .flat_map(|held| held.intersect(range));

@@ -28,7 +28,7 @@ async fn peer_measures_its_reachability_and_has_introducers_unless_it_is_public(
             address.introducers.len(),
             if address.is_public { 0 } else { 2 }
         );
-        // Each change of the address is gossiped.
+        // Each change of the address is advertised.
         sleep(Duration::from_secs(1500)).await;
         assert_eq!(peer.get_address(), address, "{kind:?}");
     }
