@@ -4,7 +4,7 @@
 
 With sketches and 32-bit lists (3b1b30a), discovery missed 50x fewer bytes than Negentropy in four shapes, took 12 round trips
 for half of one timestamp at 10 million records, and its worst scatter runs cost 22.8 and 14.3 B per difference against
-targets of 16 and 11. The [lower bounds](../docs/performance/discovery.md#lower-bounds) showed room in all but the empty disk.
+targets of 16 and 11. The [lower bounds](discovery-results.md#lower-bounds) showed room in all but the empty disk.
 
 Figures are from `comparisons/discovery`, in one process on an overloaded machine, at 1 million records unless stated. CPU
 times that are compared ran at the same time. Tuning used seeds below 100. Three shapes were added as a check on overfitting:

@@ -83,3 +83,15 @@ connection, so agreement is counted exactly. QUIC has no byte count for each str
   flight arrive. That makes the case rare, not impossible: both probes can differ under a steady stream of writes. [Short streams](short-streams.md) have since replaced that.
 - Without UDP, `overnight` took 1.3 to 1.9 s against 0.8 to 1.1 s for a public peer (real processes, 20,000 records, a busy machine, 4 runs). Each
   start waits 150 ms for UDP, and each new public peer costs a TCP handshake. Storing the last reachability would save the first.
+
+## The cost of a first exchange
+
+The UDP or TCP payload, on all hops, of a first exchange with a request of 120 B and a response of 200 B. The figures are from the real
+router and exchanges on an in-memory network, with 40 ms for each hop: `cargo test -p lumen-net --test network nat::round::round -- --nocapture`.
+
+| Responder | Response time | Bytes | Most of 20 runs at 15% loss | Most in a stall of 7 s |
+|---|---|---|---|---|
+| Public | 80 ms | 0.5 kB | 1.9 kB | 6.0 kB |
+| Behind NAT or TCP only | 160 ms | 1.1 to 1.5 kB | 6.9 kB | 8.8 kB |
+
+A connection costs a further 4.8 kB on each hop, and retransmissions of its handshake can double that. A TCP-only requester needs 80 ms more for the TCP handshake. [Performance](../docs/performance.md) has the figures of whole peers.

@@ -46,3 +46,16 @@ The crate had 61 timing constants. It has 25, of which 9 in `timing.rs` and 2 ot
 - A heal among 96 peers without stores moves 10 MB after a partition of 90 s, and 22 MB after one of 25 s, whose young tombstones need refutations
   (simulated, membership only, one run). Each entry still crosses about 6 links. No fix was attempted.
 - Heartbeats do not replace the keep-alives to introducers. A peer behind NAT sends 0.25 kB/s in all (simulated, membership and transport), so little is left to save.
+
+## Idle traffic after peers die: real processes
+
+```sh
+lumen-bench requests [--all-public] --peers 160 --settling-seconds 60 write:60@0 kill:5@1 kill:5@1 write:120@0 write:90@0
+```
+
+A tenth of 160 peers are killed. The first window starts a minute after the last join, when the network is still settling.
+
+| kB/s sent per peer | Before | First 2 minutes after | The next 90 s |
+|---|---|---|---|
+| Home network: all peers; public ones | 1.00; 2.06 | 0.56; 1.22 | 0.42; 0.97 |
+| All public | 0.50 | 0.37 | 0.28 |

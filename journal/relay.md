@@ -37,3 +37,20 @@ one relay. Current figures are in `docs/relay.md`; those here are also from real
 
 The relay used 0.93% of a core. Its idle cost comes from iroh's 5 s keep-alive on every path, which cannot be
 lengthened. By arithmetic, 40,000 peers with 24 connections each need about 22 relay cores.
+
+## Failover on the shared socket
+
+Real processes, each peer behind its own nftables router in network namespaces, with no added delay, on a busy 32-core AMD EPYC VM. The tests
+need root, iproute2, util-linux and nftables, and print `SKIPPED` without them.
+
+```sh
+cargo test -p lumen --test home_network nat:: -- --nocapture
+```
+
+| Event, with 4 peers and no public one | Time until the next write is saved |
+|---|---|
+| The relay that every peer uses is killed, and a second is known | 0.8 s |
+| The author's router gets a new public address | 0.8 s |
+| One peer resumes from a pause and one from a suspend, after 21 s | 0.1 to 0.3 s |
+
+On a home link the relay's uplink limits forwarded transfers: at 20 Mbit/s that is about 2.3 MB/s for all peers together.

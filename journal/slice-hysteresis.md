@@ -92,3 +92,20 @@ Day 1 alone still misses the target, and two rules that meet it were rejected:
 
 Little else is left. An idealized repair, which copies single addresses to the nearest peer without them and never adds a surplus copy,
 moved 7.5, 4.2, 2.9 and 1.8 MB on day 1 to keep 12, 10, 9 and 8 holders.
+
+## The model over 10 days
+
+From `lumen-sim scale slices`, seed 1.
+
+| Day | Mean coverage (target: at most 26) | Minimum coverage (target: 6) | MB moved per peer-hour (target: 3) |
+|---|---|---|---|
+| 1 to 3 | 15.8 | 7 | 2.8 |
+| 1 | 13.9 | 7 | **5.0** |
+| 2 | 16.2 | 7 | 2.0 |
+| 3 | 17.2 | 7 | 1.3 |
+| 10, with `--peers 2000 --days 10`, data scaled to 40,000 | 19.5 | 8 | 0.4 |
+| The same with an empty disk at 2% of the starts (`--new-peer-percent 2`) | 18.7 | 8 | 0.6 |
+| The same at 10% | 17.2 | 8 | 1.3 |
+
+Seeds 2 and 3 give the same first row. All slices start at exactly their required length, and the first night forces
+many to grow, so day 1 alone misses the data target.

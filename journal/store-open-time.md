@@ -39,3 +39,27 @@ Three runs of each commit, at load averages of 6 and 11 to 13. They were not tim
 | Open without a snapshot, ms | 800 to 1,400 | 576 to 624 |
 
 The open directly after the ingest became slower, and misses the target of 200 ms. The ingest now ends in under 1 s, before the first maintenance call, and a bulk append writes only one snapshot between two calls. So most of the log is replayed.
+
+## All figures of the store benchmark
+
+Real processes at commit 0561849; 1 million records of 400 B; a virtual disk with a warm page cache; 32 idle virtual AMD EPYC cores. Ranges cover five runs, with three opens per case and run.
+
+| Measure | Result |
+|---|---|
+| Ingest, 4 threads, batches of 2,048, records/s | 898,000 to 1,079,000 |
+| The same batches written and synced to a plain file, records/s | 2,200,000 to 2,800,000 |
+| Look-up during that ingest, p99 | 1.0 to 1.6 ms |
+| Open with a current snapshot | 38 to 54 ms |
+| Open with a tail of 79,000 records | 103 to 157 ms |
+| Open directly after ingesting 921,000 records, before any maintenance | 632 to 687 ms |
+| Open without a snapshot | 715 to 830 ms |
+| Peak resident memory of an open, with replay | 49 MiB |
+| Snapshot write | 35 to 47 ms |
+| Random reads, one thread, records/s | 260,000 to 276,000 |
+| Batched reads in log order, one thread, records/s | 998,000 to 1,041,000 |
+| Scrub, records/s | 1,079,000 to 1,157,000 |
+| Deletion, records/s | 1,360,000 to 1,484,000 |
+| Compaction after deleting 9/16 of the records | 1.1 to 1.3 s |
+| Directory size | 468 MB |
+
+One million own records add 16 MiB while pending and 32 MiB once saved (`--own`, three runs).
