@@ -25,47 +25,27 @@ fn assert_state_files_readable(peer: &PeerProcess) -> Result<()> {
     Ok(())
 }
 
-/// The peer was killed with two records in its index snapshot and a pending write after it.
-#[tokio::test]
-async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let peer = start_peer_from_copy("release-0.1.0", directory.path()).await?;
+struct ExpectedPeer {
+    peer_id: &'static str,
+    author: &'static str,
+    record_count: u64,
+    saved_id: &'static str,
+    replica_id: &'static str,
+    pending_id: &'static str,
+}
 
+async fn assert_peer_restored(peer: &PeerProcess, expected: ExpectedPeer) -> Result<()> {
     let status = peer.client().get_status().await?;
-    assert_eq!(
-        status.peer_id.to_string(),
-        "642bd26f8c8d963ca7df5d43fa847dde2f461357df941d0f766a4b54f991e4b5"
-    );
-    assert_eq!(
-        status.author.to_string(),
-        "2766627b0734f1b23183d048110a1ebe2a3570342dce061d8d3ab6d05347f637"
-    );
-    assert_eq!(
-        (
-            status.record_count,
-            status.pending_write_count,
-            status.store.damaged_record_count
-        ),
-        (3, 1, 0)
-    );
-    let expected_records = [
-        (
-            "740eabc66f421830cb289ac7ed6ca3e692761ec861c0b82a98f774afa2b65a4e",
-            "saved",
-            Some(WriteStatus::Saved),
-        ),
-        (
-            "da6d931204713a8b3b9ee77be22ce0664d9e0e66fa1311c2582a3de26ad01472",
-            "replica",
-            None,
-        ),
-        (
-            "7d6ee9dc623ae177c4b4cda43adeb4ec3d39880b462b93c955f536c7c083ac5c",
-            "pending",
-            Some(WriteStatus::Pending),
-        ),
-    ];
-    for (id, expected_payload, expected_status) in expected_records {
+    assert_eq!(status.peer_id.to_string(), expected.peer_id);
+    assert_eq!(status.author.to_string(), expected.author);
+    assert_eq!(status.record_count, expected.record_count);
+    assert_eq!(status.pending_write_count, 1);
+    assert_eq!(status.store.damaged_record_count, 0);
+    for (id, expected_payload, expected_status) in [
+        (expected.saved_id, "saved", Some(WriteStatus::Saved)),
+        (expected.replica_id, "replica", None),
+        (expected.pending_id, "pending", Some(WriteStatus::Pending)),
+    ] {
         let record = peer.client().read_local_record(id.parse()?).await?;
         assert_eq!(record.unwrap().payload(), expected_payload.as_bytes());
         let write_result = peer.client().get_write_result(id.parse()?).await?;
@@ -73,7 +53,71 @@ async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
     }
     let ticket: lumen_net::Ticket = peer.client().create_ticket().await?.parse()?;
     assert!(ticket.contacts.len() > 1, "the stored contacts are lost");
-    assert_state_files_readable(&peer)
+    assert_state_files_readable(peer)
+}
+
+/// The peer was killed with two records in its index snapshot and a pending write after it.
+#[tokio::test]
+async fn data_directory_of_release_0_1_0_opens_whole() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("release-0.1.0", directory.path()).await?;
+
+    assert_peer_restored(
+        &peer,
+        ExpectedPeer {
+            peer_id: "642bd26f8c8d963ca7df5d43fa847dde2f461357df941d0f766a4b54f991e4b5",
+            author: "2766627b0734f1b23183d048110a1ebe2a3570342dce061d8d3ab6d05347f637",
+            record_count: 3,
+            saved_id: "740eabc66f421830cb289ac7ed6ca3e692761ec861c0b82a98f774afa2b65a4e",
+            replica_id: "da6d931204713a8b3b9ee77be22ce0664d9e0e66fa1311c2582a3de26ad01472",
+            pending_id: "7d6ee9dc623ae177c4b4cda43adeb4ec3d39880b462b93c955f536c7c083ac5c",
+        },
+    )
+    .await
+}
+
+/// The peer saved a record, received one, imported 4 rows and exported all with `export.cursor`. It was
+/// then restarted, paused, and killed after a pending write.
+#[tokio::test]
+async fn data_directory_of_release_0_2_0_opens_whole() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let peer = start_peer_from_copy("release-0.2.0", directory.path()).await?;
+    let data_directory = &peer.spec.data_directory;
+    assert_peer_restored(
+        &peer,
+        ExpectedPeer {
+            peer_id: "eaba912c360a2df63e7b103edc8238e9110b12431d8affb7373c9f42629dea8f",
+            author: "aa3d0193be6fa7159096f4f489a7614f9fef99a295e1a80c8ed2781fc295aed1",
+            record_count: 7,
+            saved_id: "587fa8926ef87e87d26106de9d927104e005c330ee23c4267be25b3062216921",
+            replica_id: "31bb909112d7fc4564bd18e27d65ebb31d124fdd6620b3aa016ca51758682f3d",
+            pending_id: "3c1d95135375ecf886a97f53ba9cbef4cb8977732f792107791930d12769bb61",
+        },
+    )
+    .await?;
+    let status = peer.client().get_status().await?;
+    assert_eq!(
+        (status.is_paused, status.disk_quota_bytes),
+        (true, 20_000_000)
+    );
+
+    let log = get_json(&mut build_command(data_directory, &["imports"]));
+    assert_eq!(log["imports"][0]["published_count"], 4);
+    let arguments = ["import", "-", "--dry-run", "--duplicate-check=local"];
+    let rows = "species,count\nHeron,2\nStork,1\nCrane,5\nEgret,3\nIbis,7\n";
+    let result = get_json(build_command(data_directory, &arguments).write_stdin(rows));
+    assert_eq!(result["new_count"], 1);
+
+    // A paused peer lists only its own disk, so the export is incomplete.
+    let arguments = ["export", "--cursor=export.cursor", "--output=new.jsonl"];
+    build_command(data_directory, &arguments)
+        .current_dir(data_directory)
+        .assert()
+        .code(4);
+    let row: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(data_directory.join("new.jsonl"))?)?;
+    assert_eq!(row["payload_text"], "pending");
+    Ok(())
 }
 
 /// The peer imported 4 rows, stored its holder observations and was shut down.
