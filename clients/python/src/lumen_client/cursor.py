@@ -43,7 +43,7 @@ class Cursor:
     """
 
     def __init__(self, path: str | Path) -> None:
-        self.path = Path(path).expanduser().absolute()
+        self.path = Path(path).expanduser().resolve()
         self._selection_fields: dict[str, Any] | None = None
         self._new_ids: set[bytes] = set()
 

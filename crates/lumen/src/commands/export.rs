@@ -76,8 +76,16 @@ pub(super) async fn run_command(
         );
     }
     let output = arguments.output.filter(|path| path != "-");
-    let parse_extension =
-        || ExportFormat::from_str(output.as_ref()?.extension()?.to_str()?, true).ok();
+    let parse_extension = || {
+        let extension = output.as_ref()?.extension()?.to_str()?;
+        let format = ExportFormat::from_str(extension, true).ok();
+        if format.is_none() {
+            eprintln!(
+                "note: .{extension} names no format, so the output is JSON Lines. Pass --format to choose one."
+            );
+        }
+        format
+    };
     let mut query = ExportQuery {
         selection: ExportSelection {
             since_us: arguments.since.map(|time| time.as_microsecond()),
@@ -129,6 +137,12 @@ pub(super) async fn run_command(
             )
         })?,
         None => eprintln!("Exported {} records.", report.record_count),
+    }
+    let has_filter = query.selection.filter != FilterOptions::default();
+    if has_filter && report.record_count == 0 && query.cursor_path.is_none() {
+        eprintln!(
+            "note: a misspelled field matches nothing. For alternatives, repeat the option instead of using commas."
+        );
     }
     for &range in &report.uncovered_ranges {
         eprintln!(

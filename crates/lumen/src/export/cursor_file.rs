@@ -34,7 +34,8 @@ pub(super) struct CursorFile {
 impl CursorFile {
     /// Verifies the cursor at `path`, if it exists, and that the next one can be created.
     pub fn open(path: &Path, selection: &ExportSelection) -> anyhow::Result<Self> {
-        let path = std::path::absolute(path)?;
+        // The rename must replace the target of a symbolic link, not the link.
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
         let update_path = path.with_added_extension("next");
         let update_file = (File::options().append(true).create(true).open(&update_path))
             .with_context(|| format!("cannot create {}", update_path.display()))?;
@@ -206,6 +207,17 @@ mod tests {
         assert_eq!(update_cursor(&path, &[7], false)?, [2, 4, 9]);
         assert_eq!(update_cursor(&path, &[1, 4, 5], true)?, [1, 2, 4, 5, 9]);
         assert_eq!(std::fs::read_dir(&directory)?.count(), 1);
+        Ok(())
+    }
+
+    #[test]
+    fn update_through_a_symbolic_link_changes_its_target() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let [path, link_path] = ["cursor", "link"].map(|name| directory.path().join(name));
+        update_cursor(&path, &[1], true)?;
+        std::os::unix::fs::symlink(&path, &link_path)?;
+        update_cursor(&link_path, &[2], true)?;
+        assert_eq!(update_cursor(&path, &[], false)?, [1, 2]);
         Ok(())
     }
 

@@ -79,6 +79,18 @@ async fn filters_select_the_same_records_in_the_command_and_the_api() -> Result<
         assert_eq!(latitudes, expected_latitudes, "{options:?}");
     }
     assert!(export_lines(&cluster, 2, &["--author", "me"]).is_empty());
+    let directory = tempfile::tempdir()?;
+    for (argument, expected_note) in [
+        (
+            "--where=@specis=Vanessa",
+            "a misspelled field matches nothing",
+        ),
+        ("--output=all.xlsx", "the output is JSON Lines"),
+    ] {
+        let mut command = cluster.build_command(0, &["export", argument]);
+        let output = command.current_dir(&directory).ok()?;
+        assert!(String::from_utf8(output.stderr)?.contains(expected_note));
+    }
 
     for (arguments, expected) in [
         (&["--where", "year>2000"][..], "use range"),
