@@ -114,3 +114,17 @@ as one record. The tokenizer here reports the line instead. Export still writes 
 
 Tab-separated files are quoted by spreadsheets but not by GBIF. A cell such as `"big"` fits both, so the whole file is
 read once for evidence, and a file with evidence for both styles is an error.
+
+## Details of the comparison as built
+
+A column counts as added only if no published row with mostly the same columns has it. An archive's extension row also resembles
+a row without its `coreid`, as release 0.1.0 published it for `<coreId>`. If the archive has no other new row, it is skipped without a question.
+Rounding is recognized as spreadsheets do it, with ties away from zero. Rows that differ only in numbers are compared at
+one precision per column. Unless all dates of a column have one ISO form, they are similar if they differ only in seconds, the century,
+or the order of day and month.
+
+For a file with at most half as many rows as the peer has own records, the local comparison reads only the records whose texts and
+dates all occur in the same columns of the file. So a table of only numbers is compared with all earlier rows of the same columns.
+
+The import finds those records in the files `import-cache-*` of the data directory. They take 16 B per record and about 4 B per text or date, and
+can be deleted at any time. After that, an upgrade or a change of the author key, the next such import reads every own record once.

@@ -58,3 +58,23 @@ remaining pass hashes, parses and encodes in parallel, while the calling thread 
 | Records | 1.39, 1.47, 1.43 s | |
 | CSV before | 2.79, 2.48, 2.18 s | 0.50, 0.59, 0.66 |
 | CSV after (33f28c5) | 1.94, 1.79, 1.98 s | 0.72, 0.82, 0.72 |
+
+## Figures of the whole benchmark
+
+This imports 1 million rows into 32 peer processes, exports them at once through another peer, checks every row, and repeats
+the import. It needs about 16 GB in `TMPDIR`. The figures are the range of 3 runs of real processes, on the disk of a 32-vCPU AMD EPYC
+virtual machine (Zen 3) at commit 6eacadd. Before and after the runs, other work used 13 to 50% of its CPU time.
+
+| Command | Rows per second | Target | Peak memory of the command | CPU time with all peers |
+|---|---|---|---|---|
+| `import` | 26,900 to 44,200 | 20,000 | 122 MiB | 339 to 382 s |
+| `import`, repeated | 163,000 to 178,000 | | 134 MiB | 25 to 26 s |
+| `export --format records` | 445,000 to 580,000 | 100,000 | 43 MiB | 19 to 20 s |
+| `export --format jsonl` | 379,000 to 479,000 | 100,000 | 39 MiB | 21 to 35 s |
+| `export --format csv` | 317,000 to 434,000 | 100,000 | 61 MiB | 25 to 27 s |
+
+The importing peer peaked at 199 MiB.
+
+Importing 10 million rows into 5 peers on tmpfs takes 300 s, with 628 MiB in the command and 1,159 MiB in its peer. At 200 B per CSV row, they need a
+`--disk-quota` of just over the default 10 GB. One further row then takes 0.2 s and 18 MiB. These are single runs of real processes on
+16 cores of a busy machine; the [journal](interface-timings.md#third-pass-with-10-million-records) has the method.

@@ -90,3 +90,5 @@ The comparison with published rows uses the same rule, so that dropping the numb
 `api/body_budget.rs` and `lumen-net`'s `fair_quota.rs` share a map of reservations and a `Drop`, about 15 lines. One evicts stalled HTTP connections in order of age and may be exceeded;
 the other has limits per peer and preempts streams by share. A common type would take both policies as parameters and be longer than the two, so they stay apart. The other
 pairs in `crates/lumen` are OpenAPI attributes and option declarations.
+
+The manual's figures for 200 peers were measured at about commit `cb7efba`. In the first seconds of a filter, 21 single writes took a median of 97 ms, as they did without it.
