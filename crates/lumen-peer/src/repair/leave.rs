@@ -69,8 +69,9 @@ impl Repair {
                 // The store is empty now, so the next iteration withdraws the slice.
                 continue;
             }
-            departure.state.lock().is_finished |= is_finished;
-            if is_finished || started_at.elapsed() >= timeout {
+            // An announcement that outlived this process would veto misses until it expires.
+            if (is_finished && !self.slice.is_announcing()) || started_at.elapsed() >= timeout {
+                departure.state.lock().is_finished |= is_finished;
                 return progress;
             }
             sleep(MIN_INTERVAL / 20).await;

@@ -41,6 +41,13 @@ struct Announcer {
     recipients: Mutex<Recipients>,
 }
 
+impl SliceManager {
+    /// Whether an announcement has yet to be canceled.
+    pub fn is_announcing(&self) -> bool {
+        self.is_announcing.load(Ordering::Relaxed)
+    }
+}
+
 pub(super) async fn run_announcement_loop(slice: Arc<SliceManager>) {
     let announcer = Announcer {
         process_id: slice.environment.with_rng(|rng| rng.random()),
@@ -50,10 +57,14 @@ pub(super) async fn run_announcement_loop(slice: Arc<SliceManager>) {
     let request = &slice.announcement_request;
     request.notified().await;
     loop {
+        slice.is_announcing.store(true, Ordering::Relaxed);
         tokio::select! {
             biased;
             () = request.notified() => {}
-            () = Box::pin(announce_until_delivered(&slice, &announcer)) => request.notified().await,
+            () = Box::pin(announce_until_delivered(&slice, &announcer)) => {
+                slice.is_announcing.store(false, Ordering::Relaxed);
+                request.notified().await;
+            }
         }
     }
 }

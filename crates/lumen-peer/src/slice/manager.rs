@@ -2,6 +2,7 @@
 //! performs its actions.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use lumen_completeness::{
@@ -60,6 +61,7 @@ pub(crate) struct SliceManager {
     reported_slice: watch::Sender<Slice>,
     duty_changes: watch::Sender<()>,
     pub(super) announcement_request: Notify,
+    pub(super) is_announcing: AtomicBool,
     pub(super) verification_request: Notify,
     pub(super) persistence_request: Notify,
     persistence_lock: tokio::sync::Mutex<()>,
@@ -105,6 +107,7 @@ impl SliceManager {
             reported_slice: watch::Sender::default(),
             duty_changes: watch::Sender::default(),
             announcement_request: Notify::new(),
+            is_announcing: AtomicBool::default(),
             verification_request: Notify::new(),
             persistence_request: Notify::new(),
             persistence_lock: Default::default(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lumen_core::{ChunkState, VerifiedRecord};
+use lumen_peer::reads::ReadError;
 use lumen_peer::repair::LeaveProgress;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
@@ -240,5 +241,26 @@ fn peer_without_records_stops_acknowledging_before_it_leaves() {
         let author = peers[0].peer();
         let results = author.write_records(records, Duration::from_secs(30)).await;
         assert_eq!(results.unwrap()[0].status, WriteStatus::Pending);
+    });
+}
+
+#[test]
+fn departure_cancels_its_announcements_before_it_ends() {
+    run_simulation(5, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        let records = simulation.create_records(120, 100);
+        let (absent_records, saved_records) = records.split_at(20);
+        peers[0].save_records(saved_records).await;
+        sleep(Duration::from_secs(60)).await;
+        for peer in &peers[9..] {
+            let progress = peer.peer().leave_network(TIMEOUT).await;
+            assert_eq!(progress, LeaveProgress::default());
+            peer.erase_disk();
+        }
+        sleep(Duration::from_secs(40)).await;
+        for record in absent_records {
+            let result = peers[0].peer().read_record(record.id()).await;
+            assert_eq!(result, Err(ReadError::NotFound));
+        }
     });
 }
