@@ -13,7 +13,7 @@ use lumen_sync::{
     RoundOptions, Timestamp,
 };
 
-const ADMISSION_LIMIT: Timestamp = Timestamp(1_800_000_000_000_000);
+const TIMESTAMP_LIMIT: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// The record numbers of the initiator and of the responder.
 static SCENARIOS: LazyLock<[[RoundInput; 2]; 6]> = LazyLock::new(|| {
@@ -44,7 +44,7 @@ fn create_input(record_numbers: Range<u32>) -> RoundInput {
         let age_us = u64::from_le_bytes(*hash.last_chunk().unwrap()) >> (17 + hash[16] % 20);
         IndexEntry {
             id: IdPrefix(*hash.first_chunk().unwrap()),
-            timestamp: Timestamp(ADMISSION_LIMIT.0 + 10_000_000 - age_us as i64),
+            timestamp: Timestamp(TIMESTAMP_LIMIT.0 + 10_000_000 - age_us as i64),
             location: number.into(),
             author_tag: 0,
         }
@@ -57,7 +57,7 @@ fn create_input(record_numbers: Range<u32>) -> RoundInput {
     RoundInput {
         index,
         range,
-        admission_limit: ADMISSION_LIMIT,
+        timestamp_limit: TIMESTAMP_LIMIT,
         recent_arrivals,
     }
 }
@@ -81,7 +81,7 @@ fn run_round(scenario: u8, mut intercept_message: impl FnMut(usize, &mut Vec<u8>
         for entry in step.records_to_send {
             assert_eq!(inputs[side].index.get(&entry.id), Some(entry));
             assert!(inputs[side].range.contains(entry.id.address()));
-            assert!({ entry.timestamp } <= ADMISSION_LIMIT);
+            assert!({ entry.timestamp } <= TIMESTAMP_LIMIT);
         }
         let Some(reply) = step.message else { return };
         assert!(reply.len() <= MAX_MESSAGE_BYTES);

@@ -57,7 +57,7 @@ pub fn run_lumen(sides: &[Side; 2], salt: u64) -> Result<Cost> {
             RoundInput {
                 index,
                 range: SLICE,
-                admission_limit: NOW.saturating_add(MAX_FUTURE_OFFSET),
+                timestamp_limit: NOW.saturating_add(MAX_FUTURE_OFFSET),
                 recent_arrivals: Default::default(),
             }
         });

@@ -34,16 +34,16 @@ pub enum RecordError {
     /// The signature does not verify, or the author key has small order.
     #[error("the signature is not valid for the record's author and content")]
     InvalidSignature,
-    /// The timestamp lies beyond the admission limit.
+    /// The timestamp lies beyond the timestamp limit.
     #[error(
         "timestamp_us {} is after the limit {}, which is network time plus 5 minutes",
-        timestamp.0, admission_limit.0
+        timestamp.0, timestamp_limit.0
     )]
     FutureTimestamp {
         /// The record's timestamp.
         timestamp: Timestamp,
         /// The latest admissible timestamp.
-        admission_limit: Timestamp,
+        timestamp_limit: Timestamp,
     },
 }
 
@@ -148,13 +148,13 @@ impl Record {
         Signature([self.read_array(offset), self.read_array(offset + 32)])
     }
 
-    /// Refuses the record if its timestamp is after `admission_limit`.
-    pub fn check_admission(&self, admission_limit: Timestamp) -> Result<(), RecordError> {
+    /// Refuses the record if its timestamp is after `timestamp_limit`.
+    pub fn check_timestamp(&self, timestamp_limit: Timestamp) -> Result<(), RecordError> {
         let timestamp = self.timestamp();
-        if timestamp > admission_limit {
+        if timestamp > timestamp_limit {
             return Err(RecordError::FutureTimestamp {
                 timestamp,
-                admission_limit,
+                timestamp_limit,
             });
         }
         Ok(())

@@ -112,12 +112,12 @@ fn small_order_check_matches_point_decompression() {
 }
 
 #[test]
-fn payload_and_admission_limits_are_exact() {
+fn payload_and_timestamp_limits_are_exact() {
     let key = SecretKey::from_bytes([7; 32]);
     let record = VerifiedRecord::sign(&key, Timestamp(10), &[0; MAX_PAYLOAD_BYTES]).unwrap();
-    assert_eq!(record.check_admission(Timestamp(10)), Ok(()));
+    assert_eq!(record.check_timestamp(Timestamp(10)), Ok(()));
     assert_eq!(
-        record.check_admission(Timestamp(9)).unwrap_err().code(),
+        record.check_timestamp(Timestamp(9)).unwrap_err().code(),
         "future_timestamp"
     );
     let error = VerifiedRecord::sign(&key, Timestamp(10), &[0; MAX_PAYLOAD_BYTES + 1]).unwrap_err();

@@ -10,9 +10,9 @@ mod contacts;
 mod discovery;
 mod environment;
 mod extent;
-mod gossip;
 mod holders;
 mod links;
+mod maintenance;
 mod merge_detector;
 mod message;
 mod network_time;
@@ -221,7 +221,7 @@ impl Membership {
         let executor = &membership.environment.executor;
         *membership.tasks.lock() = vec![
             executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
-            executor.spawn_task(gossip::run_maintenance_loop(membership.clone())),
+            executor.spawn_task(maintenance::run_maintenance_loop(membership.clone())),
             executor.spawn_task(persistence::run_persistence_loop(
                 membership.clone(),
                 has_new_ticket,
@@ -376,7 +376,7 @@ impl Membership {
     }
 
     /// The latest admissible timestamp.
-    pub fn get_admission_limit(&self) -> Timestamp {
+    pub fn get_timestamp_limit(&self) -> Timestamp {
         self.get_network_time()
             .saturating_add(lumen_core::MAX_FUTURE_OFFSET)
     }
@@ -411,7 +411,7 @@ impl Membership {
         let pushes = join_all(
             addresses
                 .iter()
-                .map(|address| gossip::push_entries(self, address, vec![entry.clone()])),
+                .map(|address| maintenance::push_entries(self, address, vec![entry.clone()])),
         );
         let _ = timeout(
             SLOW_ROUND_TRIP,

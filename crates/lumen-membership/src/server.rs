@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lumen_core::{Address, AddressRange, PeerId};
 use lumen_net::{NetError, PeerAddress, encode_message};
 
-use super::gossip::compute_digest;
+use super::maintenance::compute_digest;
 use super::message::{Contact, MAX_PUSH_ENTRIES, Query, Reply, Request, Scope};
 use super::record::Fingerprint;
 use super::routing::{

@@ -1,4 +1,4 @@
-//! The one path by which records enter the store: decode, verify, admit, append, index.
+//! The one path by which records enter the store: decode, verify, accept, append, index.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -141,14 +141,14 @@ impl Ingest {
         }
     }
 
-    /// Admits, appends and indexes verified records. Returns one result per input, in order; each `Ok`
+    /// Accepts, appends and indexes verified records. Returns one result per input, in order; each `Ok`
     /// record is durable. The slice is not checked: a replica outside it is pending handoff.
-    pub async fn admit_records(
+    pub async fn accept_records(
         &self,
         verified: Vec<Result<VerifiedRecord, RecordError>>,
         source: IngestSource,
     ) -> Result<Vec<Result<IngestedRecord, RecordError>>, StoreError> {
-        // A round is already bounded by the other side's admission limit, and catch-up must not wait.
+        // A round is already bounded by the other side's timestamp limit, and catch-up must not wait.
         if source != IngestSource::Sync {
             self.wait_for_first_neighborhood().await;
         }
@@ -156,15 +156,15 @@ impl Ingest {
         if source == IngestSource::Client {
             self.membership.wait_for_network_time().await;
         }
-        let admission_limit = self.membership.get_admission_limit();
-        let admit =
-            |record: VerifiedRecord| record.check_admission(admission_limit).map(|()| record);
+        let timestamp_limit = self.membership.get_timestamp_limit();
+        let accept =
+            |record: VerifiedRecord| record.check_timestamp(timestamp_limit).map(|()| record);
         let results: Vec<_> = verified
             .into_iter()
-            .map(|result| result.and_then(admit))
+            .map(|result| result.and_then(accept))
             .collect();
-        let admitted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
-        let mut new_flags = self.append_records(admitted, source).await?.into_iter();
+        let accepted: Vec<VerifiedRecord> = results.iter().flatten().cloned().collect();
+        let mut new_flags = self.append_records(accepted, source).await?.into_iter();
         let mut add_flag = |record| IngestedRecord {
             record,
             is_new: new_flags.next() == Some(true),

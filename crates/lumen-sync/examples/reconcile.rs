@@ -28,7 +28,7 @@ fn run_round(indexes: &mut [RegionIndex; 2], is_fallback: bool) -> Result<bool, 
     let [initiator_input, responder_input] = indexes.clone().map(|index| RoundInput {
         index,
         range: AddressRange::FULL,
-        admission_limit: Timestamp::MAX,
+        timestamp_limit: Timestamp::MAX,
         recent_arrivals: Vec::new(),
     });
     let options = RoundOptions {

@@ -24,7 +24,7 @@ pub struct RoundInput {
     /// reconcile. The round covers their whole intersection, which can be two arcs.
     pub range: AddressRange,
     /// The round covers timestamps up to the lower of the two sides' limits, inclusive.
-    pub admission_limit: Timestamp,
+    pub timestamp_limit: Timestamp,
     /// Records that may still be in flight to the other side. Both sides leave them out if the
     /// initiator sets [`RoundOptions::excludes_recent_arrivals`]. A side lists only those in its
     /// `index`, and none if the two lists together would exceed 250 records within the round's range.
@@ -215,7 +215,7 @@ impl Round {
         Self {
             phase,
             own_range: input.range,
-            snapshot: Snapshot::new(input.index, input.range, input.admission_limit),
+            snapshot: Snapshot::new(input.index, input.range, input.timestamp_limit),
             discovery: Discovery::default(),
             message_count: 0,
             remote_record_count: 0,

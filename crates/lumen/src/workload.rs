@@ -14,7 +14,7 @@ use rand_distr::Zipf;
 use rayon::prelude::*;
 
 /// The time that the archive's history spans, which is also the longest delay of a late upload.
-pub const HISTORY_DURATION: Duration = Duration::from_hours(3 * 365 * 24);
+pub const ARCHIVE_DURATION: Duration = Duration::from_hours(3 * 365 * 24);
 /// One week.
 pub const WEEK: Duration = Duration::from_hours(7 * 24);
 
@@ -110,7 +110,7 @@ impl Workload {
         let author = self.get_author(draw_zipf_index(&mut rng, AUTHOR_COUNT));
         let mut timestamp = Timestamp(arrival.0.saturating_add(author.clock_offset_us));
         if rng.random_bool(LATE_UPLOAD_FRACTION) {
-            let log_uniform_factor = HISTORY_DURATION
+            let log_uniform_factor = ARCHIVE_DURATION
                 .div_duration_f64(MIN_UPLOAD_DELAY)
                 .powf(rng.random());
             timestamp = timestamp.saturating_sub(MIN_UPLOAD_DELAY.mul_f64(log_uniform_factor));

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen::workload::{HISTORY_DURATION, Workload};
+use lumen::workload::{ARCHIVE_DURATION, Workload};
 use lumen_core::{Address, AddressRange, IdPrefix, RING_LENGTH, Record, RecordId, Timestamp};
 use rayon::prelude::*;
 
@@ -70,7 +70,7 @@ impl Archive {
         Self {
             record_count,
             workload: Workload::new(seed),
-            arrivals: load_start.saturating_sub(HISTORY_DURATION)
+            arrivals: load_start.saturating_sub(ARCHIVE_DURATION)
                 ..load_start.saturating_sub(MIN_RECORD_AGE),
             signer: Signer::new(record_count),
         }

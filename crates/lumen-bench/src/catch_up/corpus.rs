@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use lumen::workload::{HISTORY_DURATION, WEEK, Workload};
+use lumen::workload::{ARCHIVE_DURATION, WEEK, Workload};
 use lumen_core::{RecordError, SecretKey, Timestamp, VerifiedRecord};
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -134,13 +134,13 @@ impl Corpus {
     fn get_arrival_period(&self, index: u64) -> Range<Timestamp> {
         let is_missing_in = |case| index >= self.get_first_missing_index(case);
         let (max_age, min_age) = if !is_missing_in(Case::PeakWeek) {
-            (HISTORY_DURATION, WEEK)
+            (ARCHIVE_DURATION, WEEK)
         } else if matches!(self.arguments.timestamps, Timestamps::OldMissing) {
-            (HISTORY_DURATION, HISTORY_DURATION / 3)
+            (ARCHIVE_DURATION, ARCHIVE_DURATION / 3)
         } else if is_missing_in(Case::Overnight) {
             (Duration::from_hours(8), Duration::ZERO)
         } else if is_missing_in(Case::OrdinaryWeek) {
-            (HISTORY_DURATION, Duration::ZERO)
+            (ARCHIVE_DURATION, Duration::ZERO)
         } else {
             (WEEK, Duration::ZERO)
         };

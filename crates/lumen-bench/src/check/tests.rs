@@ -96,11 +96,11 @@ impl IdealNetwork {
             ),
             self.plan.get_submission_time(record_index),
         );
-        let admission_limit = time.saturating_add(lumen_core::MAX_FUTURE_OFFSET);
+        let timestamp_limit = time.saturating_add(lumen_core::MAX_FUTURE_OFFSET);
         let result =
             VerifiedRecord::verify(generator.generate_record(record_index)).and_then(|record| {
                 record
-                    .check_admission(admission_limit)
+                    .check_timestamp(timestamp_limit)
                     .map(|()| record.id())
             });
         let response = match result {

@@ -12,7 +12,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use lumen::workload::{HISTORY_DURATION, WEEK, Workload};
+use lumen::workload::{ARCHIVE_DURATION, WEEK, Workload};
 use lumen_core::{IdPrefix, RecordId, VerifiedRecord, append_to_record_stream};
 use serde::Deserialize;
 
@@ -166,7 +166,7 @@ impl Benchmark {
         let (first_index, backdated_count) = (run_index * count, count / 3);
         // An author's clock and this machine's can each be 4 minutes off.
         let now = get_true_time().saturating_sub(Duration::from_mins(8));
-        let past = now.saturating_sub(HISTORY_DURATION)..now.saturating_sub(WEEK);
+        let past = now.saturating_sub(ARCHIVE_DURATION)..now.saturating_sub(WEEK);
         let mut records = [
             (first_index..first_index + backdated_count, past),
             (first_index + backdated_count..first_index + count, now..now),

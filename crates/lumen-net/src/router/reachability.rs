@@ -14,7 +14,7 @@ use super::{Link, RESPONSE_TIMEOUT, Route, Router, Transmit, Trust};
 /// The bound on the own addresses that are advertised.
 const MAX_OWN_ADDRESSES: usize = 4;
 /// After this long without a report of the own address, the sender of the next packet is asked.
-const OBSERVATION_INTERVAL: Duration = Duration::from_secs(15);
+const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_OBSERVERS: usize = 4;
 /// A check fails once this many of its requests were received and caused no dial-back. A public
 /// peer needs twice as many.
@@ -51,7 +51,7 @@ pub(super) struct Measurement {
     latest_report: Option<(SocketAddr, SocketAddr)>,
     /// The latest such observers, newest first.
     observers: VecDeque<(PeerId, SocketAddr)>,
-    next_observation_at: Option<Instant>,
+    next_report_at: Option<Instant>,
     /// The result of the latest check.
     pub is_public: Option<bool>,
     check: Check,
@@ -103,7 +103,7 @@ impl Measurement {
     }
 
     pub fn handle_network_change(&mut self) {
-        (self.is_current, self.next_observation_at) = (false, None);
+        (self.is_current, self.next_report_at) = (false, None);
         self.observers.clear();
     }
 
@@ -149,31 +149,31 @@ impl Measurement {
 
 impl Router {
     /// Whether the sender of a packet from `source` should be pinged for a report.
-    pub(super) fn start_observation(&mut self, now: Instant, source: SocketAddr) -> bool {
+    pub(super) fn request_address_report(&mut self, now: Instant, source: SocketAddr) -> bool {
         let measurement = &mut self.measurement;
         let is_wider = !is_local_address(source)
             && measurement.observed_address.is_some_and(is_local_address)
             && measurement.is_public == Some(true);
         let lead_time = match is_wider {
-            true => OBSERVATION_INTERVAL - RESPONSE_TIMEOUT,
+            true => ADDRESS_REPORT_INTERVAL - RESPONSE_TIMEOUT,
             false => Duration::ZERO,
         };
-        let is_due = (measurement.next_observation_at).is_none_or(|time| now + lead_time >= time);
+        let is_due = (measurement.next_report_at).is_none_or(|time| now + lead_time >= time);
         if is_due {
-            measurement.next_observation_at = Some(now + lead_time + RESPONSE_TIMEOUT);
+            measurement.next_report_at = Some(now + lead_time + RESPONSE_TIMEOUT);
         }
         is_due && !self.is_relay
     }
 
     /// Records that `peer_id` at `observer` has received a ping from `report`.
-    pub(super) fn handle_observation(
+    pub(super) fn handle_address_report(
         &mut self,
         now: Instant,
         (peer_id, observer): (PeerId, SocketAddr),
         report: SocketAddr,
     ) {
         let measurement = &mut self.measurement;
-        measurement.next_observation_at = Some(now + OBSERVATION_INTERVAL);
+        measurement.next_report_at = Some(now + ADDRESS_REPORT_INTERVAL);
         if self.is_relay
             || (measurement
                 .observed_address
@@ -188,7 +188,7 @@ impl Router {
             (measurement.check, measurement.check_interval) = Default::default();
             measurement.observers.clear();
         } else if measurement.observed_address.map(|current| current.ip()) != Some(report.ip()) {
-            measurement.next_observation_at = Some(now + RESPONSE_TIMEOUT);
+            measurement.next_report_at = Some(now + RESPONSE_TIMEOUT);
         }
         measurement.latest_report = Some((observer, report));
         measurement.observers.retain(|(id, _)| *id != peer_id);

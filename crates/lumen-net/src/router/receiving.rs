@@ -228,7 +228,7 @@ impl Router {
                 ) => {
                     is_fresh = self.validate_link(now, sender_id, link, token);
                     if is_fresh && let Some((source, report)) = udp_source.zip(observed_address) {
-                        self.handle_observation(now, (sender_id, source), report);
+                        self.handle_address_report(now, (sender_id, source), report);
                     }
                 }
                 (Frame::Punch { socket_addresses }, _)
@@ -281,7 +281,7 @@ impl Router {
         if let Some(source) = udp_source
             && !self.first_contact.is_exempt(sender_id)
             && ((!answers.is_empty() && self.start_challenge(now, route.link()))
-                || self.start_observation(now, source))
+                || self.request_address_report(now, source))
         {
             answers.push(self.create_ping(now, sender_id, route));
         }

@@ -13,8 +13,8 @@ use super::lengths::SHORT_GRACE_PERIOD;
 const GROWTH_STEP_CHUNK_COUNT: u64 = 4;
 const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(2);
 /// The required length is remembered as one maximum per hour: 24 whole hours and the current one.
-const HISTORY_BUCKET_DURATION: Duration = Duration::from_hours(1);
-const HISTORY_BUCKET_COUNT: usize = 25;
+const LENGTH_BUCKET_DURATION: Duration = Duration::from_hours(1);
+const LENGTH_BUCKET_COUNT: usize = 25;
 /// A slice longer than this multiple of its required length shrinks at once. Churn and the day and
 /// night cycle often vary the required length by a factor of 3; see journal/slice-hysteresis.md.
 const MAX_LENGTH_FACTOR: u64 = 5;
@@ -65,7 +65,7 @@ impl Sizer {
     /// Whether a deserialized value has only lengths and durations that a running peer can produce.
     pub(crate) fn is_within_limits(&self) -> bool {
         u32::try_from(self.age.as_secs()).is_ok()
-            && self.bucket_age < HISTORY_BUCKET_DURATION
+            && self.bucket_age < LENGTH_BUCKET_DURATION
             && self.shortfall_duration <= Some(self.age)
             && self
                 .hourly_maximums
@@ -95,7 +95,7 @@ impl Sizer {
         self.age += elapsed;
         if required_length <= length {
             self.shortfall_duration = None;
-            let max_factor = if self.age < HISTORY_BUCKET_DURATION {
+            let max_factor = if self.age < LENGTH_BUCKET_DURATION {
                 INITIAL_MAX_LENGTH_FACTOR
             } else {
                 MAX_LENGTH_FACTOR
@@ -130,14 +130,14 @@ impl Sizer {
     /// Returns the greatest required length of the last 24 hours, once they are all recorded.
     fn record_required_length(&mut self, elapsed: Duration, required_length: u64) -> Option<u64> {
         self.bucket_age += elapsed;
-        while self.hourly_maximums.is_empty() || self.bucket_age >= HISTORY_BUCKET_DURATION {
-            self.bucket_age = self.bucket_age.saturating_sub(HISTORY_BUCKET_DURATION);
+        while self.hourly_maximums.is_empty() || self.bucket_age >= LENGTH_BUCKET_DURATION {
+            self.bucket_age = self.bucket_age.saturating_sub(LENGTH_BUCKET_DURATION);
             self.hourly_maximums.push_front(required_length);
-            self.hourly_maximums.truncate(HISTORY_BUCKET_COUNT);
+            self.hourly_maximums.truncate(LENGTH_BUCKET_COUNT);
         }
         self.hourly_maximums[0] = self.hourly_maximums[0].max(required_length);
         let maximum = self.hourly_maximums.iter().copied().max();
-        maximum.filter(|_| self.hourly_maximums.len() == HISTORY_BUCKET_COUNT)
+        maximum.filter(|_| self.hourly_maximums.len() == LENGTH_BUCKET_COUNT)
     }
 }
 

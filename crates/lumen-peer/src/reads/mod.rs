@@ -139,11 +139,11 @@ impl Reads {
     }
 }
 
-/// Whether no honest holder can have admitted `record`. The margin beyond the admission limit allows
+/// Whether no honest holder can have accepted `record`. The margin beyond the timestamp limit allows
 /// for a holder whose network time is later than this peer's.
 fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
-    let admission_limit = reads.membership.get_admission_limit();
-    record.timestamp() > admission_limit.saturating_add(MAX_FUTURE_OFFSET)
+    let timestamp_limit = reads.membership.get_timestamp_limit();
+    record.timestamp() > timestamp_limit.saturating_add(MAX_FUTURE_OFFSET)
 }
 
 /// The tally of `holders` and the own store, which may have records or claims outside its slice.

@@ -109,14 +109,14 @@ async fn list_handoff_entries(
     if index.count_range(range) == 0 {
         return Vec::new();
     }
-    let admission_limit = repair.membership.get_admission_limit();
+    let timestamp_limit = repair.membership.get_timestamp_limit();
     let (store, departure) = (repair.store.clone(), repair.get_departure());
     let list_entries = move || {
         let is_pending = |entry: &IndexEntry| match (Store::get_origin(entry), &departure) {
             (Origin::Own, Some(departure)) => {
                 !store.is_write_pending(&entry.id) && !departure.is_handed_off(&entry.id)
             }
-            _ => is_deliverable_replica(entry, admission_limit),
+            _ => is_deliverable_replica(entry, timestamp_limit),
         };
         (index.iter_range(range).filter(is_pending).take(max_count)).collect()
     };

@@ -88,7 +88,7 @@ async fn serve_round(
         // restart, the own slice can be empty and network time can be a slow own clock.
         if let Some(range) = compared_range {
             input.range = range;
-            input.admission_limit = Timestamp::MAX;
+            input.timestamp_limit = Timestamp::MAX;
         }
         Round::respond(input)
     });

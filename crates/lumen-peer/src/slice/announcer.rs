@@ -111,7 +111,7 @@ pub(super) async fn has_undelivered_replicas(slice: &SliceManager, range: Addres
 }
 
 async fn announce_until_delivered(slice: &SliceManager, announcer: &Announcer) {
-    // Network time can be wrong directly after a start, so only renewals apply the admission limit.
+    // Network time can be wrong directly after a start, so only renewals apply the timestamp limit.
     let mut addresses = list_undelivered_addresses(slice, Timestamp::MAX).await;
     loop {
         let renewal_time = Instant::now() + RENEWAL_INTERVAL;
@@ -148,19 +148,19 @@ async fn announce_until_delivered(slice: &SliceManager, announcer: &Announcer) {
         for (_, acknowledged_range) in announcer.recipients.lock().values_mut() {
             *acknowledged_range = None;
         }
-        addresses = list_undelivered_addresses(slice, slice.membership.get_admission_limit()).await;
+        addresses = list_undelivered_addresses(slice, slice.membership.get_timestamp_limit()).await;
     }
 }
 
 /// The addresses of the replicas to announce, in ascending order.
 async fn list_undelivered_addresses(
     slice: &SliceManager,
-    admission_limit: Timestamp,
+    timestamp_limit: Timestamp,
 ) -> Vec<Address> {
     let ranges = slice.lock_state().undelivered_ranges.clone();
     let index = slice.store.get_index();
     let list_addresses = move || {
-        iter_replica_addresses(&index, &ranges, AddressRange::FULL, admission_limit).collect()
+        iter_replica_addresses(&index, &ranges, AddressRange::FULL, timestamp_limit).collect()
     };
     slice.executor().run_compute_job(list_addresses).await
 }
@@ -170,11 +170,11 @@ fn iter_replica_addresses(
     index: &RegionIndex,
     ranges: &RingMap<()>,
     bounds: AddressRange,
-    admission_limit: Timestamp,
+    timestamp_limit: Timestamp,
 ) -> impl Iterator<Item = Address> {
     (ranges.iter_range(bounds))
         .flat_map(|(range, ())| index.iter_range(range))
-        .filter(move |entry| is_deliverable_replica(entry, admission_limit))
+        .filter(move |entry| is_deliverable_replica(entry, timestamp_limit))
         .map(|entry| entry.id.address())
 }
 

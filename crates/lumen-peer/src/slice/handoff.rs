@@ -10,9 +10,9 @@ use lumen_sync::IndexEntry;
 use super::SliceManager;
 use super::resizing::resize_now;
 
-/// A replica beyond `admission_limit` would fail the round of its whole batch.
-pub(crate) fn is_deliverable_replica(entry: &IndexEntry, admission_limit: Timestamp) -> bool {
-    Store::get_origin(entry) == Origin::Replica && { entry.timestamp } <= admission_limit
+/// A replica beyond `timestamp_limit` would fail the round of its whole batch.
+pub(crate) fn is_deliverable_replica(entry: &IndexEntry, timestamp_limit: Timestamp) -> bool {
+    Store::get_origin(entry) == Origin::Replica && { entry.timestamp } <= timestamp_limit
 }
 
 impl SliceManager {

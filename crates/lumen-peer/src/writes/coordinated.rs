@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
 use super::client::{request_all_acknowledgements, send_request};
-use super::coverage::can_acknowledge;
+use super::eligibility::can_acknowledge;
 use super::late_coordinators::Timeliness;
 use super::message::{Response, Targets};
 use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME};

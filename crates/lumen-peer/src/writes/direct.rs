@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::attempt::BatchSender;
 use super::client::{push_body, request_acknowledgement};
-use super::coverage::{can_acknowledge, select_covered_indices};
+use super::eligibility::{can_acknowledge, select_covered_indices};
 use super::message::Body;
 use super::timing::{HEDGE_DELAY, SLOW_SAVE_LATENCY};
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};

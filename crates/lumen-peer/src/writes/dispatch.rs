@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Writes;
 use super::attempt::Attempt;
-use super::coverage::{can_acknowledge, find_obstacle};
+use super::eligibility::{can_acknowledge, find_obstacle};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
@@ -221,7 +221,7 @@ pub(super) async fn run_retry_loop(writes: Arc<Writes>) {
 async fn enqueue_outbox(writes: &Writes) {
     let mut cursor = None;
     loop {
-        let admission_limit = writes.membership.get_admission_limit();
+        let timestamp_limit = writes.membership.get_timestamp_limit();
         // Listing under the queue's lock cannot return a record that was saved and released.
         let listing = writes.wait_for_queue(|queue| {
             queue.has_capacity_for_retries().then(|| {
@@ -229,7 +229,7 @@ async fn enqueue_outbox(writes: &Writes) {
                     .store
                     .list_pending_writes(cursor, RETRY_PAGE_RECORD_COUNT);
                 for entry in &entries {
-                    if { entry.timestamp } > admission_limit {
+                    if { entry.timestamp } > timestamp_limit {
                         writes
                             .obstacles
                             .lock()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lumen_core::{Address, IdPrefix, PeerId};
 
-use super::coverage::{can_acknowledge, select_covered_indices};
+use super::eligibility::{can_acknowledge, select_covered_indices};
 use super::{QUORUM_MACHINE_COUNT, TARGET_MACHINE_COUNT};
 use crate::membership::PeerRecord;
 use crate::membership::routing::get_ring_distance;

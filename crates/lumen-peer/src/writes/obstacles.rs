@@ -80,10 +80,10 @@ fn describe_obstacle(obstacle: Obstacle) -> Problem {
 }
 
 fn describe_future_writes(timestamp: Timestamp, network_time: Timestamp) -> Option<Problem> {
-    let admission_time = timestamp.saturating_sub(MAX_FUTURE_OFFSET);
-    let end = admission_time.saturating_add(Duration::from_secs(1));
+    let acceptance_time = timestamp.saturating_sub(MAX_FUTURE_OFFSET);
+    let end = acceptance_time.saturating_add(Duration::from_secs(1));
     let end = jiff::Timestamp::from_microsecond(end.0).unwrap_or(jiff::Timestamp::MAX);
-    (admission_time > network_time).then(|| {
+    (acceptance_time > network_time).then(|| {
         let message = format!(
             "Writes that were accepted while the clock was ahead have timestamps in the future, which \
             other peers refuse. They stay pending until {end:.0} at the latest, and are then saved."

@@ -166,7 +166,7 @@ async fn store_records(writes: &Writes, records: Vec<VerifiedRecord>) -> Vec<usi
             .into_iter()
             .map(|(index, record)| (index, Ok(record)))
             .unzip();
-        match writes.ingest.admit_records(records, source).await {
+        match writes.ingest.accept_records(records, source).await {
             Ok(results) => {
                 let pairs = indices.into_iter().zip(results);
                 stored_indices

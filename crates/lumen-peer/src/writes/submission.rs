@@ -89,7 +89,7 @@ async fn save_records(
     let mut waiters = Waiters::register(writes, verified.iter().map(|result| result.as_ref().ok()));
     let ingested = writes
         .ingest
-        .admit_records(verified, IngestSource::Client)
+        .accept_records(verified, IngestSource::Client)
         .await?;
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
     let duplicates = ingested

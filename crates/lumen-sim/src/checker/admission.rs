@@ -14,9 +14,9 @@ const CLOCK_SAMPLING_TIME: Duration = Duration::from_secs(60);
 /// Outliers are ignored if the machines that stay online outnumber them by more than this factor.
 const MIN_MACHINES_PER_OUTLIER: usize = 4;
 
-/// The lowest and highest admission limit that `peer` can have during `interval`. Network time is a
+/// The lowest and highest timestamp limit that `peer` can have during `interval`. Network time is a
 /// median, so it lies between the offsets that the test has set. Without offsets the bounds are exact.
-pub(super) fn get_admission_bounds(
+pub(super) fn get_timestamp_limit_bounds(
     timeline: &Timeline,
     peer: &PeerTimeline,
     interval: Interval,
@@ -70,7 +70,7 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
         };
         let id = RecordId::from_record_bytes(record);
         let verification = &timeline.records[&id].verification;
-        let bounds = get_admission_bounds(
+        let bounds = get_timestamp_limit_bounds(
             timeline,
             timeline.get_peer(peer_id),
             Interval::new(*started_at, event.time),
@@ -111,7 +111,7 @@ pub(super) fn check_write_outcomes(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// No disk has a forged record, a refused one, or one beyond its peer's admission limit.
+/// No disk has a forged record, a refused one, or one beyond its peer's timestamp limit.
 pub(super) fn check_stored_records(timeline: &Timeline, report: &mut Report) {
     for (peer_id, peer) in &timeline.peers {
         for &(time, inventory) in &peer.inventories {
@@ -130,7 +130,7 @@ pub(super) fn check_stored_records(timeline: &Timeline, report: &mut Report) {
                 let is_in_future = record.verification.as_ref().is_ok_and(|timestamp| {
                     *timestamp > time
                         && *timestamp
-                            > get_admission_bounds(
+                            > get_timestamp_limit_bounds(
                                 timeline,
                                 peer,
                                 Interval::new(record.submitted_at, time),

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
-use super::admission::get_admission_bounds;
+use super::admission::get_timestamp_limit_bounds;
 use super::timeline::{Interval, PeerTimeline, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, ReadOutcome, Report, WriteOutcome};
 
 const MIN_SAVED_PERCENT: u64 = 99;
 
-/// A write of a valid record that every peer must admit.
+/// A write of a valid record that every peer must accept.
 struct AdmissibleWrite<'a> {
     id: RecordId,
     author_id: PeerId,
@@ -40,7 +40,8 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
             WriteOutcome::Refused(_) => event.time,
             _ => *started_at,
         };
-        let bounds = get_admission_bounds(timeline, author, Interval::new(*started_at, decided_at));
+        let bounds =
+            get_timestamp_limit_bounds(timeline, author, Interval::new(*started_at, decided_at));
         (timestamp <= bounds.start && *outcome != WriteOutcome::Canceled).then_some(
             AdmissibleWrite {
                 id,

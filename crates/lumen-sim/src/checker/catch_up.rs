@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lumen_core::{PeerId, RecordId, Timestamp};
 
-use super::admission::get_admission_bounds;
+use super::admission::get_timestamp_limit_bounds;
 use super::timeline::{
     INDEX_SAMPLING_INTERVAL, Interval, PeerTimeline, Timeline, count_distinct_machines,
     iter_items_in_range,
@@ -85,7 +85,7 @@ pub(super) fn check_retention(timeline: &Timeline, report: &mut Report) {
     }
 }
 
-/// Whether `peer` must admit the saved record `id`, and can reach enough of its copies throughout
+/// Whether `peer` must accept the saved record `id`, and can reach enough of its copies throughout
 /// `interval`: a write quorum, or one that has had 10 minutes to spread. A record with fewer copies
 /// cannot be found without waiting for every dead holder. The speed of a link is irrelevant.
 pub(super) fn is_record_obtainable(
@@ -121,6 +121,6 @@ pub(super) fn is_record_obtainable(
         || count_reachable_machines(&mut old_copies, long_interval) > 0)
         && !peer.has_lost_data_during(interval)
         && (record.verification.as_ref()).is_ok_and(|timestamp| {
-            *timestamp <= get_admission_bounds(timeline, peer, interval).start
+            *timestamp <= get_timestamp_limit_bounds(timeline, peer, interval).start
         })
 }

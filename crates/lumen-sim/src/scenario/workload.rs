@@ -405,7 +405,7 @@ fn draw_past_offset_us(cluster: &Cluster<'_>) -> i64 {
     -(age_hours * 3600.0) as i64 * SECOND_US
 }
 
-/// About one record in six is forged, truncated, or on either side of the admission limit.
+/// About one record in six is forged, truncated, or on either side of the timestamp limit.
 fn create_any_record(cluster: &Cluster<'_>) -> Bytes {
     match cluster.draw_number(0..100) {
         0..3 => {

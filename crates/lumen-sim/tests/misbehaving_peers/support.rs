@@ -87,7 +87,7 @@ pub fn create_round_input(records: impl Iterator<Item = (IdPrefix, Timestamp)>) 
     RoundInput {
         index,
         range: AddressRange::FULL,
-        admission_limit: Timestamp::MAX,
+        timestamp_limit: Timestamp::MAX,
         recent_arrivals: Default::default(),
     }
 }

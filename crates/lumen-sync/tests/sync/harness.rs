@@ -61,7 +61,7 @@ pub fn create_input(parts: &[&[IndexEntry]]) -> RoundInput {
     RoundInput {
         index,
         range: AddressRange::FULL,
-        admission_limit: Timestamp::MAX,
+        timestamp_limit: Timestamp::MAX,
         recent_arrivals: Vec::new(),
     }
 }
@@ -134,7 +134,7 @@ pub fn run_round(inputs: &[RoundInput; 2], options: RoundOptions, is_fallback: b
 pub fn compute_difference(inputs: &[RoundInput; 2]) -> [BTreeSet<IdPrefix>; 2] {
     let is_covered = |entry: &IndexEntry| {
         inputs.iter().all(|input| {
-            input.range.contains(entry.id.address()) && { entry.timestamp } <= input.admission_limit
+            input.range.contains(entry.id.address()) && { entry.timestamp } <= input.timestamp_limit
         })
     };
     [0, 1].map(|side| {
@@ -166,7 +166,7 @@ pub fn generate_inputs(seed: u64, max_size_exponent: u32) -> [RoundInput; 2] {
             input.range = generate_range(rng);
         }
         if rng.random_ratio(1, 3) {
-            input.admission_limit = generate_timestamp(rng, seed);
+            input.timestamp_limit = generate_timestamp(rng, seed);
         }
     }
     inputs

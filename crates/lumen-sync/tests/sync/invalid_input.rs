@@ -39,7 +39,7 @@ fn damaged_messages_never_panic_or_select_records_outside_the_own_bounds() {
                 };
                 for entry in step.records_to_send {
                     assert!(inputs[side].range.contains(entry.id.address()));
-                    assert!({ entry.timestamp } <= inputs[side].admission_limit);
+                    assert!({ entry.timestamp } <= inputs[side].timestamp_limit);
                 }
                 (next_message, side) = (step.message, 1 - side);
             }

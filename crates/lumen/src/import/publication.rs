@@ -73,8 +73,8 @@ async fn import_file(
         Some(client) => client.get_status().await?.network_time_us,
         None => jiff::Timestamp::now().as_microsecond(),
     });
-    let admission_limit = now.saturating_add(MAX_FUTURE_OFFSET);
-    let file = block_in_place(|| validate_file(path, options, admission_limit, progress))
+    let timestamp_limit = now.saturating_add(MAX_FUTURE_OFFSET);
+    let file = block_in_place(|| validate_file(path, options, timestamp_limit, progress))
         .with_context(|| {
             let name = options.file_name.as_deref().unwrap_or(path);
             format!("nothing was published from {}", name.display())

@@ -277,7 +277,7 @@ impl<'a> RowCollector<'a> {
     pub fn finish_validation(
         mut self,
         read_result: anyhow::Result<()>,
-        admission_limit: Timestamp,
+        timestamp_limit: Timestamp,
         path: PathBuf,
     ) -> anyhow::Result<ValidatedFile> {
         if !self.errors.is_empty() {
@@ -306,7 +306,7 @@ impl<'a> RowCollector<'a> {
         }
         let timestamps = self
             .timestamps
-            .into_timestamps(admission_limit, &self.locations)?;
+            .into_timestamps(timestamp_limit, &self.locations)?;
         ensure!(
             self.summary.row_count > 0,
             "the file has no data rows, or the options omit all of them"

@@ -222,7 +222,7 @@ impl<'a> TimestampCollector<'a> {
     /// Returns one value for each row, where `None` is the signing time, or none without a timestamp column.
     pub fn into_timestamps(
         mut self,
-        admission_limit: Timestamp,
+        timestamp_limit: Timestamp,
         locations: &RowLocations,
     ) -> anyhow::Result<Vec<Option<Timestamp>>> {
         let ask = |message| Question::new(QuestionKind::Timestamps, message);
@@ -278,7 +278,7 @@ impl<'a> TimestampCollector<'a> {
         };
         let (_, timestamps) = self.interpretations.swap_remove(index);
         for (row_index, timestamp) in timestamps.iter().enumerate() {
-            if let Some(timestamp) = timestamp.filter(|&timestamp| timestamp > admission_limit) {
+            if let Some(timestamp) = timestamp.filter(|&timestamp| timestamp > timestamp_limit) {
                 let message = format!(
                     "{}: {}: {} is more than 5 minutes in the future. Correct it",
                     locations.describe_row(row_index),

@@ -130,18 +130,18 @@ fn describe_table(table: &TableSummary) -> String {
     format!("Table {:?}: {}.", table.name, parts.join(", "))
 }
 
-/// Validates the file at `path`, or stdin for `-`. No timestamp may exceed `admission_limit`. Blocks.
+/// Validates the file at `path`, or stdin for `-`. No timestamp may exceed `timestamp_limit`. Blocks.
 pub fn validate_file(
     path: &Path,
     options: &ImportOptions,
-    admission_limit: Timestamp,
+    timestamp_limit: Timestamp,
     progress: &ProgressBar,
 ) -> anyhow::Result<ValidatedFile> {
     let mut collector = RowCollector::new(options)?;
-    let read_result = read_file(path, admission_limit, progress, &mut collector);
+    let read_result = read_file(path, timestamp_limit, progress, &mut collector);
     let path = options
         .file_name
         .clone()
         .or_else(|| path.canonicalize().ok());
-    collector.finish_validation(read_result, admission_limit, path.unwrap_or_default())
+    collector.finish_validation(read_result, timestamp_limit, path.unwrap_or_default())
 }

@@ -78,7 +78,7 @@ impl Checks {
         {
             return Err(StoreError::Full);
         }
-        // Records beyond the own admission limit are left out of every round.
+        // Records beyond the own timestamp limit are left out of every round.
         replication.membership.wait_for_network_time().await;
         let pass = Pass {
             replication,

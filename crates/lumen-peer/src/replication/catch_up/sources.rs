@@ -124,7 +124,7 @@ impl Backoff {
 }
 
 #[derive(Default)]
-struct History {
+struct SourceState {
     backoff: Backoff,
     preemption_count: u32,
     dial_started_at: Option<Instant>,
@@ -133,7 +133,7 @@ struct History {
 pub(super) struct Sources {
     replication: Arc<Replication>,
     epoch: u64,
-    histories: BTreeMap<PeerId, History>,
+    source_states: BTreeMap<PeerId, SourceState>,
     dials: FuturesUnordered<Task<(PeerId, Result<(), NetError>)>>,
     slice_changes: watch::Receiver<Slice>,
     neighborhood_changes: watch::Receiver<Arc<Neighborhood>>,
@@ -144,7 +144,7 @@ impl Sources {
     pub fn new(replication: Arc<Replication>) -> Self {
         Self {
             epoch: 0,
-            histories: BTreeMap::new(),
+            source_states: BTreeMap::new(),
             dials: FuturesUnordered::new(),
             slice_changes: replication.slice.watch_slice(),
             neighborhood_changes: replication.membership.watch_neighborhood(),
@@ -161,7 +161,7 @@ impl Sources {
         if std::mem::replace(&mut self.epoch, neighborhood.epoch) != neighborhood.epoch
             || ranges.is_empty()
         {
-            self.histories.clear();
+            self.source_states.clear();
             self.dials.clear();
         }
         let now = Instant::now();
@@ -176,14 +176,14 @@ impl Sources {
             .filter(is_useful)
             .map(|peer| (peer.peer_id(), peer))
             .collect();
-        self.histories
+        self.source_states
             .retain(|peer_id, _| holders.contains_key(peer_id));
         let (mut sources, mut undialed) = (Vec::new(), Vec::new());
         let transport = self.replication.network.transport();
         let is_tcp_only = transport.get_reachability() == Reachability::TcpOnly;
         for (peer_id, peer) in holders {
-            let history = self.histories.entry(peer_id).or_default();
-            let is_backing_off = history.backoff.is_running();
+            let source_state = self.source_states.entry(peer_id).or_default();
+            let is_backing_off = source_state.backoff.is_running();
             let is_forwarded = |link| match link {
                 Link::Connected { .. } => transport.is_forwarded(peer_id),
                 Link::Dialing { .. } => is_tcp_only && !peer.address.is_public,
@@ -193,11 +193,11 @@ impl Sources {
                 link,
                 hop_count: 1 + u32::from(is_forwarded(link)),
                 is_backing_off,
-                penalty: history.backoff.failure_count + history.preemption_count,
+                penalty: source_state.backoff.failure_count + source_state.preemption_count,
             };
             match (
                 self.replication.network.get_round_trip_time(&peer_id),
-                history.dial_started_at,
+                source_state.dial_started_at,
             ) {
                 (Some(round_trip_time), _) => {
                     sources.push(create_source(Link::Connected { round_trip_time }))
@@ -238,7 +238,7 @@ impl Sources {
     }
 
     fn start_dial(&mut self, peer: Arc<PeerRecord>) {
-        self.histories
+        self.source_states
             .entry(peer.peer_id())
             .or_default()
             .dial_started_at = Some(Instant::now());
@@ -251,7 +251,7 @@ impl Sources {
     }
 
     pub fn record_failure(&mut self, peer_id: PeerId) {
-        let backoff = &mut self.histories.entry(peer_id).or_default().backoff;
+        let backoff = &mut self.source_states.entry(peer_id).or_default().backoff;
         backoff.record_failure();
         if backoff.failure_count > 1 {
             (self.replication.slice).handle_event(Event::TransferFailed(peer_id));
@@ -259,19 +259,22 @@ impl Sources {
     }
 
     pub fn record_preemption(&mut self, peer_id: PeerId) {
-        self.histories.entry(peer_id).or_default().preemption_count += 1;
+        self.source_states
+            .entry(peer_id)
+            .or_default()
+            .preemption_count += 1;
     }
 
     /// Waits until [`Sources::find_sources`] may give another result. Cancel-safe.
     pub async fn wait_for_change(&mut self) {
         let hedge_delay = self.get_hedge_delay();
         let retry_times = self
-            .histories
+            .source_states
             .values()
-            .flat_map(|history| {
+            .flat_map(|source_state| {
                 [
-                    history.backoff.retry_at,
-                    history.dial_started_at.map(|time| time + hedge_delay),
+                    source_state.backoff.retry_at,
+                    source_state.dial_started_at.map(|time| time + hedge_delay),
                 ]
             })
             .flatten();
@@ -281,7 +284,7 @@ impl Sources {
         tokio::select! {
             biased;
             Some((peer_id, result)) = self.dials.next() => {
-                self.histories.entry(peer_id).or_default().dial_started_at = None;
+                self.source_states.entry(peer_id).or_default().dial_started_at = None;
                 if result.is_err() {
                     self.record_failure(peer_id);
                 }

@@ -83,7 +83,7 @@ pub(super) fn create_round_input(
     RoundInput {
         index,
         range,
-        admission_limit: replication.membership.get_admission_limit(),
+        timestamp_limit: replication.membership.get_timestamp_limit(),
         recent_arrivals: recent_arrivals.unwrap_or_default(),
     }
 }

@@ -156,7 +156,7 @@ async fn ingest_batch(
     let verified = times
         .run_activity(Activity::Verification, verification)
         .await?;
-    let append = (replication.ingest).admit_records(verified, IngestSource::Sync);
+    let append = (replication.ingest).accept_records(verified, IngestSource::Sync);
     let results = times.run_activity(Activity::Fsync, append).await?;
     count_records(session, &results.iter().flatten().collect::<Vec<_>>());
     let stored = results

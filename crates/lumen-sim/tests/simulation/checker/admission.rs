@@ -6,7 +6,7 @@ use lumen_sim::checker::{Observation, Property, WriteOutcome};
 use super::history::{History, PEER_COUNT, SAVE_SECONDS, create_record, get_peer_id};
 
 #[test]
-fn admission_limit_is_exact_without_clock_offsets() {
+fn timestamp_limit_is_exact_without_clock_offsets() {
     let refusal = WriteOutcome::Refused("future_timestamp".into());
     let [admissible, future] = [299, 301].map(|seconds| create_record(SAVE_SECONDS + seconds));
     History::new()

@@ -18,7 +18,7 @@ use super::format::format_ring_share;
 use super::{Context, Outcome, run_until_interrupted};
 use crate::cluster::{ClusterSpec, LocalCluster, PeerProcess};
 use crate::runtime::SystemClock;
-use crate::workload::{HISTORY_DURATION, WEEK};
+use crate::workload::{ARCHIVE_DURATION, WEEK};
 
 /// The first peers take the writes. The next `CHURN_PEER_COUNT` fail during the catch-up.
 const WRITING_PEER_COUNT: usize = 4;
@@ -75,7 +75,7 @@ async fn run_scenario(
     let mut saved = writer
         .save_period(
             phase_record_count,
-            now.saturating_sub(HISTORY_DURATION)..week_start,
+            now.saturating_sub(ARCHIVE_DURATION)..week_start,
         )
         .await?;
 

@@ -13,7 +13,7 @@ const RECORDS_PER_VERIFICATION_JOB: usize = 512;
 
 pub fn read_backup(
     mut reader: impl BufRead,
-    admission_limit: Timestamp,
+    timestamp_limit: Timestamp,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
     loop {
@@ -25,7 +25,7 @@ pub fn read_backup(
             .collect();
         for result in results {
             let result =
-                result.and_then(|record| record.check_admission(admission_limit).map(|()| record));
+                result.and_then(|record| record.check_timestamp(timestamp_limit).map(|()| record));
             let record =
                 result.with_context(|| format!("record {}", collector.summary.row_count + 1))?;
             collector.add_entry(record.bytes())?;

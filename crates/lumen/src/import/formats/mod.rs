@@ -74,10 +74,10 @@ enum Signature {
     Text,
 }
 
-/// Reads the file at `path`, or stdin for `-`. No record of a backup may exceed `admission_limit`.
+/// Reads the file at `path`, or stdin for `-`. No record of a backup may exceed `timestamp_limit`.
 pub fn read_file(
     path: &Path,
-    admission_limit: Timestamp,
+    timestamp_limit: Timestamp,
     progress: &ProgressBar,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
@@ -104,7 +104,7 @@ pub fn read_file(
         ImportFormat::Json | ImportFormat::Jsonl => json::read_json(&input, collector),
         ImportFormat::Records => backup::read_backup(
             BufReader::new(input.read_from_start()?),
-            admission_limit,
+            timestamp_limit,
             collector,
         ),
         ImportFormat::Xlsx => workbook::read_workbook(&input, collector),

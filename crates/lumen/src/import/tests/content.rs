@@ -65,7 +65,7 @@ fn input_past_a_limit_is_refused() {
     let result = validate_file(
         sparse_file.path(),
         &ImportOptions::default(),
-        ADMISSION_LIMIT,
+        TIMESTAMP_LIMIT,
         &ProgressBar::hidden(),
     );
     assert!(result.is_err_and(|error| error.to_string().contains("maximum of 4 GiB")));

@@ -21,7 +21,7 @@ use super::{
 use crate::record_file::read_entry;
 
 /// In 2033.
-const ADMISSION_LIMIT: Timestamp = Timestamp(2_000_000_000_000_000);
+const TIMESTAMP_LIMIT: Timestamp = Timestamp(2_000_000_000_000_000);
 
 #[derive(Parser)]
 struct CommandLine {
@@ -38,7 +38,7 @@ fn validate_content(content: impl AsRef<[u8]>, arguments: &str) -> anyhow::Resul
     validate_file(
         file.path(),
         &options,
-        ADMISSION_LIMIT,
+        TIMESTAMP_LIMIT,
         &ProgressBar::hidden(),
     )
 }

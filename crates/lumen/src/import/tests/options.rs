@@ -144,7 +144,7 @@ fn every_choice_is_valid_in_the_json_form_of_the_options_and_resolves_its_questi
             let result = validate_file(
                 file.path(),
                 &options,
-                ADMISSION_LIMIT,
+                TIMESTAMP_LIMIT,
                 &ProgressBar::hidden(),
             );
             result.err().map(|error| Question::from_error(&error))
