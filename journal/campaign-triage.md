@@ -99,3 +99,48 @@ A predicate of 4 complete holders per deletion gave a false alarm: a holder that
   35890802, both `network-rollback`). P3 has no exception for that, and the checker still fails it. Announcing every unaudited range would make misses `unavailable`
   after each restart under plain churn.
 - A complete holder forgets that it has met an uncontinued claim, so `not_found` returns when that claim's holder departs (seed 33260046).
+
+## The last campaigns
+
+No seed was run twice, and all three campaigns used the same checker. The target of 10,000 passing seeds was missed.
+
+| Commit | Seeds | Passed | Longest convergence |
+|---|---|---|---|
+| `92547f7` | `40000000..40006000` | 5,996 | 198 s among the passing seeds |
+| `a837aa9` | `50000000..50010000` | 9,995 | 198 s after a heal |
+| `f717411` | `51000000..51010000` | 9,992 | 194 s after a heal |
+
+The diagnoses come from histories and logs. None led to a change of the peer.
+
+### Open faults of the product
+
+| Seeds | Diagnosis |
+|---|---|
+| 40003772, 51007115; by their faults also 50005244 | A batch stays `pending` for over 30 s. Its streams to holders behind slow links time out. By reading, a coordinator that accepts a large body gets 6 s, so an attempt tries two, and the next attempt does not remember them. |
+| 51006342; `--fault clock-skew 21004182` at `cc04a8a` | Holders leave seconds before all machines are suspended. The range then stays `partial`, and misses `unavailable`. Which holder is awaited was not traced. |
+| 51002619; by its faults also 50001282 | With skewed clocks, `PendingHandoff` and `Merge` still veto misses 194 s after the heal. |
+| 50009983 | A new range became `complete` without a record of 28 s, which arrived 24 s later. Address changes and 13% loss had removed 3 of its 5 copies from the view, and the checks of the other 2 timed out. That is outside the assumption that 3 replicas are listed holders. |
+| 50004506 | After an outage with new addresses, 4 peers on 2 machines formed a ring that had no address of the others, completed, and answered `not_found`. A copy was online in another ring, without a route. The checker exempts that only after an old image. Whether their claims held evidence was not traced, so it may be a wrong answer. |
+| 40004569, 51003176 | Requests fail under clock steps, or full disks and slow links. Not traced. |
+
+### Probable errors of the checker
+
+| Seeds | Diagnosis |
+|---|---|
+| 40005686, 50009732; probably 51000605 | All complete holders stopped, `partial` ones saved a record and stopped, and only the former returned. The miss is exempt, until any partition begins: the checker then assumes that an old record had spread. |
+| 40002642, 51005034 | The same assumption, after flipped bits had destroyed every reachable copy. |
+| `--kinds 27 218094` at `cc04a8a` | Inside the exception: every member of the cut-off ring had joined during the partition, the reader joined that ring after the heal, and the rings met 7 s after the read. The present checker passes the history. |
+| 51008679 | The last complete holder withdraws, but it is a founder's empty first image with no neighbor, on `leave`. |
+
+### Convergence in over 180 s
+
+Every such run has skewed clocks, and a record dated up to +4:59. P4 forbids it until network time has caught up (arithmetic on the histories):
+
+| Seed | Median clock of the online machines | P4 allows the last record after | Converged |
+|---|---|---|---|
+| 40001148 | -240 to -146 s | 53 to 147 s | 182 s |
+| 40002115 | +20 s, but 5 of 11 are at -240 s | 186 s at a peer whose median is -240 s | 198 s |
+| 40005325 | -178 to +63 s | Up to 169 s | 187 s |
+| 50001282 | -200 to -172 s | 143 to 171 s | 198 s |
+
+So the timing fits P4 itself, followed by 12 to 35 s of repair. The peers' own estimates were not logged.
