@@ -54,3 +54,15 @@ It was first stated as "a record whose every copy is beyond a partition that can
 
 The options that are off by default (rate limits, relays, `--private-columns`, `--similar-rows`, `--skip-equal-rows`) hide no fault: without the last three, an
 ambiguous import stops with an error. Push is on by default, and only tests disable it.
+
+## Before release 0.2.0
+
+This pass read the guarantees, the README's limits, the caveats of import and queries, and the 20 messages of `warn!` calls added or moved since. No environment variable hides a switch.
+
+| Caveat or warning | Verdict |
+|---|---|
+| The TCP port, listen address, contacts, checkpoint, slice or migrated snapshot cannot be bound, read or stored; a read, scan or deletion fails | They cost time or availability. A failed scan gives no answer, so it proves no absence. |
+| The limits or the departure cannot be stored | The next start uses the earlier limits, or rejoins. The warning says so, and no record is affected. |
+| The import stamp cannot be invalidated, or the peer is killed within 10 s of finding a damaged pending record | Not fixed. The row is published twice only if another peer had already received the damaged record, or the key is in use elsewhere. |
+| An export is killed between its output and its cursor | Records repeat and none is lost. The guide drops duplicates by ID. |
+| A lying holder can omit matches of a filter | Outside the threat model. |
