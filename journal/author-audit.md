@@ -56,7 +56,9 @@ That gives an author the 10 minutes that P2 gives every other copy after a heal.
 The load controller paces it after a merge. With one pace for both audits, the samples and the acceleration had no effect left, and 124 campaign seeds with rolled-back disks passed
 without the latter, so both were deleted. The checkpoint remains, for an author with more IDs than 4 kB/s can verify in 10 minutes, or about 100,000.
 
-The audit first began 10 to 30 s after a reconnection, to let a catch-up finish. The load controller now ranks it below catch-up, so it begins after a second, like a handoff.
-In a simulated ring of 24, a returning author's 60 only copies all have a holder after 4.1, 5.7 and 7.7 s (three seeds).
+The audit begins 10 to 30 s after a reconnection. Beginning after a second (4cf9f6b) gave a returning author's 60 only copies a holder within 4.1, 5.7 and 7.7 s
+(simulated, 24 peers, three seeds), but was reverted. Right after a heal, a small isolated group still covers the whole ring, and the audit uploaded to it: 253 to 1,809
+needless records against 39 to 291, in five seeds each. It also changed one of five seeds of the full network's test so that a member's write stayed pending, which was not traced.
+A second attempt should make the audit avoid holders that are about to withdraw, as the merge job does.
 
 Still missed: the time until the audit reaches a save; saves that are over a day old and not among the latest 4,096; and a loss of all other copies that gives an online author no cause for an audit.

@@ -359,31 +359,3 @@ fn audit_finds_the_few_of_many_older_saves_that_the_ring_lacks() {
         assert!(latest_records.iter().all(has_holder));
     });
 }
-
-#[test]
-fn returning_author_delivers_its_only_copies_within_seconds() {
-    for seed in 0..3 {
-        run_simulation(seed, async |simulation| {
-            simulation.set_replication(5);
-            let mut peers = simulation.add_peers(24).await;
-            let author = peers.pop().unwrap();
-            sleep(CHECKPOINT_DELAY).await;
-            let records = create_records_outside_slice(&simulation, &author, 60);
-            let store = author.peer().store().clone();
-            store.append_records(&records, Origin::Own).unwrap();
-            let ids = records.iter().map(|record| record.id().prefix()).collect();
-            let saved_at = (simulation.get_true_time()).saturating_sub(Duration::from_hours(1));
-            store.mark_saved(&[(ids, Vec::new())], saved_at).unwrap();
-            drop(store);
-
-            author.start().await;
-            let has_holder =
-                |record: &VerifiedRecord| peers.iter().any(|peer| peer.has_record(record.id()));
-            simulation
-                .wait_until("each has a holder", Duration::from_secs(12), || {
-                    records.iter().all(has_holder)
-                })
-                .await;
-        });
-    }
-}

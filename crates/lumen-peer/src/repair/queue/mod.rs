@@ -62,10 +62,10 @@ impl Task {
     fn get_first_interval(self) -> Duration {
         match self {
             Self::Merge | Self::Gossip => MIN_INTERVAL,
-            // No holder may have these records. A withdrawal or merge reaches the neighbors meanwhile.
-            Self::Handoff | Self::RecentAudit | Self::FullAudit => MIN_INTERVAL / 4,
-            // The pushes usually arrive meanwhile.
-            Self::Recheck => MAX_INTERVAL / 2,
+            // A withdrawal reaches the neighbors meanwhile.
+            Self::Handoff => MIN_INTERVAL / 4,
+            // A catch-up usually ends meanwhile, and a merged group withdraws its surplus.
+            _ => MAX_INTERVAL / 2,
         }
     }
 
