@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use lumen_completeness::{Duties, Event};
@@ -16,7 +17,7 @@ use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
 use lumen_net::{NetError, Priority};
 use lumen_store::StoreError;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::sources::{Backoff, MAX_SOURCE_COUNT};
 use super::transfer::FinishedUnit;
@@ -90,6 +91,8 @@ impl Checks {
         };
         let mut running = FuturesUnordered::new();
         let mut tried_ids = BTreeSet::new();
+        // The running checks that are no retries.
+        let mut first_attempt_ids = BTreeSet::new();
         loop {
             let duties = slice.get_duties();
             if duties.checked_ranges.is_empty() {
@@ -104,6 +107,7 @@ impl Checks {
                     && running.len() < MAX_SOURCE_COUNT
                     && tried_ids.insert(peer_id)
                 {
+                    first_attempt_ids.extend(backoff.retry_at.is_none().then_some(peer_id));
                     let ranges = merge_ranges(due.iter().copied());
                     let check = pass.check_holder(
                         peer_id,
@@ -113,16 +117,29 @@ impl Checks {
                     running.push(check.map_ok(move |()| peer_id));
                 }
             }
+            // Retries can take long, and the next pass checks the same holders for the added range.
+            if first_attempt_ids.is_empty()
+                && !duties.transfers.is_empty()
+                && (slice.lock_state().completeness).has_grown_since(version.sequence_number)
+            {
+                return Ok(());
+            }
+            let retry_time = (self.0.iter())
+                .filter(|(peer_id, backoff)| backoff.is_running() && !tried_ids.contains(peer_id))
+                .filter_map(|(_, backoff)| backoff.retry_at)
+                .min();
             tokio::select! {
                 biased;
                 next = running.next() => {
                     let Some(peer_id) = next.transpose()? else {
                         return Ok(());
                     };
+                    first_attempt_ids.remove(&peer_id);
                     // Also after a success, the state machine can ask for the holder again.
                     self.0.entry(peer_id).or_default().record_failure();
                 }
                 Ok(()) = duty_changes.changed() => {}
+                Some(()) = OptionFuture::from(retry_time.map(sleep_until)) => {}
             }
         }
     }
