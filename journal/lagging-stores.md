@@ -69,8 +69,14 @@ A lesson: `check_rules.sh` reported three rules as caught by counterexamples tha
 
 An independent reading found two of the loosened facts too lenient. A completing peer could omit any number of silent holders, and now at most 2. An outage that a
 store had seen in a round counted only if it was of the store's own period, and now also if it is later. The default bounds, `5,2,1,1`, `5,3,1,1:FounderImage`,
-`5,2,1,2:Slowness` and `6,2,1,1:Slowness` pass with both: 4.2 million states. The searches with two faults were not repeated, except as stated below.
+`5,2,1,2:Slowness` and `6,2,1,1:Slowness` pass with both: 4.2 million states. Of the searches with two faults, the one with all kinds of disk fault and departures was repeated, and passes: 4.9 million.
 
 A third point stands: the model does not judge the completion of a peer that was itself one of the three replicas and lost its copy.
 
-Two disabled rules, "only known ranges are judged" and "a lagging store forgets no holder", produced no counterexample in the time allowed. `check_rules.sh` uses their directed tests.
+Five disabled rules produced no counterexample within their bounds, so `check_rules.sh` uses their directed tests. A sixth had been disabled at the wrong occurrence of its text.
+
+## A new network that stayed partial
+
+One of 8 starts of 24 real peers with clocks up to 200 s off left 5 peers with `possible_loss` for good, without any fault. By reading, a joiner whose network time was
+behind the founder's cut the inherited founding gap at its own time. For a range that it added later, it then took every holder with the true gap for a founder's image.
+A unit test shows that, and a completion now never ends a gap before its complete source's does. The start was too rare to confirm the fix on real processes.

@@ -121,6 +121,10 @@ impl Lineage {
 
 /// The gaps of a store that becomes complete at `time` and descends from all of `lineages`.
 pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]> {
+    // A complete store's gaps have ended, also if the own clock is slower. A shorter founding gap would
+    // make every other holder look like a founder's image.
+    let sources = lineages.iter().filter(|it| it.is_current());
+    let time = (sources.filter_map(|it| it.gaps.last())).fold(time, |time, gap| time.max(gap.end));
     // An operator's recovery without any store is no founding: it concerns one range, and other peers
     // may do the same at about the same time.
     let has_founding = (lineages.iter()).any(|it| it.gaps.iter().any(|gap| gap.is_founding()));
@@ -246,4 +250,18 @@ pub(crate) fn truncate_claims(
             && claim.gaps.len() <= MAX_GAP_COUNT
             && claim.departed_ids.len() <= MAX_DEPARTED_COUNT
     })
+}
+
+#[test]
+fn slow_clock_does_not_shorten_an_inherited_founding_gap() {
+    let founding_gap = Gap {
+        start: Timestamp::MIN,
+        end: Timestamp(200_000_000),
+    };
+    let source = Claim::without_holders(Timestamp::MAX, Arc::from([founding_gap])).to_lineage();
+    let lineages = [Claim::default().to_lineage(), source.clone()];
+    let gaps = intersect_gaps(&lineages, Timestamp(0));
+    let claim = Claim::without_holders(Timestamp(300_000_000), gaps);
+    let other_range = Claim::from_founding([&claim].into_iter());
+    assert!(source.descends_from(&other_range.to_lineage()));
 }
