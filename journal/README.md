@@ -17,4 +17,4 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
 | Large runs | [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
 | Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md) |
-| Reviews | [code-review](code-review.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [test-change-review](test-change-review.md) |
+| Reviews | [code-review](code-review.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [test-change-review](test-change-review.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
