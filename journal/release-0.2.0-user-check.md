@@ -1,6 +1,7 @@
 # Checking release 0.2.0 as a user
 
-All figures are from real processes of release builds, on one 32-core host that other work shared (load average 8 to 35).
+All figures are from real processes of release builds, on one 32-core host that other work shared (load average 8 to 35). The run with 1,000,000 records, the 12 rounds of
+faults and the interface timings had an author's audit that started a second after a reconnection, which was reverted afterward.
 
 ## Selective exports ran almost serially
 
@@ -43,8 +44,9 @@ Truncated, empty and foreign cursors, about 25 malformed filters and column list
 without a filter, through a random peer. Each export was killed if it still ran after 5 to 300 ms, and repeated. No record was ever missing or repeated. 15 of the 24 exports exited with 4,
 including the last four, up to about 80 s after all peers were back.
 
-One of 8 starts of that cluster left 5 peers `partial` with `possible_loss` for the 8 minutes that it was observed, before any fault or write. It did not occur in 6 starts with equal clocks, or in 6 with
-replication 12. A step of network time while the ring forms is a guess. With skewed clocks, `cluster up` also still waited after 20 s in 8 of 12 starts, although every peer was `complete`.
+Two later starts of that cluster left 5 and 7 peers `partial` with `possible_loss`, one of them for over 8 minutes, before any fault or write. A joiner whose network time was behind
+shortened the founding gap in `intersect_gaps`, after which no other store continued its claim. New clusters of 24 peers with these clocks were not ready in 12 of 28 starts (within 10 or 20 s), and in
+none of 6 with equal clocks. With the fix, it was 0 of 24. My first count said that the fault did not recur: it looked for `partial` peers after the timeout had already stopped them.
 
 ## Interface timings
 
