@@ -71,11 +71,29 @@ Verification and fsync add about 0.05 and 0.1 s. A check that finds a record tak
 - **TCP's slow start.** Without UDP, `ordinary_week` arrives over about 5 new connections that start at 14 kB each, and QUIC takes their queue for congestion. The transfer takes 1 s.
 - **The start of a forwarded transfer.** Windows grow at half the speed, which costs a large case about 0.7 s, or a tenth of `peak_week`.
 
-RESULT
+## Result
+
+[The manual](../docs/performance.md#catch-up) has the times of f717411, from a short series on a shared machine with tmpfs. The series of 300 runs was not repeated.
+Before these changes and [the columns](batch-columns.md), it gave these medians and p99s on idle machines with disks: `overnight` 0.80 and 1.52 s, `ordinary_week` 1.42 and 2.24 s,
+`peak_week` 8.59 and 11.78 s (308 runs each), and `empty_disk` 15.35 and 19.01 s (239 runs). The two series did not alternate.
+
+## The checks in a larger network
+
+With 1,000 peers [the checks took 750 ms](full-stores.md#a-return-after-a-week). 100 real peers on one host, with 8 writes/s, reproduced that: a median of 660 ms in 24 returns.
+Three traces show the causes.
+
+- **Writes in flight.** A quarter to over a half of the 32 to 39 holders differed, although few such rounds fetched a record. A forwarded holder without a connection
+  then costs a probe and 2 or 3 round trips of a short round, at up to 160 ms each, and the slowest holder ends the catch-up.
+- **Permits.** The load controller starts 32 checks at once. The others start 80 ms later.
+
+Skipping the probe for a complete holder gave a median of 492 ms (24 returns; one run each, not alternated). **It was not kept**: with it, the test of full holders exceeded
+its byte limit, and the test of holders that offer more than they declared exceeded its time limit.
+
+One return in each of the two runs took over 6.5 s. In the first run, 5.3 s of that was joining; it was not traced.
 
 ## Reads
 
 A read asked a random holder, which is behind NAT in four cases of five, and hedged after the 400 ms of a dial that it no longer makes. A miss then waited for a fresh look-up
 before it asked the others. Now the first holder needs no forwarder if possible, the hedge follows after 200 or 300 ms, and the cached holders are asked during the look-up.
 The three were measured together. With 1,000 simulated peers and about 4,900 reads, misses included, the p99 fell from 0.77 to 0.64 s (one run each, with other changes between them).
-READS
+[The manual](../docs/performance/requests.md) has the latencies of real processes.
