@@ -1,6 +1,6 @@
 # 1,000 peers with full stores
 
-The first runs on separate machines in which a peer held a million records. [archive-loader.md](archive-loader.md) has the method, and [the manual](../docs/scale.md#full-stores-real-processes)
+The first runs on separate machines in which a peer held a million records. [archive-loader.md](archive-loader.md) has the method, and [the manual](../docs/scale.md)
 the command and the targets. Figures are from real processes on one-core AMD EPYC virtual machines in an emulated home network, one run each, unless they say arithmetic.
 The checker wrote none of the peer's mechanisms on main.
 
