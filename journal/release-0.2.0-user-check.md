@@ -42,7 +42,7 @@ Truncated, empty and foreign cursors, about 25 malformed filters and column list
 
 24 peers on loopback, replication 5, clocks up to 200 s off. Each of 12 rounds saved 3,000 backdated records, stopped or killed 2 peers (12 in two rounds, none in the last two), and ran an incremental export with and one
 without a filter, through a random peer. Each export was killed if it still ran after 5 to 300 ms, and repeated. No record was ever missing or repeated. 15 of the 24 exports exited with 4,
-including the last four, up to about 80 s after all peers were back.
+including the last four, up to about 80 s after all peers were back. That run ended there, so it does not show the bound of 3 minutes. In a run of 4 rounds after the fix below, the first export after the last return was whole.
 
 Two later starts of that cluster left 5 and 7 peers `partial` with `possible_loss`, one of them for over 8 minutes, before any fault or write. A joiner whose network time was behind
 shortened the founding gap in `intersect_gaps`, after which no other store continued its claim. New clusters of 24 peers with these clocks were not ready in 12 of 28 starts (within 10 or 20 s), and in
