@@ -63,7 +63,7 @@ With 17 copies, neither half keeps 6 holders everywhere, so the condition of the
 | 130 s after the heal | 10.7 million, 1.2 million of them for returning peers | 1.4 GB | 960 MB |
 
 99.98% of its writes were saved in time, and 401 of 47,686 reads of saved records were `unavailable`. By arithmetic, the two sides had missed 1.4 million copies, or 0.18 GB.
-**Finding them cost about 1 MB per peer**, ten times the allowance and five times the records. That was not traced. Two minutes after the last return, an idle peer still sent 2.7 kB/s.
+**Finding them cost about 1 MB per peer**, ten times the allowance and five times the records. [The probable cause](rehearsal.md#discovery-after-a-heal) is the handoff of the growth. Two minutes after the last return, an idle peer still sent 2.7 kB/s.
 
 ## A storm of joins
 

@@ -35,7 +35,8 @@ Each row includes the earlier ones.
 
 ## Result
 
-RESULT
+**The target of 15 s is missed.** The figures of design 10 under Overload were not kept. [On 100 machines with 40 peers each](rehearsal.md#overload), 20 s of 300 writes/s per machine left 144,000 writes pending, and
+17% of the normal load was still unsaved 70 to 80 s later. The old admission was not run in that network; with [all peers public](all-public-scale.md#overload-real-processes) it took 90 s.
 
 | Simulated | Old admission (08f929f) | b7a1d68, two seeds |
 |---|---|---|
@@ -47,7 +48,7 @@ The new column also has other work on membership and rounds. **Batches got worse
 each admits a first batch blindly. A request is admitted whole, because a client must be able to rely on `overloaded` having stored nothing. Refusing
 single records of a batch would bound the surge, but changes the HTTP API. It was not tried.
 
-The first 2 s of the real overload admitted 4,000 records, about 8 s of work, before most peers saw a delay. That and the rounds that repair lost pushes are the recovery time.
+On 16 machines, the first 2 s of the real overload admitted 4,000 records, about 8 s of work, before most peers saw a delay. That and the rounds that repair lost pushes are the recovery time.
 
 An import of 200,000 rows into 16 peers on a busy host ran at 46,600 and 36,600 rows/s before, and 33,900 and 43,100 after, alternating.
 
