@@ -102,7 +102,7 @@ A predicate of 4 complete holders per deletion gave a false alarm: a holder that
 
 ## The last campaigns
 
-No seed was run twice, and all three campaigns used the same checker. The target of 10,000 passing seeds was missed.
+Each campaign used new seeds, and the checker was not relaxed between them. The last two had the early audit of `4cf9f6b`, which was reverted afterward. The target of 10,000 passing seeds was missed.
 
 | Commit | Seeds | Passed | Longest convergence |
 |---|---|---|---|
@@ -121,20 +121,24 @@ The diagnoses come from histories and logs. None led to a change of the peer.
 | 51002619; by its faults also 50001282 | With skewed clocks, `PendingHandoff` and `Merge` still veto misses 194 s after the heal. |
 | 50009983 | A new range became `complete` without a record of 28 s, which arrived 24 s later. Address changes and 13% loss had removed 3 of its 5 copies from the view, and the checks of the other 2 timed out. That is outside the assumption that 3 replicas are listed holders. |
 | 50004506 | After an outage with new addresses, 4 peers on 2 machines formed a ring that had no address of the others, completed, and answered `not_found`. A copy was online in another ring, without a route. The checker exempts that only after an old image. Whether their claims held evidence was not traced, so it may be a wrong answer. |
+| 51000698 | 3 of 8 peers are killed as a batch starts, and 16 of its records stay `pending` for 30 s with 4 healthy holders. The author logs no failed request. Not traced. |
 | 40004569, 51003176 | Requests fail under clock steps, or full disks and slow links. Not traced. |
 
 ### Probable errors of the checker
 
 | Seeds | Diagnosis |
 |---|---|
-| 40005686, 50009732; probably 51000605 | All complete holders stopped, `partial` ones saved a record and stopped, and only the former returned. The miss is exempt, until any partition begins: the checker then assumes that an old record had spread. |
+| 40005686; probably 50009732 and 51000605 | All complete holders stopped, `partial` ones saved a record and stopped, and only the former returned. The miss is exempt, until any partition begins: the checker then assumes that an old record had spread. |
 | 40002642, 51005034 | The same assumption, after flipped bits had destroyed every reachable copy. |
 | `--kinds 27 218094` at `cc04a8a` | Inside the exception: every member of the cut-off ring had joined during the partition, the reader joined that ring after the heal, and the rings met 7 s after the read. The present checker passes the history. |
 | 51008679 | The last complete holder withdraws, but it is a founder's empty first image with no neighbor, on `leave`. |
 
+One change of the checker was tried and dropped: no spread is assumed if no peer that ran between the save and a stop of the whole network has returned.
+It passed 40005686, but left 3 violations in 50009732 and the one in 51000605. Those two therefore remain possible wrong answers.
+
 ### Convergence in over 180 s
 
-Every such run has skewed clocks, and a record dated up to +4:59. P4 forbids it until network time has caught up (arithmetic on the histories):
+Two more, 51002619 and 51005419 (181 s), also have skewed clocks and were not analyzed. Each of these four has skewed clocks, and a record dated up to +4:59. P4 forbids it until network time has caught up (arithmetic on the histories):
 
 | Seed | Median clock of the online machines | P4 allows the last record after | Converged |
 |---|---|---|---|
