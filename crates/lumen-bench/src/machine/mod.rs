@@ -60,7 +60,7 @@ pub struct Arguments {
         required_unless_present = "listen")]
     machines: Vec<SocketAddr>,
     /// Let packets to one machine share a datagram of up to 32 kB, at most this many from one host to
-    /// another. It saves CPU time (journal/seventh-check.md) but needs a large MTU. With 1, a lost
+    /// another. It saves CPU time but needs a large MTU. With 1, a lost
     /// datagram still costs each pair of hosts at most one packet
     #[arg(long = "bundle-packets", value_name = "COUNT", default_value_t = 0)]
     max_flow_packet_count: usize,
