@@ -440,3 +440,60 @@ fn missing_and_unfinished_machines_are_errors() {
         );
     }
 }
+
+#[test]
+fn incremental_export_may_neither_skip_nor_repeat_a_record() {
+    for (second_start, is_correct) in [(9, false), (10, true), (11, false)] {
+        let mut network = IdealNetwork::new();
+        let generator = RecordGenerator::new(&network.plan);
+        let is_stored = |id: &_| {
+            network
+                .inventories
+                .iter()
+                .any(|it| it.valid_ids.contains(id))
+        };
+        let mut ids: Vec<_> = (0..network.plan.count_records())
+            .filter_map(|index| VerifiedRecord::verify(generator.generate_record(index)).ok())
+            .filter(|record| record.timestamp() >= network.plan.get_min_export_timestamp())
+            .map(|record| record.id())
+            .filter(is_stored)
+            .collect();
+        ids.sort();
+        let time = network.plan.get_end();
+        for (ids, uncovered_ranges) in [
+            (&ids[..10], vec![AddressRange::FULL]),
+            (&ids[second_start..], Vec::new()),
+        ] {
+            let entry = Entry::Exported {
+                peer_id: get_peer_id(7),
+                started_at: time,
+                ids: ids.to_vec(),
+                uncovered_ranges,
+            };
+            network.add_entry(7, time, entry);
+        }
+        let expected = Vec::from_iter((!is_correct).then_some(Property::Listing));
+        assert_eq!(network.find_violated_properties(), expected);
+    }
+}
+
+#[test]
+fn leave_needs_copies_on_four_other_machines() {
+    for copy_count in [3, 4] {
+        let mut network = IdealNetwork::new();
+        for holder_number in copy_count..HOLDER_COUNT {
+            network.remove_record(holder_number);
+        }
+        let id = RecordGenerator::new(&network.plan).generate_id(RECORD_INDEX);
+        let author_index = get_holder_index(id.address(), AUTHOR_DISTANCE);
+        let time = network.plan.get_end();
+        let entry = Entry::Leave {
+            peer_id: get_peer_id(author_index),
+            started_at: time,
+            has_left: true,
+        };
+        network.add_entry(author_index, time, entry);
+        let properties = network.find_violated_properties();
+        assert_eq!(properties.contains(&Property::Leave), copy_count < 4);
+    }
+}
