@@ -73,7 +73,7 @@ Verification and fsync add about 0.05 and 0.1 s. A check that finds a record tak
 
 ## Result
 
-[The manual](../docs/performance.md#catch-up) has the times of f717411, from a short series on a shared machine with tmpfs. The series of 300 runs was not repeated.
+[The manual](../docs/performance.md#catch-up) has the times of f717411, which had the early audit (4cf9f6b, since reverted) and lacked the later change to retried checks. They are from a short series on a shared machine with tmpfs. The series of 300 runs was not repeated.
 Before these changes and [the columns](batch-columns.md), it gave these medians and p99s on idle machines with disks: `overnight` 0.80 and 1.52 s, `ordinary_week` 1.42 and 2.24 s,
 `peak_week` 8.59 and 11.78 s (308 runs each), and `empty_disk` 15.35 and 19.01 s (239 runs). The two series did not alternate.
 
