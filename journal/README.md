@@ -16,5 +16,5 @@ time, so its mechanisms and figures may have been replaced. The [manual](../docs
 | Import, queries and the web page | [import-content](import-content.md), [import-duplicates](import-duplicates.md), [import-cache](import-cache.md), [import-log](import-log.md), [import-throughput](import-throughput.md), [incremental-listing](incremental-listing.md), [researcher-queries](researcher-queries.md), [web-page](web-page.md), [peer-process](peer-process.md), [interface-timings](interface-timings.md) |
 | Simulation and the checker | [crate-interfaces](crate-interfaces.md), [simulation](simulation.md), [checker-for-absence](checker-for-absence.md), [campaign-triage](campaign-triage.md), [misbehaving-peers](misbehaving-peers.md), [large-simulation](large-simulation.md) |
 | Large runs | [full-stores](full-stores.md), [archive-loader](archive-loader.md), [real-scale-runs](real-scale-runs.md), [all-public-scale](all-public-scale.md) |
-| Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md) |
-| Reviews | [code-review](code-review.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [test-change-review](test-change-review.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
+| Independent checks, in order | [independent-check](independent-check.md), [final-check](final-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md), [fifth-check](fifth-check.md), [sixth-check](sixth-check.md), [seventh-check](seventh-check.md) |
+| Reviews | [code-review](code-review.md), [checker-review](checker-review.md), [caveat-review](caveat-review.md), [cryptography-review](cryptography-review.md), [transport-review](transport-review.md), [import-review](import-review.md), [test-change-review](test-change-review.md), [test-change-review-2](test-change-review-2.md), [release-0.2.0-user-check](release-0.2.0-user-check.md) |
