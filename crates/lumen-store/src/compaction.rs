@@ -10,6 +10,7 @@ use crate::Store;
 use crate::catalog::{Catalog, FileState};
 use crate::frame::{ControlEntry, Frame, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::location::Location;
+use crate::own_writes::REVOCATION_TIME;
 use crate::scanner::{LogItem, scan_log_file};
 
 /// Bounds the memory of a compaction and the time for which it delays appends.
@@ -89,6 +90,15 @@ fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> 
     let position = Some((file_number, frame.offset));
     let is_live = match &mut frame.entry {
         LogEntry::Record { id, .. } => catalog.get_location(id).map(Location::position) == position,
+        // Another file may still hold the revoked receipt.
+        LogEntry::Control(ControlEntry::Receipt {
+            ids,
+            saved_at: REVOCATION_TIME,
+            ..
+        }) => {
+            ids.retain(|id| catalog.receipts.get(id).is_none());
+            !ids.is_empty()
+        }
         LogEntry::Control(ControlEntry::Receipt { ids, .. }) => {
             ids.retain(|id| catalog.get_receipt_location(id).map(Location::position) == position);
             !ids.is_empty()

@@ -82,7 +82,7 @@ pub enum ControlEntry {
         ids: Vec<IdPrefix>,
         /// The peers that acknowledged them.
         replicas: Vec<Replica>,
-        /// The time of the save.
+        /// The time of the save. `Timestamp::MIN` returns the records to the outbox instead.
         saved_at: Timestamp,
     },
     /// Compaction has copied the live frames of a file, so its absence is not damage.

@@ -23,6 +23,7 @@ mod log_files;
 mod maintenance;
 mod options;
 mod os_file_system;
+mod own_writes;
 mod quota;
 mod reads;
 mod recovery;

@@ -1,8 +1,8 @@
 //! The snapshot file, a cache of the catalog that bounds replay.
 //!
 //! The content is: version (u16), metadata length (u64), postcard metadata, outbox, receipts,
-//! region index. It is cut into blocks, each followed by its CRC-32, so that the streaming reader
-//! never parses unchecked bytes.
+//! lost writes, region index. It is cut into blocks, each followed by its CRC-32, so that the
+//! streaming reader never parses unchecked bytes.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -18,8 +18,10 @@ use crate::location::Location;
 use crate::{File, FileSystem};
 
 pub(crate) const SNAPSHOT_NAME: &str = "index.snapshot";
-const SNAPSHOT_VERSION: u16 = 2;
-/// The same format, with an index that has no author tags.
+const SNAPSHOT_VERSION: u16 = 3;
+/// Earlier versions have no lost writes.
+const LOST_WRITES_VERSION: u16 = 3;
+/// The format of version 2, with an index that has no author tags.
 const UNTAGGED_VERSION: u16 = 1;
 const BLOCK_BYTES: usize = 64 << 10;
 const CHECKSUM_BYTES: usize = 4;
@@ -77,6 +79,12 @@ pub(crate) fn write_snapshot(
                 .as_flattened(),
             )?;
         }
+        let lost_writes = &catalog.lost_writes;
+        writer.write_all(&lost_writes.total_count.to_le_bytes())?;
+        writer.write_all(&(lost_writes.ids.len() as u64).to_le_bytes())?;
+        for (id, ()) in lost_writes.ids.iter_after(None) {
+            writer.write_all(&id.0)?;
+        }
         let index = catalog.index.get_snapshot();
         // The shards would retain the parts that `write_to` releases.
         drop(catalog);
@@ -98,7 +106,7 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
         consumed_bytes: 0,
     };
     let version = u16::from_le_bytes(reader.read_field()?);
-    if ![SNAPSHOT_VERSION, UNTAGGED_VERSION].contains(&version) {
+    if !(UNTAGGED_VERSION..=SNAPSHOT_VERSION).contains(&version) {
         return Err(io::Error::other(format!(
             "snapshot version {version} is not supported"
         )));
@@ -125,6 +133,13 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
     )?;
     catalog.receipts =
         IdMap::from_sorted((0..metadata.receipt_count).map(|_| read_receipt(&mut reader)))?;
+    if version >= LOST_WRITES_VERSION {
+        catalog.lost_writes.total_count = u64::from_le_bytes(reader.read_field()?);
+        let id_count = u64::from_le_bytes(reader.read_field()?);
+        catalog.lost_writes.ids = IdMap::from_sorted(
+            (0..id_count).map(|_| reader.read_field().map(|id| (IdPrefix(id), ()))),
+        )?;
+    }
     catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());
     Ok(Snapshot {
         catalog,

@@ -77,6 +77,9 @@ pub struct StoreStatistics {
     pub damaged_record_count: u64,
     /// The saved own records that were lost to damage, also before `open`, and have not returned.
     pub missing_saved_record_count: u64,
+    /// The same for own records without a receipt.
+    #[serde(default)]
+    pub missing_pending_record_count: u64,
     /// Why the latest append failed; `None` once a new record was stored or the lacking space is free.
     pub append_error: Option<String>,
 }
@@ -253,6 +256,7 @@ impl Store {
             record_read_bytes: self.log_files.record_read_bytes.load(Ordering::Relaxed),
             damaged_record_count: catalog.damage.record_count,
             missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),
+            missing_pending_record_count: catalog.lost_writes.ids.len() as u64,
             append_error,
         }
     }

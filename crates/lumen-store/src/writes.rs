@@ -220,7 +220,7 @@ impl Store {
         let entries = ids.iter().zip(self.index.get_batch(ids));
         let catalog = self.catalog.read();
         // A compaction may be about to index its earlier copy of a damaged record.
-        if catalog.damage.record_count > 0 {
+        if catalog.damage.record_count > 0 || catalog.lost_writes.ids.len() > 0 {
             return vec![false; ids.len()];
         }
         entries
@@ -321,7 +321,9 @@ impl Group {
                     mut origin,
                     bytes,
                 }) => {
-                    if catalog.receipts.get(&id).is_some() {
+                    if catalog.receipts.get(&id).is_some()
+                        || catalog.lost_writes.ids.get(&id).is_some()
+                    {
                         origin = Origin::Own;
                     }
                     let stored_origin = catalog.get_location(&id).map(Location::origin);

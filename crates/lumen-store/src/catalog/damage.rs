@@ -46,6 +46,10 @@ impl Catalog {
             if self.get_location(&id) == Some(location) {
                 self.files.mark_stale(location.file_number());
                 self.damage.add_record(AddressRange::new(id.address(), 1));
+                if self.outbox.get(&id).is_some() {
+                    self.lost_writes.ids.insert(id, ());
+                    self.lost_writes.total_count += 1;
+                }
                 ids.push(id);
             }
         }
@@ -75,6 +79,8 @@ impl Catalog {
             self.files.release_reference(file_number, 0);
             if self.is_own_record(&id) {
                 self.outbox.insert(id, ());
+            } else {
+                self.lost_writes.ids.insert(id, ());
             }
         }
     }

@@ -16,6 +16,7 @@ use crate::author_tag::compute_author_tag;
 use crate::frame::{ControlEntry, Frame, LogEntry};
 use crate::id_map::IdMap;
 use crate::location::Location;
+use crate::own_writes::{LostWrites, REVOCATION_TIME};
 use crate::sharded_index::ShardedIndex;
 
 /// Bounds the memory of replay. Larger batches insert faster.
@@ -57,6 +58,7 @@ pub(crate) struct Catalog {
     pub outbox: IdMap<()>,
     /// An entry outlives damage to its record, so the record is an own record when it returns.
     pub receipts: IdMap<ReceiptEntry>,
+    pub lost_writes: LostWrites,
     pub files: FileTable,
     pub totals: RecordTotals,
     /// Not part of a snapshot.
@@ -76,6 +78,7 @@ impl Clone for Catalog {
             index: Arc::new(self.index.get_snapshot().into()),
             outbox: self.outbox.clone(),
             receipts: self.receipts.clone(),
+            lost_writes: self.lost_writes.clone(),
             files: self.files.clone(),
             damage: self.damage.clone(),
             staged_entries: self.staged_entries.clone(),
@@ -145,6 +148,9 @@ impl Catalog {
             }
             ControlEntry::Receipt { ids, saved_at, .. } => {
                 let location = Location::new(file_number, frame.offset, frame.length, Origin::Own);
+                if *saved_at == REVOCATION_TIME {
+                    return self.apply_revocation(ids, frame.length);
+                }
                 self.apply_receipt(
                     ids,
                     ReceiptEntry {
@@ -202,6 +208,7 @@ impl Catalog {
         }
         if location.origin() == Origin::Own && self.receipts.get(&id).is_none() {
             self.outbox.insert(id, ());
+            self.lost_writes.ids.remove(&id);
         }
         self.totals.add_record(location, 1);
         self.files.add_reference(location.file_number());
@@ -240,12 +247,28 @@ impl Catalog {
         self.applied_id_count += ids.len() as u64;
         for id in ids {
             self.outbox.remove(id);
+            self.lost_writes.ids.remove(id);
             self.files.add_reference(receipt.location.file_number());
             if let Some(previous) = self.receipts.insert(*id, receipt) {
                 // The ID count of the previous frame is unknown; the new frame's share estimates it.
                 let garbage_bytes = receipt.location.content_bytes() / ids.len() as u64;
                 self.files
                     .release_reference(previous.location.file_number(), garbage_bytes);
+            }
+        }
+    }
+
+    /// A record that is not indexed yet enters the outbox when it is.
+    fn apply_revocation(&mut self, ids: &[IdPrefix], frame_bytes: u64) {
+        self.applied_id_count += ids.len() as u64;
+        for id in ids {
+            if let Some(previous) = self.receipts.remove(id) {
+                let garbage_bytes = frame_bytes / ids.len() as u64;
+                self.files
+                    .release_reference(previous.location.file_number(), garbage_bytes);
+            }
+            if self.is_own_record(id) {
+                self.outbox.insert(*id, ());
             }
         }
     }

@@ -1,0 +1,55 @@
+//! Own records that return to the outbox, or that damage has removed.
+
+use lumen_core::{IdPrefix, Timestamp};
+
+use crate::id_map::IdMap;
+use crate::{Store, StoreError};
+
+/// A receipt with this `saved_at` revokes the earlier receipts of its IDs.
+pub(crate) const REVOCATION_TIME: Timestamp = Timestamp::MIN;
+
+/// The own records that damage has removed, and that have no receipt.
+#[derive(Clone, Default)]
+pub(crate) struct LostWrites {
+    /// Those that have not returned.
+    pub ids: IdMap<()>,
+    /// The number of removals from the outbox.
+    pub total_count: u64,
+}
+
+impl Store {
+    /// Blocks until durable. Returns saved own records to the outbox. Ignores other IDs.
+    pub fn revoke_receipts(&self, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
+        let catalog = self.catalog.read();
+        ids.retain(|id| catalog.receipts.get(id).is_some());
+        drop(catalog);
+        if ids.is_empty() {
+            return Ok(());
+        }
+        self.mark_saved(&[(ids, Vec::new())], REVOCATION_TIME)
+    }
+
+    /// Whether damage has removed the own record, and it has no receipt.
+    pub fn is_write_lost(&self, id: &IdPrefix) -> bool {
+        self.catalog.read().lost_writes.ids.get(id).is_some()
+    }
+
+    /// The number of times that damage has removed a record from the outbox, also before `open`.
+    pub fn get_write_loss_count(&self) -> u64 {
+        self.catalog.read().lost_writes.total_count
+    }
+
+    /// Blocks for a scan of the receipts. The own records, saved or not, that damage has removed,
+    /// in ID order. Each is an own record again once it is appended with any origin.
+    pub fn list_missing_own_records(&self) -> Vec<IdPrefix> {
+        let catalog = self.catalog.read();
+        let (receipts, lost_ids) = (catalog.receipts.clone(), catalog.lost_writes.ids.clone());
+        drop(catalog);
+        let index = self.get_index();
+        let ids = (receipts.iter_after(None).map(|(id, _)| id))
+            .chain(lost_ids.iter_after(None).map(|(id, ())| id));
+        let mut missing_ids = Vec::from_iter(ids.filter(|id| index.get(id).is_none()));
+        missing_ids.sort_unstable();
+        missing_ids
+    }
+}
