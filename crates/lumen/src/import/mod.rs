@@ -14,6 +14,7 @@ mod options;
 mod privacy;
 mod publication;
 mod question;
+mod quota;
 mod row_errors;
 mod rows;
 mod selection;

@@ -5,17 +5,17 @@ use std::io::BufReader;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use bytes::Bytes;
-use bytesize::ByteSize;
 use indicatif::ProgressBar;
-use lumen_core::{MAX_FUTURE_OFFSET, MIN_RECORD_BYTES, SecretKey, Timestamp, VerifiedRecord};
+use lumen_core::{MAX_FUTURE_OFFSET, SecretKey, Timestamp, VerifiedRecord};
 use lumen_peer::Identity;
-use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, OsFileSystem, StateFiles};
+use lumen_store::{OsFileSystem, StateFiles};
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use super::duplicates::{Comparator, OutlineCache, create_plan};
+use super::quota::{check_backup_quota, check_table_quota};
 use super::submission::submit_entries;
 use super::{
     FileSummary, ImportFormat, ImportOptions, ImportReport, ImportResult, MIN_ROWS_PER_JOB,
@@ -139,7 +139,7 @@ async fn import_rows(
         report.duplicate_count = row_count - report.new_count;
         report.pending_count = plan.pending_count;
         summary = block_in_place(|| file.create_preview(Some(&plan.timestamp_offsets)))?;
-        check_disk_quota(client, &cache, &file, report.new_count).await?;
+        check_table_quota(client, &cache, &file, &plan.timestamp_offsets).await?;
         signer = Some(RowSigner {
             cache,
             key,
@@ -149,6 +149,9 @@ async fn import_rows(
             timestamp_offsets: plan.timestamp_offsets,
             next_row_index: 0,
         });
+    } else {
+        let cache = OutlineCache::new(data_directory, client.get_status().await?.author);
+        check_backup_quota(client, &cache, &file).await?;
     }
     if let Some((_lock, session)) = lock_and_session {
         start_phase(progress, "Saving", report.new_count as u64);
@@ -170,32 +173,6 @@ async fn import_rows(
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
     }
     Ok((summary, report))
-}
-
-/// Own records are never handed off, so rows beyond the quota would fail after a partial publication.
-async fn check_disk_quota(
-    client: &Client,
-    cache: &OutlineCache,
-    file: &ValidatedFile,
-    new_count: usize,
-) -> anyhow::Result<()> {
-    let status = client.get_status().await?;
-    let mean_payload_bytes = file.entries.metadata()?.len() / file.summary.row_count as u64;
-    let own_count = status.store.own_record_count + new_count as u64;
-    let own_bytes = status.store.own_record_bytes
-        + new_count as u64 * (mean_payload_bytes + MIN_RECORD_BYTES as u64);
-    let mean_cell_count = file.cell_count.div_ceil(file.summary.row_count as u64);
-    let cache_bytes = cache.estimate_bytes(new_count as u64, new_count as u64 * mean_cell_count);
-    // The store reserves up to an eighth of the quota for compaction and garbage.
-    let required_bytes = (own_bytes + own_count * OWN_RECORD_OVERHEAD_BYTES + cache_bytes) / 7 * 8;
-    ensure!(
-        new_count == 0 || required_bytes <= status.disk_quota_bytes,
-        "nothing was published: this peer keeps all its own records, which would need about {}, but its \
-         --disk-quota is {}. Restart it with a higher quota",
-        ByteSize(required_bytes).display().si(),
-        ByteSize(status.disk_quota_bytes).display().si()
-    );
-    Ok(())
 }
 
 struct ImportLock(File);

@@ -10,6 +10,7 @@ mod import_cache;
 mod import_export;
 mod import_identity;
 mod import_log;
+mod import_quota;
 mod import_scope;
 mod invalid_input;
 mod metrics;

@@ -27,6 +27,8 @@ pub struct Comparison {
     pub similar_indexes: Vec<usize>,
     /// How many of them lack only their `coreid` there, as release 0.1.0 published it for `<coreId>`.
     pub unlinked_count: usize,
+    /// How many of the published rows that they resemble are pending.
+    pub similar_pending_count: usize,
     /// One per row of the file.
     pub history_keys: Vec<u64>,
     /// Whether the file contains every row that the author has published.
@@ -72,15 +74,25 @@ impl Comparator<'_> {
                 ids: ids.clone(),
             });
             let mut published_rows = self.list_rows(writes, &mut digester).await?;
-            let pending_rows = self.list_rows(pending_writes, &mut digester).await?;
+            let mut pending_rows = self.list_rows(pending_writes, &mut digester).await?;
             let has_remote_rows = searches_network
                 && self
                     .add_remote_rows(&mut published_rows, &mut digester)
                     .await?;
             let comparison = block_in_place(|| {
                 let (digests, history_keys) = digester.digest_file(file, None)?;
-                let (plan, mut remainder) =
-                    plan_import(&digests, &file.timestamps, published_rows, pending_rows);
+                pending_rows.par_sort_unstable();
+                let count_pending_rows = |rows: &[PublishedRow]| {
+                    let is_pending = |row: &&PublishedRow| pending_rows.binary_search(row).is_ok();
+                    rows.iter().filter(is_pending).count()
+                };
+                let (plan, mut remainder) = plan_import(
+                    &digests,
+                    &file.timestamps,
+                    published_rows,
+                    pending_rows.clone(),
+                );
+                let unpaired_pending_count = count_pending_rows(&remainder.published_rows);
                 let has_all_published_rows = remainder.published_rows.is_empty();
                 let has_leftovers = !has_all_published_rows && !remainder.row_indexes.is_empty();
                 if !remainder.row_indexes.is_empty()
@@ -104,6 +116,8 @@ impl Comparator<'_> {
                     plan,
                     similar_indexes,
                     unlinked_count,
+                    similar_pending_count: unpaired_pending_count
+                        - count_pending_rows(&remainder.published_rows),
                     history_keys,
                     has_all_published_rows: has_all_published_rows
                         && candidates.excluded_count == 0,

@@ -89,6 +89,7 @@ fn resolve_similar_rows(
     let action = action.or(is_same_archive.then_some(SimilarRows::Skip));
     if action == Some(SimilarRows::Skip) {
         indexes.iter().for_each(|&index| offsets[index] = None);
+        comparison.plan.pending_count += comparison.similar_pending_count;
     } else if let (None, Some(&row_index)) = (action, indexes.iter().min()) {
         let message = format!(
             "nothing was published: {} differs from a published row only in added or removed columns, in rounding, \

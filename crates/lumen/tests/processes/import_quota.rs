@@ -1,0 +1,81 @@
+//! An import is refused whole if it exceeds the quota, and succeeds only if every row is saved.
+
+use std::path::Path;
+
+use anyhow::Result;
+use lumen_core::append_to_record_stream;
+
+use crate::support::{TestCluster, assert_failure, create_records_of_size, get_stdout};
+
+/// Peer 0 has a quota of 8 MB.
+async fn start_cluster() -> Result<TestCluster> {
+    let mut cluster = TestCluster::start(4).await?;
+    cluster.peers[0].terminate().await?;
+    (cluster.peers[0].spec.extra_arguments).push("--disk-quota=8MB".into());
+    cluster.peers[0].restart().await?;
+    cluster.wait_until_complete(crate::support::TIMEOUT).await?;
+    Ok(cluster)
+}
+
+fn write_backup(path: &Path, record_count: u32) -> Result<()> {
+    let mut stream = Vec::new();
+    for record in create_records_of_size(0..record_count, 50_000) {
+        append_to_record_stream(&mut stream, &record);
+    }
+    Ok(std::fs::write(path, stream)?)
+}
+
+async fn count_own_records(cluster: &TestCluster) -> Result<u64> {
+    let status = cluster.get_client(0).get_status().await?;
+    Ok(status.store.own_record_count)
+}
+
+#[tokio::test]
+async fn backup_is_refused_if_its_new_records_exceed_the_quota() -> Result<()> {
+    let (cluster, directory) = (start_cluster().await?, tempfile::tempdir()?);
+    let path = directory.path().join("backup.records");
+    let build_import = || cluster.build_command(0, &["import", path.to_str().unwrap()]);
+    write_backup(&path, 200)?;
+    assert_failure(build_import().arg("--dry-run"), 1, "--disk-quota");
+    assert_failure(&mut build_import(), 1, "nothing was published");
+    assert_eq!(count_own_records(&cluster).await?, 0);
+    // Over half of the usable quota, so the repetition fits only if own records are not counted twice.
+    write_backup(&path, 80)?;
+    for _ in 0..2 {
+        get_stdout(&mut build_import());
+    }
+    assert_eq!(count_own_records(&cluster).await?, 80);
+    Ok(())
+}
+
+#[tokio::test]
+async fn long_rows_after_published_short_ones_count_with_their_own_size() -> Result<()> {
+    let (cluster, directory) = (start_cluster().await?, tempfile::tempdir()?);
+    let path = directory.path().join("list.csv");
+    let build_import = || cluster.build_command(0, &["import", path.to_str().unwrap()]);
+    let mut table = String::from("species,count,sample\n");
+    table.extend((0..2000).map(|index| format!("Ardea,{index},a\n")));
+    std::fs::write(&path, &table)?;
+    get_stdout(&mut build_import());
+    table.extend((0..300).map(|index| format!("Otis,{index},{}\n", "acgt".repeat(7500))));
+    std::fs::write(&path, &table)?;
+    assert_failure(&mut build_import(), 1, "nothing was published");
+    assert_eq!(count_own_records(&cluster).await?, 2000);
+    Ok(())
+}
+
+#[tokio::test]
+async fn skipped_similar_rows_are_reported_as_pending() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
+    let path = directory.path().join("list.csv");
+    let arguments = ["import", path.to_str().unwrap(), "--similar-rows", "skip"];
+    for table in [
+        "species,count\nArdea,1\nOtis,2\n",
+        "species,count,site\nArdea,1,marsh\nOtis,2,field\n",
+    ] {
+        std::fs::write(&path, table)?;
+        assert_failure(&mut cluster.build_command(0, &arguments), 4, "pending");
+    }
+    assert_eq!(count_own_records(&cluster).await?, 2);
+    Ok(())
+}
