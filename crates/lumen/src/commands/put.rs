@@ -3,12 +3,19 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{anyhow, bail};
+use bytes::Bytes;
 use lumen_core::{MAX_PAYLOAD_BYTES, Timestamp};
+use tokio::time::{Instant, sleep};
 
 use super::input::{parse_time, read_input};
 use super::{Context, Outcome};
-use crate::api::WriteStatus;
+use crate::api::{WriteResult, WriteStatus};
+use crate::client::{Client, ClientError};
+
+/// The timeout of the first request, whose result shows that the record is stored.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub(super) struct Arguments {
@@ -33,7 +40,7 @@ pub(super) async fn run_command(
         .timestamp
         .map(|time| Timestamp(time.as_microsecond()));
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
-    let result = client.write_payload(payload, timestamp, timeout).await?;
+    let result = save_payload(&client, payload.into(), timestamp, Instant::now() + timeout).await?;
     if context.json || result.error.is_none() {
         context.print_result(&result, |result| result.id.to_string())?;
     }
@@ -48,4 +55,68 @@ pub(super) async fn run_command(
         return Ok(Outcome::Incomplete);
     }
     Ok(Outcome::Success)
+}
+
+/// Every request has the same timestamp, and so the same record. An error is never a
+/// [`ClientError`], whose exit code could be that of a pending write.
+async fn save_payload(
+    client: &Client,
+    payload: Bytes,
+    timestamp: Option<Timestamp>,
+    deadline: Instant,
+) -> anyhow::Result<WriteResult> {
+    let timestamp = match timestamp {
+        Some(timestamp) => timestamp,
+        None => (retry_until_admitted(deadline, || read_network_time(client, deadline)).await)
+            .map_err(|error| anyhow!("the record is not stored: {:#}", anyhow!(error)))?,
+    };
+    let write_payload = async |max_timeout: Duration| {
+        let send_request = || {
+            let timeout = max_timeout.min(deadline - Instant::now());
+            client.write_payload(payload.clone(), Some(timestamp), timeout)
+        };
+        retry_until_admitted(deadline, send_request).await
+    };
+    let result = match write_payload(FIRST_REQUEST_TIMEOUT).await {
+        Ok(result) if result.status != WriteStatus::Pending => return Ok(result),
+        first_result => match write_payload(Duration::MAX).await {
+            Err(error) if matches!(error, ClientError::Connection(_)) || is_overloaded(&error) => {
+                first_result
+            }
+            result => result,
+        },
+    };
+    let time = jiff::Timestamp::from_microsecond(timestamp.0)?;
+    result.map_err(|error| match is_overloaded(&error) {
+        true => anyhow!("the record is not stored: {error}"),
+        false => anyhow!(
+            "{:#}. Repeat the command with --timestamp {time}, which creates no second record if the \
+             peer has stored this one",
+            anyhow!(error)
+        ),
+    })
+}
+
+async fn read_network_time(client: &Client, deadline: Instant) -> Result<Timestamp, ClientError> {
+    // A peer that has just started answers a batch only once it has measured network time.
+    client.write_records(&[], deadline - Instant::now()).await?;
+    Ok(Timestamp(client.get_status().await?.network_time_us))
+}
+
+async fn retry_until_admitted<T, F: Future<Output = Result<T, ClientError>>>(
+    deadline: Instant,
+    send_request: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    loop {
+        match send_request().await {
+            Err(error) if is_overloaded(&error) && Instant::now() < deadline => {
+                sleep(OVERLOAD_RETRY_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
+}
+
+fn is_overloaded(error: &ClientError) -> bool {
+    error.code() == Some("overloaded")
 }

@@ -15,6 +15,7 @@ mod import_scope;
 mod invalid_input;
 mod metrics;
 mod promises;
+mod put_outcomes;
 mod queries;
 mod recovery;
 mod restart_settings;

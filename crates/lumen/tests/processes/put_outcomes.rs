@@ -1,0 +1,65 @@
+//! `lumen put` exits with 4 only for a record that is stored.
+
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::Result;
+use lumen::cluster::poll_until;
+
+use crate::support::{BINARY, TIMEOUT, TestCluster, assert_failure, create_records_of_size};
+
+#[tokio::test]
+async fn put_fails_while_the_peer_stays_overloaded() -> Result<()> {
+    let mut cluster = TestCluster::start(4).await?;
+    cluster.peers[0].terminate().await?;
+    (cluster.peers[0].spec.extra_arguments).push("--upload-limit=100kB".into());
+    cluster.peers[0].restart().await?;
+    cluster.wait_until_complete(TIMEOUT).await?;
+    let client = cluster.get_client(0);
+    // These requests wait for minutes, with their records in the send queue.
+    for index in 0..3 {
+        let records = create_records_of_size(index * 250..(index + 1) * 250, 60_000);
+        let client = client.clone();
+        tokio::spawn(async move { client.write_records(&records, TIMEOUT).await });
+    }
+    poll_until("the peer to be overloaded", TIMEOUT, || async {
+        let result = client.write_records(&[], Duration::ZERO).await;
+        Ok(result
+            .err()
+            .filter(|error| error.code() == Some("overloaded")))
+    })
+    .await?;
+    let mut command = cluster.build_command(0, &["put", "--timeout-ms", "300"]);
+    assert_failure(command.write_stdin("heron"), 1, "not stored");
+    Ok(())
+}
+
+#[tokio::test]
+async fn put_whose_peer_stops_identifies_its_record() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let child = Command::new(BINARY)
+        .env("LUMEN_DATA_DIR", cluster.get_data_directory(0))
+        .args(["put", "--timeout-ms", "180000"])
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    (cluster.peers[0].wait_for_status(TIMEOUT, |status| status.pending_write_count == 1)).await?;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.peers[0].kill();
+    let output = child.wait_with_output()?;
+    cluster.peers[0].restart().await?;
+    let (client, stderr) = (cluster.get_client(0), String::from_utf8(output.stderr)?);
+    if output.status.code() == Some(4) {
+        let id = String::from_utf8(output.stdout)?.trim().parse()?;
+        assert!(client.get_write_result(id).await?.is_some());
+    } else {
+        // On a busy host, the peer can stop before its first response.
+        let (_, remedy) = stderr.split_once("--timestamp ").expect(&stderr);
+        let time = remedy.split(',').next().unwrap();
+        let arguments = ["put", "--timeout-ms", "0", "--timestamp", time];
+        assert_failure(&mut cluster.build_command(0, &arguments), 4, "pending");
+    }
+    assert_eq!(client.get_status().await?.store.own_record_count, 1);
+    Ok(())
+}
