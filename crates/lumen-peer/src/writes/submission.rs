@@ -92,17 +92,6 @@ async fn save_records(
         .accept_records(verified, IngestSource::Client)
         .await?;
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
-    let duplicates = ingested
-        .iter()
-        .flatten()
-        .filter(|ingested| !ingested.is_new);
-    report_earlier_saves(
-        writes,
-        duplicates
-            .map(|ingested| ingested.record.id().prefix())
-            .collect(),
-    )
-    .await?;
     let mut results: Vec<WriteResult> = ingested
         .into_iter()
         .zip(records)
@@ -121,28 +110,26 @@ async fn save_records(
             results[waiter.result_index].set_saved(replicas);
         }
     }
+    let pending_results = (results.iter()).filter(|result| result.status == WriteStatus::Pending);
+    let pending_ids = Vec::from_iter(pending_results.map(|result| result.id.prefix()));
+    if !pending_ids.is_empty() {
+        persist_pending_writes(writes, pending_ids).await?;
+    }
     Ok(results)
 }
 
-/// Answers the waiters of resubmitted records from their stored receipts.
-async fn report_earlier_saves(writes: &Writes, ids: Vec<IdPrefix>) -> Result<(), StoreError> {
-    if ids.is_empty() {
-        return Ok(());
+/// A resubmitted record is sent like a new one, because its holders may have lost it. If it is to be
+/// reported as pending, it returns to the outbox, and its old receipt confirms nothing.
+async fn persist_pending_writes(writes: &Writes, mut ids: Vec<IdPrefix>) -> Result<(), StoreError> {
+    ids.retain(|id| !writes.store.is_write_pending(id));
+    if ids.iter().any(|id| !writes.store.contains_record(id)) {
+        let message = "a record was damaged on disk before it was saved; submit it again";
+        return Err(std::io::Error::other(message).into());
     }
-    let reading = writes.run_store_job(move |store| {
-        let mut receipts = Vec::new();
-        for id in ids {
-            if let Some(WriteState::Saved { replicas, .. }) = store.get_write_state(&id)? {
-                receipts.push((vec![id], replicas));
-            }
-        }
-        Ok::<_, StoreError>(receipts)
-    });
-    let receipts = reading.await?;
-    let mut queue = writes.queue.lock();
-    receipts
-        .iter()
-        .for_each(|receipt| queue.notify_waiters(receipt));
+    if !ids.is_empty() {
+        let disk = &writes.ingest.disk;
+        (disk.run_write(writes, move |store| store.revoke_receipts(ids))).await?;
+    }
     Ok(())
 }
 

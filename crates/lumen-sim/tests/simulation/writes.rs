@@ -235,10 +235,15 @@ fn invalid_records_are_refused_and_resubmission_is_idempotent() {
         );
 
         peers[0].start().await.set_paused(true);
+        let earlier_result = peers[0].peer().get_write_result(results[0].id).await;
+        assert_eq!(earlier_result.unwrap().as_ref(), Some(&results[0]));
+        peers[0].peer().set_paused(false);
+        let result = &write_records(&peers[0], vec![valid]).await.unwrap()[0];
         assert_eq!(
-            write_records(&peers[0], vec![valid]).await.unwrap(),
-            results[..1]
+            (result.id, &result.status),
+            (results[0].id, &WriteStatus::Saved)
         );
+        assert_eq!(peers[0].peer().get_status().record_count, 1);
     });
 }
 
