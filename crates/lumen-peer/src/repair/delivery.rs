@@ -140,13 +140,11 @@ async fn list_save_entries(repair: &Repair, job: Job, max_count: usize) -> Vec<I
         lost_ids.iter().for_each(|id| saves.remove_id(id));
         return entries;
     }
-    let period = (repair.state.lock().saves).get_audit_period(job.task == Task::RecentAudit);
     let list_entries = move |store: &Store| {
         let mut cursor = (get_first_id(job.range).checked_sub(1)).map(IdPrefix::from_u128);
         let mut entries = Vec::new();
         loop {
-            let mut ids =
-                store.list_saved_writes(period.clone(), cursor, max_count - entries.len());
+            let mut ids = store.list_saved_writes(.., cursor, max_count - entries.len());
             ids.retain(|id| job.range.contains(id.address()));
             let Some(last_id) = ids.last() else {
                 return entries;

@@ -38,7 +38,7 @@ pub struct RepairStatus {
     pub running_job_count: u64,
     /// The saved own records outside the slice that 4 other machines have yet to confirm.
     pub unconfirmed_write_count: u64,
-    /// Whether the peer is verifying that the network has its latest saves.
+    /// Whether the peer is verifying that the network has its saves.
     pub is_auditing: bool,
     /// Whether records outside the slice have lacked confirmations in several attempts.
     pub is_handoff_stalled: bool,
@@ -102,14 +102,7 @@ impl Repair {
     pub fn report_saves(&self, machine_counts: impl IntoIterator<Item = (IdPrefix, usize)>) {
         let ids = (machine_counts.into_iter())
             .filter_map(|(id, count)| (count < HANDOFF_MACHINE_COUNT).then_some(id));
-        let ids = Vec::from_iter(ids);
-        if ids.is_empty() {
-            return;
-        }
-        let network_time = self.membership.get_network_time();
-        if !self.state.lock().saves.try_add_ids(ids, network_time) {
-            self.request_task(Task::RecentAudit);
-        }
+        self.state.lock().saves.add_ids(ids);
     }
 
     pub fn get_status(&self) -> RepairStatus {
@@ -117,7 +110,7 @@ impl Repair {
         RepairStatus {
             running_job_count: queue.get_running_job_count() as u64,
             unconfirmed_write_count: saves.get_unconfirmed_count() as u64,
-            is_auditing: queue.has_work(Task::RecentAudit) || queue.has_work(Task::FullAudit),
+            is_auditing: queue.is_auditing(Instant::now()),
             is_handoff_stalled: queue.is_stalled(Task::Handoff),
         }
     }

@@ -6,8 +6,7 @@ use std::time::Duration;
 use lumen_core::{Address, ChunkState, PeerId, RecordId, Timestamp};
 
 use super::timeline::{
-    Interval, PeerTimeline, RING_MERGE_TIME, RecordTimeline, Save, Timeline,
-    count_distinct_machines, iter_items_in_range,
+    Interval, PeerTimeline, RING_MERGE_TIME, Timeline, count_distinct_machines, iter_items_in_range,
 };
 use super::{CONVERGENCE_DEADLINE, Inventory, Property, REQUIRED_MACHINE_COUNT, Report};
 
@@ -27,7 +26,7 @@ pub(super) fn check_convergence(timeline: &Timeline, report: &mut Report) {
     let deadline = load_ended_at.saturating_add(CONVERGENCE_DEADLINE);
     let obtainable_records: Vec<_> = timeline
         .get_saved_records()
-        .filter(|(id, record, save)| is_copy_online(timeline, id, record, save))
+        .filter(|(id, ..)| is_copy_online(timeline, id))
         .map(|(id, _, save)| (*id, save.time))
         .collect();
     for (peer_id, peer) in &timeline.peers {
@@ -158,27 +157,9 @@ fn find_address_always_syncing(peer: &PeerTimeline, interval: Interval) -> Optio
     })
 }
 
-/// The author's copy outside its slice counts while the author must still be rechecking, which is
-/// certain only if the record cannot have reached 4 other machines.
-fn is_copy_online(
-    timeline: &Timeline,
-    id: &RecordId,
-    record: &RecordTimeline,
-    save: &Save,
-) -> bool {
-    let count_possible_machines = || {
-        timeline.count_machines(|peer_id, peer| {
-            *peer_id != save.author_id
-                && (peer.has_record_at_end(id) || peer.has_lost_data_since(record.submitted_at))
-        })
-    };
-    let final_copies = timeline.get_final_copies(id).iter();
-    let mut online_ids =
-        final_copies.filter(|peer_id| timeline.get_peer(peer_id).is_online_at_end());
-    online_ids.clone().any(|peer_id| {
-        *peer_id != save.author_id
-            || get_final_state(timeline.get_peer(peer_id), id.address()).is_some()
-    }) || (online_ids.next().is_some() && count_possible_machines() < REQUIRED_MACHINE_COUNT)
+fn is_copy_online(timeline: &Timeline, id: &RecordId) -> bool {
+    let mut final_copies = timeline.get_final_copies(id).iter();
+    final_copies.any(|peer_id| timeline.get_peer(peer_id).is_online_at_end())
 }
 
 fn get_final_state(peer: &PeerTimeline, address: Address) -> Option<ChunkState> {

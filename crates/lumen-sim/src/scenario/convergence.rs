@@ -143,7 +143,7 @@ async fn wait_until_settled(cluster: &Cluster<'_>, missing_counts: &mut BTreeMap
                 is_settled = false;
                 continue;
             }
-            // P2 covers a copy at the author only while it rechecks, which the checker decides.
+            // A copy at the author waits for its audit.
             is_settled &= !(missing_writes.iter())
                 .any(|(id, _)| iter_online_copies(cluster, *id).next().is_some());
             if inspected_count.is_some_and(|count| count <= missing_writes.len()) {

@@ -17,6 +17,7 @@ mod membership;
 mod mock_holders;
 mod outdated_stores;
 mod overload;
+mod own_records;
 mod reads;
 mod recheck;
 mod recovery;

@@ -10,11 +10,11 @@ use tokio::time::sleep;
 
 use crate::catch_up::append_records;
 
-/// Long enough for the checkpoint to pass a finished save.
+/// Long enough for the recheck of a save to end.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1200);
 
 /// Those of `candidate_count` new records that gossip cannot fetch from `author`.
-fn create_records_outside_slice(
+pub fn create_records_outside_slice(
     simulation: &Simulation,
     author: &SimulatedPeer,
     candidate_count: usize,
@@ -48,7 +48,7 @@ async fn wait_for_delivery(
 }
 
 #[test]
-fn restart_verifies_recent_and_older_saves_without_a_burst() {
+fn restart_verifies_recent_and_older_saves_with_one_offer_each() {
     run_simulation(1, async |simulation| {
         simulation.set_replication(5);
         let author = &simulation.add_peers(24).await[23];
@@ -57,17 +57,8 @@ fn restart_verifies_recent_and_older_saves_without_a_burst() {
         author.save_records(&records).await;
         let measure_recheck_bytes = async || {
             let peer = author.start().await;
-            let get_sent_bytes = || peer.get_status().bytes_sent;
-            sleep(Duration::from_secs(5)).await;
-            let mut total_bytes = 0;
-            for _ in 0..16 {
-                let initial_bytes = get_sent_bytes();
-                sleep(Duration::from_secs(4)).await;
-                let sent_bytes = get_sent_bytes() - initial_bytes;
-                assert!(sent_bytes < 40_000, "sent_bytes is {sent_bytes}");
-                total_bytes += sent_bytes;
-            }
-            total_bytes
+            sleep(Duration::from_secs(69)).await;
+            peer.get_status().bytes_sent
         };
         let id_bytes = 16 * records.len() as u64;
         let recent_bytes = measure_recheck_bytes().await;

@@ -16,11 +16,17 @@ use crate::replication::MAX_PROBE_RECORD_COUNT;
 ///
 /// The pacing: a job that repaired nothing pauses its task for `MIN_INTERVAL` per
 /// [`MAX_PROBE_RECORD_COUNT`] offered IDs, up to `MAX_INTERVAL`. Verification thus sends under 4 kB/s.
+/// The audit is exempt, because it has a deadline.
 pub(super) const MIN_INTERVAL: Duration = Duration::from_secs(4);
 pub(super) const MAX_INTERVAL: Duration = Duration::from_secs(40);
 const BACKOFF_FACTOR: u32 = 3;
-/// The parts of the ring that are handed off side by side. A peer of a small isolated group holds
-/// replicas for the whole ring, which nobody else can read until they are delivered.
+/// Nothing tells an author that the holders have lost a save. An address waits for at most 1.5 times
+/// this interval, which leaves 4 of the promised 10 minutes to the audit's jobs and to gossip.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(240);
+/// Bounds the rate of look-ups that fail at once, each of which passes only one record.
+const MIN_FAILED_AUDIT_PAUSE: Duration = Duration::from_millis(5);
+/// The parts of the ring that are handed off, and that are audited, side by side. A peer can have the
+/// only copies of records in the whole ring, which nobody else can read until they are delivered.
 const MAX_HANDOFF_JOB_COUNT: usize = 8;
 
 /// A kind of repair, in order of priority.
@@ -34,19 +40,16 @@ pub(super) enum Task {
     Handoff,
     /// Delivers the saves that too few machines have acknowledged.
     Recheck,
-    /// Verifies the saves since the checkpoint.
-    RecentAudit,
-    /// Verifies the earlier saves of the last day, or among the latest ones.
+    /// Verifies that a holder has each save.
     FullAudit,
 }
 
 impl Task {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 5] = [
         Self::Merge,
         Self::Gossip,
         Self::Handoff,
         Self::Recheck,
-        Self::RecentAudit,
         Self::FullAudit,
     ];
 
@@ -62,41 +65,44 @@ impl Task {
     fn get_first_interval(self) -> Duration {
         match self {
             Self::Merge | Self::Gossip => MIN_INTERVAL,
-            // A withdrawal reaches the neighbors meanwhile.
-            Self::Handoff => MIN_INTERVAL / 4,
-            // A catch-up usually ends meanwhile, and a merged group withdraws its surplus.
-            _ => MAX_INTERVAL / 2,
+            // No holder may have these records. A withdrawal or merge reaches the neighbors meanwhile.
+            Self::Handoff | Self::FullAudit => MIN_INTERVAL / 4,
+            // The pushes usually arrive meanwhile.
+            Self::Recheck => MAX_INTERVAL / 2,
         }
     }
 
     /// The time from the start of a job that repaired nothing to the start of the next one.
     ///
-    /// Readers ask only holders, so an author's only copy is missed until its audit. The pauses of an
-    /// audit therefore add up to 400 s at most, in a ring of any size, unless its IDs need longer.
-    fn compute_pause(self, offered_count: usize, passed_length: u64) -> Duration {
-        let probe_count = offered_count as f64 / MAX_PROBE_RECORD_COUNT as f64;
-        let pause = MIN_INTERVAL.mul_f64(probe_count.ceil());
-        MAX_INTERVAL.min(if self >= Self::RecentAudit {
-            let share = (10 * MAX_INTERVAL).mul_f64(passed_length as f64 / RING_LENGTH as f64);
-            share.clamp(MIN_INTERVAL.mul_f64(probe_count), pause)
-        } else {
-            pause
-        })
+    /// Readers ask only holders, so an author's only copy is missed until its audit. An audit therefore
+    /// pauses only after a failure, in proportion to the part of the ring that failed.
+    fn compute_pause(self, progress: Progress, passed_length: u64) -> Duration {
+        match self {
+            Self::FullAudit if !progress.has_failed => Duration::ZERO,
+            Self::FullAudit => (MAX_INTERVAL.mul_f64(passed_length as f64 / RING_LENGTH as f64))
+                .max(MIN_FAILED_AUDIT_PAUSE),
+            _ => {
+                let probe_count = progress.offered_count.div_ceil(MAX_PROBE_RECORD_COUNT);
+                MAX_INTERVAL.min(MIN_INTERVAL * probe_count as u32)
+            }
+        }
     }
 
     /// Whether a job of this task may start beside `running_jobs`. Gossip would repeat the rounds of
-    /// a merge, and the tasks on saves share one slot.
+    /// a merge.
     fn has_free_slot(self, running_jobs: &[Job]) -> bool {
         let mut tasks = running_jobs.iter().map(|job| job.task);
         match self {
             Self::Merge | Self::Gossip => tasks.all(|task| task > self),
-            Self::Handoff => tasks.filter(|task| *task == self).count() < MAX_HANDOFF_JOB_COUNT,
-            _ => tasks.all(|task| task < Self::Recheck),
+            Self::Handoff | Self::FullAudit => {
+                tasks.filter(|task| *task == self).count() < MAX_HANDOFF_JOB_COUNT
+            }
+            Self::Recheck => tasks.all(|task| task != self),
         }
     }
 
     fn is_periodic(self) -> bool {
-        matches!(self, Self::Gossip | Self::Handoff | Self::Recheck)
+        self != Self::Merge
     }
 }
 
@@ -215,6 +221,8 @@ impl RepairQueue {
         if progress.has_failed || task.is_periodic() {
             let interval = if progress.has_repaired || progress.has_failed && !entry.has_failed {
                 MIN_INTERVAL
+            } else if task == Task::FullAudit && !progress.has_failed {
+                AUDIT_INTERVAL
             } else {
                 MAX_INTERVAL.min(BACKOFF_FACTOR * entry.interval)
             };
@@ -222,7 +230,7 @@ impl RepairQueue {
             self.schedule_range(task, passed_range, entry);
         }
         if !progress.has_repaired {
-            let pause = task.compute_pause(progress.offered_count, passed_length);
+            let pause = task.compute_pause(progress, passed_length);
             let paused_until = &mut self.paused_until[task as usize];
             *paused_until = (*paused_until).max(started_at + pause);
         }
@@ -236,7 +244,7 @@ impl RepairQueue {
         let range = match task {
             // A round costs no more for a whole overlap than for a part of it.
             Task::Merge | Task::Gossip => self.slice_range?,
-            Task::Handoff => {
+            Task::Handoff | Task::FullAudit => {
                 let max_length = RING_LENGTH / MAX_HANDOFF_JOB_COUNT as u64;
                 AddressRange::new(range.start(), range.length().min(max_length))
             }
@@ -265,6 +273,12 @@ impl RepairQueue {
     /// Whether an address is waiting for `task` or in one of its jobs.
     pub fn has_work(&self, task: Task) -> bool {
         self.iter_entries(task).next().is_some()
+    }
+
+    /// Whether an address is in an audit, or waits for anything but its next periodic one.
+    pub fn is_auditing(&self, now: Instant) -> bool {
+        (self.iter_entries(Task::FullAudit))
+            .any(|entry| entry.interval < AUDIT_INTERVAL || entry.due_at <= now)
     }
 
     /// Whether `task` has failed on some address so often that its backoff is at the maximum.

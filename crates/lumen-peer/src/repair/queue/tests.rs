@@ -83,8 +83,8 @@ fn failing_range_backs_off_and_is_then_reported_as_stalled() {
 fn audit_passes_each_address_once_from_the_offset_and_repeats_only_failures() {
     let mut harness = Harness::new(SLICE);
     let mut ranges = Vec::new();
-    while harness.queue.has_work(Task::RecentAudit) {
-        let job = harness.wait_for_job(Task::RecentAudit);
+    while harness.queue.is_auditing(harness.now) {
+        let job = harness.wait_for_job(Task::FullAudit);
         let passed_length = job.range.length().min(1 << 30);
         let progress = Progress {
             remaining_length: job.range.length() - passed_length,
@@ -111,31 +111,42 @@ fn verification_is_paced_by_its_ids_and_repair_is_not() {
             offered_count: 2 * MAX_PROBE_RECORD_COUNT + 1,
             ..IDLE
         };
-        harness.run_job(Task::RecentAudit, progress);
-        assert_eq!(harness.run_job(Task::RecentAudit, IDLE), expected_pause);
+        harness.run_job(Task::Recheck, progress);
+        assert_eq!(harness.run_job(Task::Recheck, IDLE), expected_pause);
     }
 }
 
 /// 40,000 peers have about 1,500 sets of holders, and a look-up with its probe takes 4 round trips.
+/// 4,000 probes hold 3 million saves.
 #[test]
-fn audit_passes_a_ring_of_any_size_within_ten_minutes() {
-    for task in [Task::RecentAudit, Task::FullAudit] {
-        for job_count in [3, 30, 1500] {
-            let mut harness = Harness::new(SLICE);
-            let started_at = harness.now;
-            while harness.queue.has_work(task) {
-                let job = harness.wait_for_job(task);
-                harness.now += Duration::from_millis(320);
-                let progress = Progress {
-                    remaining_length: job.range.length().saturating_sub(RING_LENGTH / job_count),
-                    offered_count: 6500 / job_count as usize,
-                    ..IDLE
-                };
+fn audit_visits_every_address_of_any_ring_every_nine_minutes() {
+    for job_count in [3, 30, 1500, 4000] {
+        let mut harness = Harness::new(SLICE);
+        let started_at = harness.now;
+        let mut visit_times = RingMap::from_iter([(SLICE.complement(), started_at)]);
+        let check_visit_times = |visit_times: &RingMap<Instant>, range, now: Instant| {
+            for (_, visited_at) in visit_times.iter_range(range) {
+                assert!(now - *visited_at < Duration::from_mins(9), "{job_count}");
+            }
+        };
+        while harness.now - started_at < Duration::from_mins(30) {
+            let now = harness.now.max(harness.queue.poll_timeout().unwrap());
+            let jobs = Vec::from_iter(std::iter::from_fn(|| harness.queue.poll_job(now)));
+            harness.now = now + Duration::from_millis(320);
+            for job in jobs {
+                let mut progress = IDLE;
+                if job.task == Task::FullAudit {
+                    let length = job.range.length().min(RING_LENGTH / job_count);
+                    let range = AddressRange::new(job.range.start(), length);
+                    check_visit_times(&visit_times, range, harness.now);
+                    visit_times.insert(range, harness.now);
+                    progress.remaining_length = job.range.length() - length;
+                    progress.offered_count = MAX_PROBE_RECORD_COUNT;
+                }
                 harness.finish_job(job, progress);
             }
-            let duration = harness.now - started_at;
-            assert!(duration < Duration::from_mins(10), "{task:?}: {duration:?}");
         }
+        check_visit_times(&visit_times, AddressRange::FULL, harness.now);
     }
 }
 
@@ -147,6 +158,7 @@ fn jobs_start_by_priority_within_their_limits() {
     let mut expected = vec![Task::Handoff; MAX_HANDOFF_JOB_COUNT];
     expected.insert(0, Task::Merge);
     expected.push(Task::Recheck);
+    expected.extend([Task::FullAudit; MAX_HANDOFF_JOB_COUNT]);
     assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.task)), expected);
     assert_eq!(jobs[0].range, SLICE);
     assert_eq!(harness.queue.poll_timeout(), None);
@@ -180,5 +192,6 @@ fn request_during_a_job_repeats_its_range() {
     let job = harness.wait_for_job(Task::FullAudit);
     harness.queue.handle_reconnection(harness.now);
     harness.finish_job(job, IDLE);
+    assert!(harness.queue.is_auditing(harness.now));
     assert_eq!(harness.wait_for_job(Task::FullAudit).range, job.range);
 }

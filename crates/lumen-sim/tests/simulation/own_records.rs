@@ -1,0 +1,156 @@
+//! What an author does about own records that its holders or its own disk have lost.
+
+use std::time::Duration;
+
+use lumen_core::{RecordId, VerifiedRecord};
+use lumen_peer::writes::WriteStatus;
+use lumen_sim::{SimulatedPeer, Simulation, run_simulation};
+use lumen_store::Origin;
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+use crate::recheck::create_records_outside_slice;
+
+const TIMEOUT: Duration = Duration::from_mins(10);
+
+/// Returns the author and the other peers, after the audits of their start.
+async fn start_ring(simulation: &Simulation) -> (SimulatedPeer, Vec<SimulatedPeer>) {
+    simulation.set_replication(5);
+    let mut peers = simulation.add_peers(24).await;
+    sleep(Duration::from_secs(1200)).await;
+    (peers.pop().unwrap(), peers)
+}
+
+/// Gives `author` the `records` with receipts of `age`, and sends them to nobody.
+fn add_saves(
+    simulation: &Simulation,
+    author: &SimulatedPeer,
+    records: &[VerifiedRecord],
+    age: Duration,
+) {
+    let store = author.peer().store().clone();
+    store.append_records(records, Origin::Own).unwrap();
+    let ids = records.iter().map(|record| record.id().prefix()).collect();
+    let saved_at = simulation.get_true_time().saturating_sub(age);
+    store.mark_saved(&[(ids, Vec::new())], saved_at).unwrap();
+}
+
+fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
+    (peers.iter().filter(|peer| peer.has_record(record.id()))).count()
+}
+
+async fn get_write_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
+    let result = author.peer().get_write_result(id).await.unwrap();
+    result.map(|result| result.status)
+}
+
+/// Pauses `author`, also across restarts, and submits `records`.
+async fn write_pending_records(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+    author.configure(|config| config.is_paused = true);
+    author.peer().set_paused(true);
+    let bytes = records
+        .iter()
+        .map(|record| record.bytes().clone())
+        .collect();
+    let results = author
+        .peer()
+        .write_records(bytes, Duration::from_secs(1))
+        .await
+        .unwrap();
+    assert!(
+        results
+            .iter()
+            .all(|result| result.status == WriteStatus::Pending)
+    );
+}
+
+#[test]
+fn resubmission_is_saved_by_the_current_holders() {
+    run_simulation(1, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let records = create_records_outside_slice(&simulation, &author, 60);
+        add_saves(&simulation, &author, &records, Duration::from_hours(48));
+        for (result, record) in author.save_records(&records).await.iter().zip(&records) {
+            assert!(count_copies(&peers, record) >= 3);
+            assert_eq!(result.replicas.len(), 3);
+        }
+    });
+}
+
+#[test]
+fn pending_resubmission_stays_pending_across_restarts_until_it_is_saved() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(1, 100);
+        author.save_records(&records).await;
+        write_pending_records(author, &records).await;
+        for has_snapshot in [false, true] {
+            if has_snapshot {
+                author.shut_down().await;
+            }
+            author.start().await;
+            let status = get_write_status(author, records[0].id()).await;
+            assert_eq!(status, Some(WriteStatus::Pending));
+        }
+        author.peer().set_paused(false);
+        let is_saved = || author.peer().get_status().pending_write_count == 0;
+        simulation
+            .wait_until("it is saved", TIMEOUT, is_saved)
+            .await;
+        author.start().await;
+        let status = get_write_status(author, records[0].id()).await;
+        assert_eq!(status, Some(WriteStatus::Saved));
+    });
+}
+
+#[test]
+fn returning_author_delivers_its_only_copies_within_seconds() {
+    for seed in 0..3 {
+        run_simulation(seed, async |simulation| {
+            let (author, peers) = start_ring(&simulation).await;
+            let records = create_records_outside_slice(&simulation, &author, 60);
+            add_saves(&simulation, &author, &records, Duration::from_hours(1));
+            author.start().await;
+            let is_delivered = || {
+                records
+                    .iter()
+                    .all(|record| count_copies(&peers, record) > 0)
+            };
+            simulation
+                .wait_until("each has a holder", Duration::from_secs(12), is_delivered)
+                .await;
+        });
+    }
+}
+
+#[test]
+fn online_author_restores_old_saves_behind_thousands_of_later_ones() {
+    run_simulation(2, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let later_records = create_records_outside_slice(&simulation, &author, 12_000);
+        for peer in &peers {
+            let (slice, mut held) = (peer.peer().get_status().slice, later_records.clone());
+            held.retain(|record| slice.contains(record.address()));
+            append_records(std::slice::from_ref(peer), &held);
+        }
+        add_saves(
+            &simulation,
+            &author,
+            &later_records,
+            Duration::from_hours(48),
+        );
+        for _ in 0..2 {
+            let records = create_records_outside_slice(&simulation, &author, 30);
+            add_saves(&simulation, &author, &records, Duration::from_hours(1000));
+            let has_converged = || {
+                peers
+                    .iter()
+                    .all(|peer| peer.count_missing_records(&records) == 0)
+            };
+            simulation
+                .wait_until("every holder has each", TIMEOUT, has_converged)
+                .await;
+            sleep(Duration::from_secs(30)).await;
+        }
+    });
+}
