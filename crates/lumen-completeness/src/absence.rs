@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::quorum::count_machines;
 use crate::{Lineage, WRITE_QUORUM, intersects_every_quorum};
 
-/// Further lineages in an answer are ignored.
+/// An answer with more lineages prevents the proof, because comparing them takes quadratic time.
 const MAX_LINEAGE_COUNT: usize = 64;
 
 /// A reason why a peer's lack of a record does not show that the record is absent.
@@ -30,6 +30,8 @@ pub enum Veto {
     PartitionSuspected,
     /// A peer that is no holder has replicas in the range.
     PendingHandoff,
+    /// The store has a record that it cannot read, or whose timestamp the reader cannot accept.
+    Unreadable,
     /// A reason of a later release.
     #[serde(other)]
     Unknown,
@@ -67,12 +69,6 @@ pub struct Answer {
     pub lineages: Vec<Lineage>,
 }
 
-impl Answer {
-    fn iter_lineages(&self) -> impl Iterator<Item = &Lineage> {
-        self.lineages.iter().take(MAX_LINEAGE_COUNT)
-    }
-}
-
 /// All online holders of a range, each with its machine ID and its answer so far.
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
@@ -107,12 +103,19 @@ impl Tally {
         silent.map(|(peer_id, (machine_id, _))| (*peer_id, &**machine_id))
     }
 
+    /// Whether a proof may omit the silent holders.
+    pub fn has_enough_answers(&self) -> bool {
+        self.required_ids.is_empty()
+            && intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
+    }
+
     /// Whether the holders that answered together have every saved record of the range.
     pub fn is_proven(&self) -> bool {
         let mut confirmations = Vec::new();
         let mut required_count = 1;
         for (machine_id, answer) in self.iter_answers() {
             match answer.verdict {
+                _ if answer.lineages.len() > MAX_LINEAGE_COUNT => return false,
                 Verdict::Confirmed {
                     recorded_machine_count,
                 } => {
@@ -126,12 +129,11 @@ impl Tally {
         let is_continued = |lineage: &Lineage| {
             lineage.is_current()
                 || (confirmations.iter())
-                    .any(|(_, answer)| answer.iter_lineages().all(|it| it.descends_from(lineage)))
+                    .any(|(_, answer)| answer.lineages.iter().all(|it| it.descends_from(lineage)))
         };
-        self.required_ids.is_empty()
-            && intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
+        self.has_enough_answers()
             && count_machines(confirmations.iter().map(|(id, _)| *id)) >= required_count
-            && (self.iter_answers()).all(|(_, answer)| answer.iter_lineages().all(is_continued))
+            && (self.iter_answers()).all(|(_, answer)| answer.lineages.iter().all(is_continued))
     }
 
     fn iter_answers(&self) -> impl Iterator<Item = (&str, &Answer)> {

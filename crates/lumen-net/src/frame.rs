@@ -30,6 +30,8 @@ const COALESCED_BYTES: usize = 4096;
 const INITIAL_BUFFER_BYTES: usize = 16 << 10;
 /// The most consecutive messages of unknown kinds that a receiver skips.
 const MAX_SKIPPED_MESSAGES: usize = 16;
+/// The longest time for which the upload limit may hide an urgent response from its requester.
+const MAX_URGENT_RESPONSE_DELAY: Duration = Duration::from_millis(100);
 
 fn get_activity(lease: &Option<Arc<StreamLease>>) -> Option<Arc<StreamActivity>> {
     lease.as_ref()?.activity.clone()
@@ -115,6 +117,9 @@ impl FrameSender {
                 if let Some(lease) = &self.lease {
                     lease.record_write(byte_count);
                 }
+                if let Some(progress) = &self.throttle.progress {
+                    progress.add_bytes(byte_count);
+                }
             }
         }
         self.has_partial_write = false;
@@ -124,6 +129,22 @@ impl FrameSender {
     /// Sends `message` as one frame.
     pub async fn send_message<T: Serialize + Sync>(&mut self, message: &T) -> Result<(), NetError> {
         self.send_frame(&encode_message(message)?).await
+    }
+
+    /// Sends a response whose delay the requester must not take for silence. If the upload limit
+    /// holds it back in an exchange, the requester is told at once to fetch it on a stream.
+    pub async fn send_urgent_response<T: Serialize + Sync>(
+        &mut self,
+        message: &T,
+    ) -> Result<(), NetError> {
+        if !self.writer.is_exchange() {
+            return self.send_message(message).await;
+        }
+        let result = tokio::time::timeout(MAX_URGENT_RESPONSE_DELAY, self.send_message(message));
+        result.await.unwrap_or_else(|_| {
+            self.writer.require_stream();
+            Ok(())
+        })
     }
 }
 
@@ -264,6 +285,10 @@ impl FrameReceiver {
         self.uncharged_bytes += byte_count;
         if let Some(lease) = &self.lease {
             lease.record_read(byte_count);
+        }
+        if let Some(progress) = &self.throttle.progress {
+            progress.record_response();
+            progress.add_bytes(byte_count);
         }
         Ok(())
     }

@@ -25,6 +25,7 @@ mod stream;
 mod stream_activity;
 mod ticket;
 mod traffic_meter;
+mod transfer_progress;
 mod transport;
 
 pub use address::{Introducer, PeerAddress, Reachability};
@@ -47,6 +48,7 @@ pub use router::{
 pub use stream::Stream;
 pub use ticket::{PeerAddressV1, Ticket, TicketError};
 pub use traffic_meter::TrafficMeter;
+pub use transfer_progress::{TransferProgress, TransferTotals};
 pub use transport::{
     ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
 };

@@ -15,7 +15,7 @@ use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
     Executor, Load, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream,
-    TrafficMeter, Transport, decode_message, encode_message,
+    TrafficMeter, TransferProgress, Transport, decode_message, encode_message,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -157,6 +157,28 @@ impl Network {
             delivery,
         )
         .await
+    }
+
+    /// The part of [`Self::send_short_request`] that uses datagrams; `None` if the request must be
+    /// repeated on a stream. It reports to `progress`, with which the caller applies the timeout.
+    pub async fn try_datagram_request<Request: Serialize + Sync, Response: DeserializeOwned>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        request: &Request,
+        expected_response_bytes: usize,
+        progress: &TransferProgress,
+    ) -> Result<Option<Response>, NetError> {
+        let frame = encode_message(request)?;
+        let exchange = (self.state).try_datagram_exchange(
+            address,
+            service,
+            &frame,
+            expected_response_bytes,
+            progress,
+        );
+        let response = Box::pin(exchange).await?;
+        response.map(|frame| decode_message(&frame)).transpose()
     }
 
     async fn exchange_messages<Request: Serialize + Sync, Response: DeserializeOwned>(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Load, NetworkOptions, Service, Traffic, Transport};
+use crate::{Load, NetworkOptions, Service, Traffic, TransferProgress, Transport};
 
 /// Unused allowance accumulates for this long.
 const BURST_SECONDS: f64 = 0.1;
@@ -159,16 +159,23 @@ impl RateLimiter {
 
 /// One stream's access to a limiter. The default is unlimited.
 #[derive(Default)]
-pub(crate) struct Throttle(Option<(Direction, Service)>);
+pub(crate) struct Throttle {
+    account: Option<(Direction, Service)>,
+    /// The progress of the request that the bytes belong to.
+    pub progress: Option<TransferProgress>,
+}
 
 impl Throttle {
     pub fn new(direction: &Direction, service: Service) -> Self {
-        Self((service != Service::Unknown).then(|| (direction.clone(), service)))
+        Self {
+            account: (service != Service::Unknown).then(|| (direction.clone(), service)),
+            progress: None,
+        }
     }
 
     /// The most bytes to transfer for one call of [`Self::charge_bytes`].
     pub fn get_grant_bytes(&self) -> usize {
-        self.0
+        self.account
             .as_ref()
             .and_then(|(direction, _)| direction.limiter.as_ref())
             .map_or(usize::MAX, |limiter| limiter.grant_bytes)
@@ -176,13 +183,19 @@ impl Throttle {
 
     /// Waits until the limit admits `byte_count` more bytes. Charges nothing if canceled.
     pub async fn charge_bytes(&self, byte_count: usize) {
-        let Some((direction, service)) = self.0.as_ref().filter(|_| byte_count > 0) else {
+        let Some((direction, service)) = self.account.as_ref().filter(|_| byte_count > 0) else {
             return;
         };
         if let Some(limiter) = &direction.limiter {
-            let _queue_guard = limiter.queues[*service as usize].lock().await;
-            while let Err(delay) = limiter.try_charge(*service, byte_count as u64) {
-                sleep(delay.max(MIN_DELAY)).await;
+            let wait = async {
+                let _queue_guard = limiter.queues[*service as usize].lock().await;
+                while let Err(delay) = limiter.try_charge(*service, byte_count as u64) {
+                    sleep(delay.max(MIN_DELAY)).await;
+                }
+            };
+            match &self.progress {
+                Some(progress) => Box::pin(progress.run_throttled_wait(wait)).await,
+                None => wait.await,
             }
         }
         direction.load.add_traffic(*service, byte_count);

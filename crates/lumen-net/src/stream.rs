@@ -3,7 +3,7 @@
 use lumen_core::PeerId;
 
 use crate::rate_limit::{RateLimits, Throttle};
-use crate::{FrameReceiver, FrameSender, Service, TrafficMeter};
+use crate::{FrameReceiver, FrameSender, Service, TrafficMeter, TransferProgress};
 
 /// A framed stream to a holder of the network secret. The remote side sees it with its first frame.
 /// Dropping it delivers the frames already sent.
@@ -21,6 +21,12 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// Reports the further bytes of both halves to `progress`.
+    pub fn set_progress(&mut self, progress: &TransferProgress) {
+        self.sender.throttle.progress = Some(progress.clone());
+        self.receiver.throttle.progress = Some(progress.clone());
+    }
+
     /// Applies the priority and the rate limits of `service` to both halves.
     pub(crate) fn new(
         remote_id: PeerId,

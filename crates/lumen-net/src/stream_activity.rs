@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::NetError;
 
 /// Each transferred byte cancels this much waiting, so a stream at 1 kB/s has no lag.
-const CREDIT_PER_BYTE: Duration = Duration::from_millis(1);
+pub(crate) const CREDIT_PER_BYTE: Duration = Duration::from_millis(1);
 
 /// Shared by both halves of a stream and by its reservations.
 #[derive(Default)]

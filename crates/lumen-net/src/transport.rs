@@ -56,6 +56,14 @@ pub type ByteStream = (Box<dyn StreamWriter>, Box<dyn AsyncRead + Send + Unpin>)
 pub trait StreamWriter: AsyncWrite + Send + Unpin {
     /// Transmits this stream's bytes after those of the connection's other streams.
     fn lower_priority(&mut self) {}
+
+    /// Whether this writes the response of an exchange, of which nothing is sent until it is whole.
+    fn is_exchange(&self) -> bool {
+        false
+    }
+
+    /// Makes the requester of an exchange repeat its request on a stream.
+    fn require_stream(&mut self) {}
 }
 
 impl StreamWriter for tokio::io::DuplexStream {}

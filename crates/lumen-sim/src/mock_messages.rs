@@ -34,6 +34,7 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
     let page = ScanPage {
         last_id,
         candidates: None,
+        timestamp_limit: None,
         answer: lumen_completeness::Answer {
             verdict: lumen_completeness::Verdict::Confirmed {
                 recorded_machine_count: 1,

@@ -30,7 +30,7 @@ const TARGET_RANGE_DURATION: Duration = Duration::from_secs(10);
 const MAX_RETRY_DURATION: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-type IdSource = Box<dyn Iterator<Item = io::Result<IdPrefix>> + Send>;
+pub(crate) type IdSource = Box<dyn Iterator<Item = io::Result<IdPrefix>> + Send>;
 
 /// The IDs from `cursor` to the last one with `last_address`.
 #[derive(Clone)]
@@ -150,12 +150,14 @@ impl RingWalk {
         }
     }
 
-    /// Makes a listing of the network omit the records with the ascending `ids`.
+    /// Makes a listing of the network also omit the records with the ascending `ids`.
     pub fn skip_known_ids(
         &mut self,
         ids: impl Iterator<Item = io::Result<IdPrefix>> + Send + 'static,
     ) {
-        self.known_ids = (Box::new(ids) as IdSource).peekable();
+        let no_ids = (Box::new(std::iter::empty()) as IdSource).peekable();
+        let earlier_ids = std::mem::replace(&mut self.known_ids, no_ids);
+        self.known_ids = (Box::new(merge_ids(earlier_ids, ids)) as IdSource).peekable();
         if self.known_ids.peek().is_some() {
             self.range_length = MAX_RANGE_LENGTH;
         }
@@ -262,6 +264,20 @@ impl RingWalk {
     }
 }
 
+/// The union of two ascending sequences.
+pub(crate) fn merge_ids(
+    first: impl Iterator<Item = io::Result<IdPrefix>>,
+    second: impl Iterator<Item = io::Result<IdPrefix>>,
+) -> impl Iterator<Item = io::Result<IdPrefix>> {
+    let (mut first, mut second) = (first.peekable(), second.peekable());
+    std::iter::from_fn(move || match (first.peek(), second.peek()) {
+        (Some(Ok(id)), Some(Ok(other_id))) if id == other_id => first.next().and(second.next()),
+        (Some(Ok(id)), Some(Ok(other_id))) if id > other_id => second.next(),
+        (None, _) | (_, Some(Err(_))) => second.next(),
+        _ => first.next(),
+    })
+}
+
 /// The lowest ID with this address.
 pub(crate) fn get_first_id(address: Address) -> IdPrefix {
     IdPrefix::from_u128(u128::from(address) << 96)
@@ -311,7 +327,11 @@ fn estimate_range_length(page: &RecordPage<Record>, range: &IdRange, duration: D
             let page_bytes =
                 count_page_bytes(page).max(TARGET_PAGE_BYTES / MAX_RANGE_GROWTH_FACTOR);
             // A finished range never shrinks for its duration, which may be a timeout at any length.
-            let max_growth = TARGET_RANGE_DURATION.div_duration_f64(duration).max(1.0);
+            // That of an uncovered range is one, so it does not limit the growth either.
+            let max_growth = match page.uncovered_ranges.is_empty() {
+                true => TARGET_RANGE_DURATION.div_duration_f64(duration).max(1.0),
+                false => f64::INFINITY,
+            };
             (length * TARGET_PAGE_BYTES / page_bytes).min((length as f64 * max_growth) as u64)
         }
     };

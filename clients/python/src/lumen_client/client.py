@@ -44,7 +44,7 @@ class WriteResult:
     """The state of one write. The peer retries a pending one; a refused one has an `error`."""
 
     id: str
-    status: Literal["saved", "pending", "refused"]
+    status: Literal["saved", "pending", "refused", "lost"]
     replicas: tuple[Replica, ...]
     error: LumenError | None
 
@@ -190,7 +190,7 @@ class Client:
         def request_page(position: Parameters, known_ids: bytes) -> httpx.Response:
             method, path = ("POST", "/v1/new-records") if known_ids else ("GET", "/v1/records")
             parameters = {**query, **position}
-            return self._send_request(method, path, parameters, known_ids, media_type=media_type)
+            return self._send_read_request(method, path, parameters, known_ids, media_type)
 
         known_ids = IdList(b"") if cursor is None else cursor.start_listing(selection)
         return walk_ring(request_page, known_ids)
@@ -198,11 +198,30 @@ class Client:
     def _get_by_id(self, path: str, record_id: str) -> httpx.Response | None:
         _check_hex_digits("record_id", record_id)
         try:
-            return self._send_request("GET", f"{path}/{record_id.lower()}")
+            return self._send_read_request("GET", f"{path}/{record_id.lower()}")
         except LumenError as error:
             if error.code == "not_found":
                 return None
             raise
+
+    def _send_read_request(
+        self,
+        method: str,
+        path: str,
+        parameters: Parameters | None = None,
+        body: bytes | None = None,
+        media_type: str = RECORD_STREAM_MEDIA_TYPE,
+    ) -> httpx.Response:
+        """Retries with twice the timeout while the peer is alive, because its link may be slow."""
+        timeout_s = REQUEST_TIMEOUT_S
+        while True:
+            try:
+                return self._send_request(method, path, parameters, body, timeout_s, media_type)
+            except LumenError as error:
+                if not isinstance(error.__cause__, httpx.ReadTimeout):
+                    raise
+            self._send_request("GET", "/v1/status", timeout_s=REQUEST_TIMEOUT_S)
+            timeout_s *= 2
 
     def _send_request(
         self,

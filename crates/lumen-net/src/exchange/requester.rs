@@ -15,7 +15,9 @@ use super::packet::{
 use super::{Arrival, ExchangeKey, Registration, encode_packet};
 use crate::network_state::NetworkState;
 use crate::rate_limit::Throttle;
-use crate::{MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic, TrafficMeter};
+use crate::{
+    MAX_FRAME_BYTES, NetError, PeerAddress, Service, Traffic, TrafficMeter, TransferProgress,
+};
 
 /// The shortest wait before a request is retransmitted. Long round trips and queuing extend it.
 pub(super) const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(400);
@@ -98,8 +100,9 @@ impl<'a> Request<'a> {
         })
     }
 
-    async fn send_under_limit(&self) -> Result<(), NetError> {
-        let throttle = Throttle::new(&self.network.rate_limits.upload, self.service);
+    async fn send_under_limit(&self, progress: Option<&TransferProgress>) -> Result<(), NetError> {
+        let mut throttle = Throttle::new(&self.network.rate_limits.upload, self.service);
+        throttle.progress = progress.cloned();
         throttle.charge_bytes(self.message.len()).await;
         self.network.pool.lock().check_running()?;
         self.send_fragments(0);
@@ -130,10 +133,13 @@ impl<'a> Request<'a> {
     }
 
     /// Returns the response frame, or `None` if it needs a stream.
-    async fn fetch_response(&self) -> Result<Option<Bytes>, NetError> {
+    async fn fetch_response(
+        &self,
+        progress: Option<&TransferProgress>,
+    ) -> Result<Option<Bytes>, NetError> {
         let (exchanges, peer_id) = (&self.network.exchanges, self.key.remote_id);
         let mut registration = Registration::new(exchanges, self.key);
-        self.send_under_limit().await?;
+        self.send_under_limit(progress).await?;
         let min_delay = match self.service {
             Service::Write => MIN_WRITE_RETRANSMISSION_DELAY,
             _ => MIN_RETRANSMISSION_DELAY,
@@ -165,6 +171,11 @@ impl<'a> Request<'a> {
             };
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
+            if let (Some(progress), Reply::Response { .. } | Reply::StreamRequired) =
+                (progress, &reply)
+            {
+                progress.record_response();
+            }
             let (token, fragment) = match reply {
                 Reply::Response { token, fragment } => (token, fragment),
                 Reply::Pending => continue,
@@ -175,13 +186,22 @@ impl<'a> Request<'a> {
                 retransmission_count = 0;
                 timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
+            let (missing_set, is_first) = (reassembly.get_missing_set(), response_token.is_none());
             // Another token belongs to a repeated execution, whose response may differ.
             if *response_token.get_or_insert(token) == token
                 && let Some(message) = reassembly.insert_fragment(fragment, MAX_RESPONSE_FRAGMENTS)
             {
-                let throttle = Throttle::new(&self.network.rate_limits.download, self.service);
+                let mut throttle = Throttle::new(&self.network.rate_limits.download, self.service);
+                throttle.progress = progress.cloned();
                 throttle.charge_bytes(message.len()).await;
                 return Ok(Some(postcard::from_bytes_exact(&message)?));
+            }
+            if let Some(progress) = progress
+                && (is_first || reassembly.get_missing_set() != missing_set)
+            {
+                progress.add_bytes(byte_count as usize);
+                // The other fragments may be queued on a slow link.
+                timer.as_mut().reset(Instant::now() + compute_delay(0));
             }
         }
     }
@@ -211,7 +231,7 @@ impl NetworkState {
     ) -> Result<Bytes, NetError> {
         let expected_bytes = Some(expected_response_bytes);
         if let Some(request) = Request::new(self, address, service, frame, expected_bytes, delivery)
-            && let Some(response) = request.fetch_response().await?
+            && let Some(response) = request.fetch_response(None).await?
         {
             return Ok(response);
         }
@@ -223,6 +243,23 @@ impl NetworkState {
         Box::pin(receiver.receive_frame(MAX_FRAME_BYTES)).await
     }
 
+    /// Returns the response frame, or `None` if either frame needs a stream.
+    pub async fn try_datagram_exchange(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        frame: &[u8],
+        expected_response_bytes: usize,
+        progress: &TransferProgress,
+    ) -> Result<Option<Bytes>, NetError> {
+        let (expected_bytes, delivery) =
+            (Some(expected_response_bytes), Delivery::DatagramsOrStream);
+        match Request::new(self, address, service, frame, expected_bytes, delivery) {
+            Some(request) => request.fetch_response(Some(progress)).await,
+            None => Ok(None),
+        }
+    }
+
     /// Sends `frame` once. On a stream, it waits until the handler has ended.
     pub async fn send_one_way_frame(
         self: &Arc<Self>,
@@ -232,7 +269,7 @@ impl NetworkState {
     ) -> Result<(), NetError> {
         let delivery = Delivery::DatagramsOrStream;
         if let Some(request) = Request::new(self, address, service, frame, None, delivery) {
-            return request.send_under_limit().await;
+            return request.send_under_limit(None).await;
         }
         let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;
         match Box::pin(receiver.receive_frame(MAX_FRAME_BYTES)).await {

@@ -199,7 +199,7 @@ impl AsyncWrite for ResponseWriter {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         if self.message.len() + bytes.len() > MAX_RESPONSE_FRAGMENTS * FRAGMENT_BYTES {
-            self.finish_exchange(Exchange::Replying(Reply::StreamRequired));
+            self.require_stream();
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         if self.origin.is_some() {
@@ -225,7 +225,15 @@ impl AsyncWrite for ResponseWriter {
     }
 }
 
-impl StreamWriter for ResponseWriter {}
+impl StreamWriter for ResponseWriter {
+    fn is_exchange(&self) -> bool {
+        true
+    }
+
+    fn require_stream(&mut self) {
+        self.finish_exchange(Exchange::Replying(Reply::StreamRequired));
+    }
+}
 
 impl Drop for ResponseWriter {
     fn drop(&mut self) {

@@ -7,16 +7,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::PeerId;
 use lumen_net::NetError;
-use tokio::time::timeout;
 
-use super::Reads;
+use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
 /// Returns the first `Some` from `ask`, with its holder. The next holder is asked after a failure,
-/// or after the time that `get_delay` returns for the previous one.
+/// or once all requests have been silent for the time that `get_delay` returns for the previous one.
 pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
-    reads: &Reads,
+    group: &RequestGroup<'_>,
     holders: &'a [Arc<PeerRecord>],
     get_delay: impl Fn(&PeerRecord) -> Duration,
     ask: impl Fn(&'a PeerRecord) -> F,
@@ -30,7 +29,15 @@ pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
                 let (peer_id, request) = (holder.peer_id(), ask(holder));
                 silent_ids.push(peer_id);
                 requests.push(async move { (peer_id, request.await) });
-                match timeout(get_delay(holder), requests.next()).await {
+                let mut next = group
+                    .run_until_stall(get_delay(holder), requests.next())
+                    .await;
+                if next.is_err() && group.has_open_report() {
+                    next = group
+                        .run_until_stall(TRANSFER_HEDGE_DELAY, requests.next())
+                        .await;
+                }
+                match next {
                     Ok(next) => next,
                     Err(_) => continue,
                 }
@@ -44,7 +51,7 @@ pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
         };
         // Only a holder that a later one overtakes is reported, because the own link may be slow.
         for overtaken_id in silent_ids.into_iter().take_while(|id| *id != peer_id) {
-            report_failure(reads, overtaken_id, &NetError::Timeout);
+            report_failure(group.reads, overtaken_id, &NetError::Timeout);
         }
         return Some((peer_id, answer));
     }

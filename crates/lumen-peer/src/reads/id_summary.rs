@@ -43,14 +43,24 @@ impl IdSummary {
     /// If that exceeds [`MAX_SUMMARY_BYTES`], it covers only as many leading IDs as the returned count,
     /// which is at least [`MAX_LISTED_ID_COUNT`].
     pub(super) fn create(ids: &[IdPrefix], difference_count: usize) -> (Self, usize) {
+        Self::create_bounded(ids, difference_count, MAX_LISTED_ID_COUNT)
+    }
+
+    /// Like [`Self::create`], but at most as large as a list of `max_id_count` IDs.
+    pub(super) fn create_bounded(
+        ids: &[IdPrefix],
+        difference_count: usize,
+        max_id_count: usize,
+    ) -> (Self, usize) {
         let cell_count =
             (2 * difference_count.min(ids.len()) + SPARE_CELL_COUNT).next_multiple_of(TABLE_COUNT);
         if cell_count * size_of::<Cell>() >= size_of_val(ids) {
-            let ids = &ids[..ids.len().min(MAX_LISTED_ID_COUNT)];
+            let ids = &ids[..ids.len().min(max_id_count)];
             return (Self::List(ids.to_vec()), ids.len());
         }
-        let max_cell_count = MAX_SUMMARY_BYTES / size_of::<Cell>() / TABLE_COUNT * TABLE_COUNT;
-        let id_count = (ids.len() * max_cell_count / cell_count).max(MAX_LISTED_ID_COUNT);
+        let max_cell_count =
+            max_id_count * size_of::<IdPrefix>() / size_of::<Cell>() / TABLE_COUNT * TABLE_COUNT;
+        let id_count = (ids.len() * max_cell_count / cell_count).max(max_id_count);
         let ids = &ids[..ids.len().min(id_count)];
         let mut cells = vec![Cell::default(); cell_count.min(max_cell_count)];
         for id in ids {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, IdPrefix};
-use lumen_net::{MAX_BATCH_BYTES, Priority};
-use tokio::time::{Instant, timeout};
+use lumen_net::MAX_BATCH_BYTES;
+use tokio::time::Instant;
 
 use super::Reads;
 use super::listing_step::run_step;
@@ -17,8 +17,6 @@ use super::{ListQuery, ReadError, RecordPage};
 const TARGET_PAGE_BYTES: usize = MAX_BATCH_BYTES;
 const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
 const MAX_PAGE_STEP_COUNT: usize = 256;
-/// Under load, a step starts after this long anyway, so that the client's request does not time out.
-const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);
 
 /// Returns one page of the network's records.
 pub(crate) async fn list_records(
@@ -48,8 +46,6 @@ pub(crate) async fn list_records(
         let Some(first_id) = page.next_cursor.filter(|_| !is_full) else {
             break;
         };
-        let acquiring = reads.network.load().acquire_permit(Priority::Listing);
-        let _load_permit = timeout(MAX_PERMIT_WAIT, acquiring).await;
         let step_query = StepQuery {
             scope: ScanScope {
                 first_id,
@@ -60,6 +56,7 @@ pub(crate) async fn list_records(
             },
             filter: query.filter.as_ref(),
             max_record_count,
+            target_bytes: MAX_BATCH_BYTES,
             known_ids: &query.known_ids,
         };
         let (mut scan, is_proven) = run_step(reads, step_query).await;

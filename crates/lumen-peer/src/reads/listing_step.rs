@@ -4,6 +4,7 @@
 //! saved record. Every other holder therefore compares a digest with its index, and reads only the
 //! records by which it differs. A [`Tally`] of their answers decides whether the union is whole.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,23 +12,27 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_completeness::Tally;
 use lumen_core::{Address, ChunkState, IdPrefix, PeerId, VerifiedRecord};
-use lumen_net::NetError;
+use lumen_net::{NetError, Priority};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
 use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
-use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
-use super::message::{Mismatch, ScanScope};
+use super::id_summary::IdSummary;
+use super::listing_window::TARGET_TRANSFER_DURATION;
+use super::message::{Mismatch, REQUEST_TIMEOUT, ScanScope};
+use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use super::scan::{get_last_address, get_last_id};
 use super::scan_source::{Source, SourcePage, StepQuery};
-use super::{LAST_ANSWERS_TIMEOUT, Reads, create_tally};
-use crate::holder_selection::{get_hedge_delay, rank_holders, report_failure};
+use super::{LAST_ANSWERS_TIMEOUT, MAX_LISTING_COUNT, Reads, create_tally};
+use crate::holder_selection::{
+    get_hedge_delay, get_saturation_margin, rank_holders, report_failure,
+};
 use crate::membership::{Freshness, Holders, PeerRecord};
 
-/// The time for a scan and its transfer before another holder is asked as well.
-const SCAN_TRANSFER_TIME: Duration = Duration::from_millis(1500);
-/// The comparison ends after this long without an answer.
+/// Under load, a step starts after this long anyway, so that the client's request does not time out.
+const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);
+/// The comparison ends after this long without progress, unless a holder has reported records.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The verified, unknown records from a query's `first_id` to `last_id`, distinct and in ID order.
@@ -47,16 +52,71 @@ impl Scan {
     }
 }
 
+/// Whether a scan has every saved record.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Proof {
+    Proven,
+    /// The answers, or this peer's view, rule out a proof.
+    Vetoed,
+    /// The look-up failed, or a holder that the proof needs did not answer.
+    Unanswered,
+}
+
 /// Scans from `query.scope.first_id` on, and returns whether the result has every saved record.
+///
+/// A step that lacks answers while listings congest the link is repeated once, alone.
 pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, bool) {
-    let version = reads.slice.get_version();
-    let address = query.scope.first_id.address();
+    let window = &reads.listing_window;
+    let group = RequestGroup::new(reads, Some(window));
+    let count_listings = || MAX_LISTING_COUNT - reads.listing_permits.available_permits();
+    let acquiring = reads.network.load().acquire_permit(Priority::Listing);
+    let _load_permit = timeout(MAX_PERMIT_WAIT, acquiring).await;
+    let mut is_exclusive = false;
+    loop {
+        let mut share = window.reserve_share(count_listings, is_exclusive).await;
+        query.target_bytes = share.byte_count;
+        let mut large_record_found = pin!(group.large_record_found.notified());
+        let result = tokio::select! {
+            biased;
+            () = &mut large_record_found => None,
+            result = scan_holders(&group, query) => Some(result),
+        };
+        let Some((scan, proof)) = result.filter(|_| large_record_found.now_or_never().is_none())
+        else {
+            window.reserve_for_large_records();
+            continue;
+        };
+        share.transferred_bytes = group.progress.get_totals().byte_count as usize;
+        if proof != Proof::Unanswered || is_exclusive || !share.is_link_congested() {
+            return (scan, proof == Proof::Proven);
+        }
+        is_exclusive = true;
+    }
+}
+
+/// `None` if the look-up fails. An offline peer waits for its neighborhood only once.
+async fn find_step_holders(reads: &Reads, address: Address) -> Option<Arc<Holders>> {
+    let neighborhood = reads.membership.get_neighborhood();
+    let epoch = (!neighborhood.is_known).then_some(neighborhood.epoch);
+    if epoch.is_some() && epoch == *reads.offline_epoch.lock() {
+        return None;
+    }
     // A cached look-up could lack the holders that acknowledged a recent save.
-    let holders = reads
+    let result = reads
         .membership
         .find_holders(address, Freshness::Fresh)
-        .await
-        .ok();
+        .await;
+    if matches!(result, Err(NetError::Timeout)) && epoch.is_some() {
+        *reads.offline_epoch.lock() = epoch;
+    }
+    result.ok()
+}
+
+async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Scan, Proof) {
+    let reads = group.reads;
+    let version = reads.slice.get_version();
+    let address = query.scope.first_id.address();
+    let holders = find_step_holders(reads, address).await;
     let last_address = holders
         .as_ref()
         .and_then(|holders| get_last_equivalent_address(holders, address));
@@ -73,7 +133,7 @@ pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, 
         last_id: query.scope.last_id,
         records: Vec::new(),
     };
-    let first_page = scan_complete_holder(reads, &holders, query).await;
+    let first_page = scan_complete_holder(group, &holders, query).await;
     let has_complete_holder = first_page.is_some();
     let mut candidates = None;
     if let Some((peer_id, page)) = first_page {
@@ -93,14 +153,28 @@ pub(super) async fn run_step(reads: &Reads, mut query: StepQuery<'_>) -> (Scan, 
         candidates,
         has_complete_holder,
     };
-    (comparison.compare_holders(reads, &holders, &mut tally, &mut scan)).await;
+    (comparison.compare_holders(group, &holders, &mut tally, &mut scan)).await;
     for (peer_id, _) in tally.iter_silent_holders().filter(|(id, _)| *id != own_id) {
         report_failure(reads, peer_id, &NetError::Timeout);
     }
-    // After a failed look-up, no other holder was asked.
-    let is_proven =
-        last_address.is_some() && reads.slice.is_view_intact_since(version) && tally.is_proven();
-    (scan, is_proven)
+    let proof = if !reads.slice.is_view_intact_since(version) {
+        Proof::Vetoed
+    } else if last_address.is_none() || group.has_open_report() || !tally.has_enough_answers() {
+        Proof::Unanswered
+    } else if tally.is_proven() {
+        Proof::Proven
+    } else {
+        Proof::Vetoed
+    };
+    if proof != Proof::Proven {
+        tracing::debug!(
+            ?proof,
+            ?last_address,
+            ?tally,
+            "the listing step is not proven"
+        );
+    }
+    (scan, proof)
 }
 
 /// The last address from `address` on that has the same holders in the same states.
@@ -120,11 +194,11 @@ fn get_last_equivalent_address(holders: &Holders, address: Address) -> Option<Ad
 
 /// Prefers the own store.
 async fn scan_complete_holder(
-    reads: &Reads,
+    group: &RequestGroup<'_>,
     holders: &[Arc<PeerRecord>],
     query: StepQuery<'_>,
 ) -> Option<(PeerId, SourcePage)> {
-    let address = query.scope.first_id.address();
+    let (reads, address) = (group.reads, query.scope.first_id.address());
     let mut holders = holders.to_vec();
     holders.retain(|holder| holder.slice.get_state_at(address) == Some(ChunkState::Complete));
     let is_sparse =
@@ -139,17 +213,22 @@ async fn scan_complete_holder(
         IdSummary::List(Vec::new())
     };
     if reads.slice.get_slice().get_state_at(address) == Some(ChunkState::Complete) {
-        let scanning = Source::OwnStore.scan_records(reads, query, summary.clone());
+        let scanning = Source::OwnStore.scan_records(group, query, summary.clone());
         if let Ok(Some(page)) = timeout(COMPARISON_TIMEOUT, scanning).await {
             return Some((reads.identity.peer_key.peer_id(), page));
         }
     }
+    holders.sort_by_cached_key(|holder| reads.slow_holders.get_insertion_time(holder.peer_id()));
     let get_delay =
-        |holder: &PeerRecord| get_hedge_delay(reads, holder.peer_id()) + SCAN_TRANSFER_TIME;
-    ask_hedged(reads, &holders, get_delay, |holder| {
-        Source::Holder(holder).scan_records(reads, query, summary.clone())
+        |holder: &PeerRecord| get_hedge_delay(reads, holder.peer_id()) + TRANSFER_HEDGE_DELAY;
+    let (peer_id, page) = ask_hedged(group, &holders, get_delay, |holder| {
+        Source::Holder(holder).scan_records(group, query, summary.clone())
     })
-    .await
+    .await?;
+    if group.progress.get_totals().duration > TARGET_TRANSFER_DURATION {
+        reads.slow_holders.insert(holders[0].peer_id());
+    }
+    Some((peer_id, page))
 }
 
 /// What the first holder of a step has left to the others.
@@ -165,12 +244,12 @@ impl Comparison<'_> {
     /// Adds the answers of the stores that are silent in `tally` to it, and their records to `scan`.
     async fn compare_holders(
         &self,
-        reads: &Reads,
+        group: &RequestGroup<'_>,
         holders: &[Arc<PeerRecord>],
         tally: &mut Tally,
         scan: &mut Scan,
     ) {
-        let query = self.query;
+        let (reads, query) = (group.reads, self.query);
         let digest = match &self.candidates {
             Some(candidates) => candidates.to_digest(),
             None => (query.summarize_known_ids(reads, IdSummary::create_digest)).await,
@@ -179,61 +258,117 @@ impl Comparison<'_> {
         for (peer_id, _) in tally.iter_silent_holders() {
             let holder = holders.iter().find(|holder| holder.peer_id() == peer_id);
             let source = holder.map_or(Source::OwnStore, |holder| Source::Holder(holder));
-            let probe = source.request_page(reads, query, digest.clone());
+            let probe = source.request_page(group, query, digest.clone());
             probes.push(probe.map(move |result| (peer_id, source, result)));
         }
+        // Holders often differ by the same records, so they are not all asked at once.
+        let (mut mismatches, mut max_transfer_count) = (Vec::new(), 1);
         loop {
-            // A holder that is known to differ is awaited also after the proof.
-            let duration = match tally.is_proven() && transfers.is_empty() {
-                true => LAST_ANSWERS_TIMEOUT,
-                false => COMPARISON_TIMEOUT,
+            while transfers.len() < max_transfer_count
+                && let Some((peer_id, source, mismatch)) = mismatches.pop()
+            {
+                let transfer = self.fetch_difference(group, source, mismatch, scan);
+                transfers.push(transfer.map(move |page| (peer_id, source, page.map(Ok))));
+            }
+            let duration = if !mismatches.is_empty() {
+                TRANSFER_HEDGE_DELAY
+            } else if group.has_open_report() {
+                REQUEST_TIMEOUT
+            } else if tally.is_proven() && transfers.is_empty() {
+                LAST_ANSWERS_TIMEOUT
+            } else {
+                COMPARISON_TIMEOUT
             };
-            let responses = futures::stream::select(&mut probes, &mut transfers).into_future();
-            let Ok((Some((peer_id, source, result)), _)) = timeout(duration, responses).await
-            else {
-                return;
+            let (transfer_count, margin) = (transfers.len(), get_saturation_margin(reads));
+            let mut responses = futures::stream::select(&mut probes, &mut transfers);
+            let next = group.run_until_stall(duration + margin, responses.next());
+            let (peer_id, source, result) = match next.await {
+                Ok(Some(response)) => response,
+                Err(_) if !mismatches.is_empty() => {
+                    max_transfer_count = transfer_count + 1;
+                    continue;
+                }
+                Err(_) if duration < REQUEST_TIMEOUT && group.has_open_report() => continue,
+                Ok(None) | Err(_) => return,
             };
+            if transfers.len() < transfer_count {
+                let is_fast = group.progress.get_totals().duration < TARGET_TRANSFER_DURATION;
+                max_transfer_count = if is_fast { max_transfer_count + 2 } else { 1 };
+            }
             match result {
-                Some(Ok(page)) if !self.is_page_truncated(source, &page) => {
+                Some(Ok(page)) if self.is_page_truncated(source, &page, scan) => {
+                    group.add_report(peer_id)
+                }
+                Some(Ok(page)) => {
+                    if self.has_complete_holder
+                        && !page.records.is_empty()
+                        && page.last_id < scan.last_id
+                    {
+                        reads.leading_holders.insert(peer_id);
+                    }
                     tally.set_answer(peer_id, page.answer);
                     scan.add_records(page.last_id, page.records);
                 }
                 Some(Err(mismatch)) => {
-                    let transfer = self.fetch_difference(reads, source, mismatch);
-                    transfers.push(transfer.map(move |page| (peer_id, source, page.map(Ok))));
+                    mismatches.push((peer_id, source, mismatch));
+                    mismatches.sort_by_key(|(_, source, mismatch)| {
+                        (matches!(source, Source::OwnStore), mismatch.candidate_count)
+                    });
                 }
-                _ => {}
+                None => {}
             }
         }
     }
 
-    async fn fetch_difference(
-        &self,
-        reads: &Reads,
-        source: Source<'_>,
+    /// Fetches the records of `source` that `scan` lacks at the time of the call.
+    fn fetch_difference<'a>(
+        &'a self,
+        group: &'a RequestGroup<'a>,
+        source: Source<'a>,
         mismatch: Mismatch,
-    ) -> Option<SourcePage> {
-        match self.candidates.clone() {
-            Some(candidates) => source.scan_records(reads, self.query, candidates).await,
-            None => source.resolve_mismatch(reads, self.query, mismatch).await,
+        scan: &Scan,
+    ) -> impl Future<Output = Option<SourcePage>> + use<'a> {
+        let (mut query, candidates) = (self.query, self.candidates.clone());
+        let (last_id, mut known_ids) = (scan.last_id, query.known_ids.to_vec());
+        known_ids.extend(scan.records.iter().map(|record| record.id().prefix()));
+        async move {
+            if let Some(candidates) = candidates {
+                return source.scan_records(group, query, candidates).await;
+            }
+            known_ids.sort_by_key(|id| id.to_u128());
+            known_ids.dedup();
+            if (last_id, known_ids.len()) == (query.scope.last_id, query.known_ids.len()) {
+                return source.resolve_mismatch(group, query, mismatch).await;
+            }
+            query.scope.last_id = last_id;
+            let query = StepQuery {
+                known_ids: &known_ids,
+                ..query
+            };
+            let digest = (query.summarize_known_ids(group.reads, IdSummary::create_digest)).await;
+            source.scan_records(group, query, digest).await
         }
     }
 
     /// Whether `page` adds no record, and ends in the first half of a range that a complete holder
     /// covered, before the IDs of a full summary. Merging it would let one holder shorten every step
-    /// to one ID.
-    fn is_page_truncated(&self, source: Source<'_>, page: &SourcePage) -> bool {
+    /// to one ID. With a filter, an honest holder can use up its time on records that do not match.
+    fn is_page_truncated(&self, source: Source<'_>, page: &SourcePage, scan: &Scan) -> bool {
         let scope = self.query.scope;
         let covered_scope = ScanScope {
             last_id: page.last_id,
             ..scope
         };
         let [first, last, reached] =
-            [scope.first_id, scope.last_id, page.last_id].map(IdPrefix::to_u128);
+            [scope.first_id, scan.last_id, page.last_id].map(IdPrefix::to_u128);
+        let added_ids = (scan.records.iter().map(|record| record.id().prefix()))
+            .filter(|id| *id <= page.last_id && self.query.known_ids.binary_search(id).is_err());
         self.has_complete_holder
+            && self.query.filter.is_none()
             && matches!(source, Source::Holder(_))
             && page.records.is_empty()
             && reached < first.midpoint(last)
-            && covered_scope.select_ids(self.query.known_ids).len() < MAX_LISTED_ID_COUNT
+            && covered_scope.select_ids(self.query.known_ids).len() + added_ids.count()
+                < self.query.get_max_listed_id_count()
     }
 }

@@ -7,23 +7,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use lumen_completeness::Answer;
 use lumen_core::{IdPrefix, PublicKey, Record, RecordId, Timestamp};
-use lumen_net::{MAX_BATCH_BYTES, NetError, Service};
+use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::Filter;
 use lumen_store::compute_author_tag;
 use lumen_sync::IndexEntry;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
-use super::Reads;
 use super::id_summary::{IdSummary, MAX_SUMMARY_BYTES};
-use crate::holder_selection::report_failure;
-use crate::membership::{PeerRecord, SettledHolders};
+use crate::membership::SettledHolders;
 
 /// A summary, and the longest filter with the other fields.
 pub(super) const MAX_REQUEST_BYTES: usize = MAX_SUMMARY_BYTES + (16 << 10);
-/// Bounds one request and its response, on both sides.
+/// A request fails after this long without progress.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// With this `target_bytes`, a holder sends records of any size.
+pub(super) const LARGE_TARGET_BYTES: usize = 64 << 10;
 /// A larger record takes one more round trip.
 const EXPECTED_RECORD_BYTES: usize = 1500;
 /// The response to a probe, with a few lineages in its answer.
@@ -46,7 +44,7 @@ impl Request {
     }
 
     /// The usual size of a response that needs no stream.
-    fn get_short_response_bytes(&self) -> Option<usize> {
+    pub fn get_short_response_bytes(&self) -> Option<usize> {
         match self {
             Self::Get(_) => Some(EXPECTED_RECORD_BYTES),
             Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
@@ -115,6 +113,9 @@ pub struct ScanRequest {
     pub max_record_count: usize,
     /// The IDs in `scope` that the holder need not read.
     pub known_ids: IdSummary,
+    /// The size of the records at which the page ends, if below 1 MiB. The last one may exceed it.
+    #[serde(default)]
+    pub target_bytes: Option<usize>,
 }
 
 impl ScanRequest {
@@ -133,6 +134,8 @@ pub type ScanResponse = ScanOutcome<Option<Bytes>>;
 pub enum ScanOutcome<Records> {
     Page(ScanPage, Records),
     Mismatch(Mismatch),
+    /// The page has over twice `target_bytes`, which is below 64 KiB.
+    TargetTooSmall,
 }
 
 /// What a scan has covered.
@@ -144,6 +147,9 @@ pub struct ScanPage {
     pub answer: Answer,
     /// With a filter: the candidates up to `last_id`, which no other holder then needs to read.
     pub candidates: Option<IdSummary>,
+    /// The latest timestamp that the holder accepts.
+    #[serde(default)]
+    pub timestamp_limit: Option<Timestamp>,
 }
 
 /// The holder could not decode the sketch of the known IDs, and has read nothing.
@@ -153,40 +159,4 @@ pub struct Mismatch {
     pub last_id: IdPrefix,
     /// The number of candidates up to `last_id`.
     pub candidate_count: usize,
-}
-
-/// Returns the response, or `None` after any failure.
-pub(super) async fn send_request<Response: DeserializeOwned>(
-    reads: &Reads,
-    peer: &PeerRecord,
-    request: Request,
-) -> Option<Response> {
-    let exchange = async {
-        if let Some(expected_bytes) = request.get_short_response_bytes() {
-            let response = reads.network.send_short_request(
-                &peer.address,
-                Service::Read,
-                &request,
-                expected_bytes,
-                REQUEST_TIMEOUT,
-            );
-            return response.await;
-        }
-        let mut stream = reads
-            .network
-            .open_stream(&peer.address, Service::Read)
-            .await?;
-        stream.sender.send_message(&request).await?;
-        drop(stream.sender);
-        stream
-            .receiver
-            .receive_message(request.get_max_response_bytes())
-            .await
-    };
-    let result = timeout(REQUEST_TIMEOUT, exchange)
-        .await
-        .unwrap_or(Err(NetError::Timeout));
-    result
-        .inspect_err(|error| report_failure(reads, peer.peer_id(), error))
-        .ok()
 }

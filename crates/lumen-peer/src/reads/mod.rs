@@ -5,8 +5,11 @@ mod hedging;
 mod id_summary;
 mod listing;
 mod listing_step;
+mod listing_window;
 mod message;
+mod recent_peers;
 mod record;
+mod request_group;
 mod scan;
 mod scan_source;
 mod server;
@@ -20,12 +23,15 @@ use lumen_core::{
     VerifiedRecord,
 };
 use lumen_query::Filter;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
 pub(crate) use self::listing::list_records;
+use self::listing_window::ListingWindow;
 pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
+use self::recent_peers::RecentPeers;
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
 use crate::byte_budget::ByteBudget;
@@ -114,6 +120,13 @@ pub(crate) struct Reads {
     slice: Arc<SliceManager>,
     read_permits: Semaphore,
     listing_permits: Semaphore,
+    listing_window: ListingWindow,
+    /// The holders whose page took long. A step asks them last.
+    slow_holders: RecentPeers,
+    /// The holders that had more than a page of records which a complete holder lacked.
+    leading_holders: RecentPeers,
+    /// The last epoch in which a listing waited in vain for the neighborhood to become known.
+    offline_epoch: Mutex<Option<u64>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
     disk_job_permits: Semaphore,
     /// The same for their jobs on the compute threads.
@@ -132,6 +145,10 @@ impl Reads {
             slice,
             read_permits: Semaphore::new(MAX_READ_COUNT),
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
+            listing_window: ListingWindow::default(),
+            slow_holders: RecentPeers::default(),
+            leading_holders: RecentPeers::default(),
+            offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),
             response_budget: ByteBudget::default(),
@@ -139,8 +156,8 @@ impl Reads {
     }
 }
 
-/// Whether no honest holder can have accepted `record`. The margin beyond the timestamp limit allows
-/// for a holder whose network time is later than this peer's.
+/// Whether `record` is too far ahead of this peer's network time to be returned. The margin beyond the
+/// timestamp limit allows for a holder whose network time is later.
 fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
     let timestamp_limit = reads.membership.get_timestamp_limit();
     record.timestamp() > timestamp_limit.saturating_add(MAX_FUTURE_OFFSET)
@@ -148,15 +165,18 @@ fn is_future_record(reads: &Reads, record: &VerifiedRecord) -> bool {
 
 /// The tally of `holders` and the own store, which may have records or claims outside its slice.
 ///
-/// A proof omits neither of two kinds of silent store. The own one is silent only while it reads
+/// A proof omits none of three kinds of silent store. The own one is silent only while it reads
 /// records. A `partial` holder may be the only one to know that the complete ones are outdated.
+/// A leading holder has shown that they are.
 fn create_tally(reads: &Reads, holders: &[Arc<PeerRecord>], address: Address) -> Tally {
     let (mut tally, own_id) = (Tally::default(), reads.identity.peer_key.peer_id());
     tally.add_holder(own_id, &reads.config.machine_id);
     tally.require_answer(own_id);
     for holder in holders {
         tally.add_holder(holder.peer_id(), &holder.machine_id);
-        if holder.slice.get_state_at(address) == Some(ChunkState::Partial) {
+        if holder.slice.get_state_at(address) == Some(ChunkState::Partial)
+            || (reads.leading_holders.get_insertion_time(holder.peer_id())).is_some()
+        {
             tally.require_answer(holder.peer_id());
         }
     }

@@ -6,7 +6,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, maybe_done};
+use futures::future::{FusedFuture, join_all, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_completeness::Tally;
@@ -17,14 +17,15 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Reads;
 use super::hedging::ask_hedged;
 use super::is_future_record;
-use super::message::{Absence, GetResponse, REQUEST_TIMEOUT, Request, send_request};
+use super::message::{Absence, GetResponse, REQUEST_TIMEOUT, Request};
+use super::request_group::RequestGroup;
 use super::server::read_local_record;
 use super::{LAST_ANSWERS_TIMEOUT, LOCAL_READ_TIMEOUT, ReadError, create_tally};
 use crate::holder_selection::{get_saturation_margin, rank_holders, report_failure};
 use crate::membership::{Freshness, PeerRecord};
 
-/// After this time a read is `Unavailable`. While responses arrive late, which shows that other
-/// peers are slow rather than unreachable, it gets the whole [`REQUEST_TIMEOUT`].
+/// After this long without progress, a read is `Unavailable`. While responses arrive late, which shows
+/// that other peers are slow rather than unreachable, it gets the whole [`REQUEST_TIMEOUT`].
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// Under saturation, a request can fail at once because of the limit on dials.
 const MAX_SATURATED_RETRY_COUNT: usize = 2;
@@ -43,18 +44,17 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
         .read_permits
         .try_acquire()
         .map_err(|_| ReadError::Overloaded)?;
+    let group = &RequestGroup::new(reads, None);
     let reading = async {
-        if let Ok(Some(Ok(record))) =
-            timeout(LOCAL_READ_TIMEOUT, read_local_record(reads, id)).await
-        {
+        if let Ok(Ok(record)) = timeout(LOCAL_READ_TIMEOUT, read_local_record(reads, id)).await {
             return Ok(record);
         }
         reads.wait_for_first_neighborhood().await;
-        let mut result = ask_holders(reads, id).await;
+        let mut result = ask_holders(group, id).await;
         for _ in 0..MAX_SATURATED_RETRY_COUNT {
             if result == Err(ReadError::Unavailable) && reads.network.is_saturated() {
                 sleep(SATURATED_RETRY_DELAY).await;
-                result = ask_one_holder(reads, id)
+                result = ask_one_holder(group, id)
                     .await
                     .map_err(|_| ReadError::Unavailable);
             }
@@ -62,26 +62,35 @@ pub(crate) async fn read_record(reads: &Reads, id: RecordId) -> Result<Record, R
         result
     };
     let mut reading = pin!(reading);
-    let mut result = timeout(READ_TIMEOUT, &mut reading).await;
+    let mut result = group.run_until_stall(READ_TIMEOUT, &mut reading).await;
     if result.is_err() && reads.network.is_saturated() {
-        result = timeout(REQUEST_TIMEOUT - READ_TIMEOUT, reading).await;
+        result = group
+            .run_until_stall(REQUEST_TIMEOUT - READ_TIMEOUT, reading)
+            .await;
     }
     result.unwrap_or(Err(ReadError::Unavailable))
 }
 
-async fn ask_holders(reads: &Reads, id: RecordId) -> Result<Record, ReadError> {
-    let mut first_answer = pin!(ask_one_holder(reads, id));
-    let first_timeout = CACHED_HOLDER_TIMEOUT + get_saturation_margin(reads);
-    match timeout(first_timeout, &mut first_answer).await {
+async fn ask_holders(group: &RequestGroup<'_>, id: RecordId) -> Result<Record, ReadError> {
+    let mut first_answer = pin!(ask_one_holder(group, id).fuse());
+    let first_timeout = CACHED_HOLDER_TIMEOUT + get_saturation_margin(group.reads);
+    let result = match group
+        .run_until_stall(first_timeout, &mut first_answer)
+        .await
+    {
         Ok(Ok(record)) => Ok(record),
-        Ok(Err(cached_holders)) => ask_all_holders(reads, id, cached_holders).await,
+        Ok(Err(cached_holders)) => ask_all_holders(group, id, cached_holders).await,
         // Holders that are only slow answer the earlier request first.
         Err(_) => tokio::select! {
             biased;
-            Ok(record) = first_answer => Ok(record),
-            result = ask_all_holders(reads, id, Vec::new()) => result,
+            Ok(record) = &mut first_answer => Ok(record),
+            result = ask_all_holders(group, id, Vec::new()) => result,
         },
+    };
+    if result.is_err() && group.has_open_report() && !first_answer.is_terminated() {
+        return first_answer.await.map_err(|_| ReadError::Unavailable);
     }
+    result
 }
 
 /// 2 if a request to `holder` passes a forwarder, and otherwise 1.
@@ -117,15 +126,19 @@ async fn find_ranked_holders(
 }
 
 /// Without the record, returns the cached holders.
-async fn ask_one_holder(reads: &Reads, id: RecordId) -> Result<Record, Vec<Arc<PeerRecord>>> {
+async fn ask_one_holder(
+    group: &RequestGroup<'_>,
+    id: RecordId,
+) -> Result<Record, Vec<Arc<PeerRecord>>> {
+    let reads = group.reads;
     let holders = (find_ranked_holders(reads, id, Freshness::Cached).await).unwrap_or_default();
     let get_delay = |holder: &PeerRecord| {
         HEDGE_DELAY_PER_HOP * count_hops(reads, holder)
             + HEDGE_MARGIN
             + get_saturation_margin(reads)
     };
-    match ask_hedged(reads, &holders, get_delay, |holder| {
-        ask_holder(reads, holder, id)
+    match ask_hedged(group, &holders, get_delay, |holder| {
+        ask_holder(group, holder, id)
     })
     .await
     {
@@ -139,13 +152,14 @@ async fn ask_one_holder(reads: &Reads, id: RecordId) -> Result<Record, Vec<Arc<P
 ///
 /// `cached_holders` are asked during the fresh look-up, which decides whose answers count.
 async fn ask_all_holders(
-    reads: &Reads,
+    group: &RequestGroup<'_>,
     id: RecordId,
     cached_holders: Vec<Arc<PeerRecord>>,
 ) -> Result<Record, ReadError> {
+    let reads = group.reads;
     let version = reads.slice.get_version();
     let start_request = |holder: Arc<PeerRecord>| {
-        maybe_done(async move { ask_holder(reads, &holder, id).await }.boxed())
+        maybe_done(async move { ask_holder(group, &holder, id).await }.boxed())
     };
     let mut early_requests = Vec::from_iter(
         (cached_holders.into_iter()).map(|holder| (holder.address.clone(), start_request(holder))),
@@ -167,7 +181,7 @@ async fn ask_all_holders(
     let own_id = reads.identity.peer_key.peer_id();
     requests.push(
         read_local_record(reads, id)
-            .map(move |result| (own_id, result))
+            .map(move |result| (own_id, Some(result)))
             .left_future(),
     );
     for holder in holders {
@@ -184,8 +198,9 @@ async fn ask_all_holders(
         requests.push(request.right_future());
     }
     drop(early_requests);
-    let is_not_found =
-        |tally: &Tally| tally.is_proven() && reads.slice.is_view_intact_since(version);
+    let is_not_found = |tally: &Tally| {
+        tally.is_proven() && !group.has_open_report() && reads.slice.is_view_intact_since(version)
+    };
     let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT + get_saturation_margin(reads);
     let mut settled_positions = BTreeSet::new();
     let mut proven_at = None;
@@ -199,7 +214,10 @@ async fn ask_all_holders(
                 deadline =
                     deadline.min(proven_at + LAST_ANSWERS_TIMEOUT + get_saturation_margin(reads));
             }
-            timeout_at(deadline, requests.next()).await.unwrap_or(None)
+            match timeout_at(deadline, requests.next()).await {
+                Err(_) if group.has_open_report() => continue,
+                next => next.unwrap_or(None),
+            }
         } else {
             requests.next().await
         };
@@ -221,16 +239,20 @@ async fn ask_all_holders(
 
 /// `None` if the holder failed or sent anything other than the valid record.
 async fn ask_holder(
-    reads: &Reads,
+    group: &RequestGroup<'_>,
     holder: &PeerRecord,
     id: RecordId,
 ) -> Option<Result<Record, Absence>> {
-    match send_request(reads, holder, Request::Get(id)).await? {
+    let reads = group.reads;
+    match group.send_request(holder, Request::Get(id)).await? {
         GetResponse::Absent(absence) => Some(Err(absence)),
         GetResponse::Found(bytes) => match VerifiedRecord::verify(bytes) {
-            Ok(record) if record.id() == id && !is_future_record(reads, &record) => {
-                Some(Ok(record.into_record()))
+            // The record exists, and the wrong time may be this peer's.
+            Ok(record) if record.id() == id && is_future_record(reads, &record) => {
+                group.add_report(holder.peer_id());
+                None
             }
+            Ok(record) if record.id() == id => Some(Ok(record.into_record())),
             _ => {
                 let error =
                     NetError::Protocol(format!("the response is not the valid record {id}"));

@@ -1,9 +1,10 @@
 //! Scans a range of the own store with bounded work.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{Address, AddressRange, IdPrefix, Record};
+use lumen_core::{Address, AddressRange, IdPrefix, Record, Timestamp};
 use lumen_net::MAX_BATCH_BYTES;
 use lumen_query::Filter;
 use lumen_store::{Store, StoreError};
@@ -47,7 +48,8 @@ pub(super) async fn scan_local_records(
     request: ScanRequest,
 ) -> Option<ScanOutcome<Vec<Record>>> {
     let range = get_address_range(&request.scope);
-    let scanning = run_scan(reads, request);
+    let timestamp_limit = reads.membership.get_timestamp_limit();
+    let scanning = run_scan(reads, request, timestamp_limit);
     let (result, answer) = reads.slice.answer_look_up(range, scanning).await;
     match result {
         Ok(Ok((scan, candidates))) => {
@@ -55,6 +57,7 @@ pub(super) async fn scan_local_records(
                 last_id: scan.last_id,
                 answer,
                 candidates,
+                timestamp_limit: Some(timestamp_limit),
             };
             Some(ScanOutcome::Page(page, scan.records))
         }
@@ -79,9 +82,11 @@ async fn run_index_job<T: Send + 'static>(
 async fn run_scan(
     reads: &Reads,
     request: ScanRequest,
+    timestamp_limit: Timestamp,
 ) -> Result<Result<(StoreScan, Option<IdSummary>), Mismatch>, StoreError> {
     let (started_at, store) = (Instant::now(), reads.store.clone());
-    let mut scan = match run_index_job(reads, move || StoreScan::start(&store, request)).await {
+    let start_scan = move || StoreScan::start(store, request, timestamp_limit);
+    let mut scan = match run_index_job(reads, start_scan).await {
         Ok(scan) => scan,
         Err(mismatch) => return Ok(Err(mismatch)),
     };
@@ -111,14 +116,25 @@ fn iter_entries(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = I
         .filter(move |entry| ids.contains(&entry.id.to_u128()))
 }
 
-fn iter_candidate_ids(index: &RegionIndex, scope: ScanScope) -> impl Iterator<Item = IdPrefix> {
-    let candidates = iter_entries(index, scope).filter(move |entry| scope.contains_entry(entry));
-    candidates.map(|entry| entry.id)
+/// Decides which index entries are candidates.
+struct CandidateSelector {
+    store: Arc<Store>,
+    timestamp_limit: Timestamp,
+}
+
+impl CandidateSelector {
+    /// A pending write from the future is no candidate: it is not saved, and no reader accepts it.
+    fn is_candidate(&self, scope: &ScanScope, entry: &IndexEntry) -> bool {
+        scope.contains_entry(entry)
+            && !({ entry.timestamp } > self.timestamp_limit
+                && self.store.is_write_pending(&entry.id))
+    }
 }
 
 /// A scan of one snapshot of the index.
 struct StoreScan {
     index: RegionIndex,
+    selector: CandidateSelector,
     scope: ScanScope,
     filter: Option<Filter>,
     known_ids: Vec<IdPrefix>,
@@ -126,7 +142,11 @@ struct StoreScan {
     missing_ids: Vec<IdPrefix>,
     records: Vec<Record>,
     remaining_count: usize,
-    remaining_bytes: usize,
+    target_bytes: usize,
+    /// The size of `records`.
+    record_bytes: usize,
+    /// The size of the records that did not match the filter.
+    discarded_bytes: usize,
     visited_count: usize,
     /// The last ID that the scan has covered.
     last_id: IdPrefix,
@@ -135,15 +155,23 @@ struct StoreScan {
 }
 
 impl StoreScan {
-    fn start(store: &Store, request: ScanRequest) -> Result<Self, Mismatch> {
+    fn start(
+        store: Arc<Store>,
+        request: ScanRequest,
+        timestamp_limit: Timestamp,
+    ) -> Result<Self, Mismatch> {
         let scope = request.scope;
         let index = store.get_index().clone_range(get_address_range(&scope));
+        let selector = CandidateSelector {
+            store,
+            timestamp_limit,
+        };
         let is_probe = request.is_probe();
         let (mut last_id, mut candidate_count) = (scope.last_id, 0);
         let list_candidates = || {
             let mut ids = Vec::new();
             for (visited_count, entry) in (1..).zip(iter_entries(&index, scope)) {
-                ids.extend(scope.contains_entry(&entry).then_some(entry.id));
+                ids.extend(selector.is_candidate(&scope, &entry).then_some(entry.id));
                 if visited_count == MAX_VISITED_ENTRY_COUNT {
                     last_id = entry.id;
                     break;
@@ -164,13 +192,16 @@ impl StoreScan {
         }
         Ok(Self {
             index,
+            selector,
             scope: ScanScope { last_id, ..scope },
             filter: request.filter,
             known_ids: known_ids.unwrap_or_default(),
             missing_ids: Vec::new(),
             records: Vec::new(),
             remaining_count: request.max_record_count.max(1),
-            remaining_bytes: MAX_BATCH_BYTES,
+            target_bytes: (request.target_bytes.unwrap_or(usize::MAX)).min(MAX_BATCH_BYTES),
+            record_bytes: 0,
+            discarded_bytes: 0,
             visited_count: 0,
             last_id,
             next_id: (!is_finished).then_some(scope.first_id),
@@ -180,7 +211,7 @@ impl StoreScan {
     /// Whether a further read would be too short to be worth its job. Any record fits otherwise.
     fn is_full(&self) -> bool {
         self.remaining_count == 0
-            || self.remaining_bytes < MAX_BATCH_BYTES / 4
+            || self.record_bytes > self.target_bytes / 4 * 3
             || self.visited_count == MAX_VISITED_ENTRY_COUNT
     }
 
@@ -193,14 +224,18 @@ impl StoreScan {
         };
         let mut known_ids = scope.select_ids(&self.known_ids).iter().peekable();
         let (mut entries, mut byte_count) = (Vec::new(), 0);
+        // A selective filter would otherwise need many short reads to fill a small page.
+        let max_bytes =
+            (self.target_bytes + self.discarded_bytes).min(MAX_BATCH_BYTES) - self.record_bytes;
         for entry in iter_entries(&self.index, scope) {
             while known_ids
                 .next_if(|id| id.to_u128() < entry.id.to_u128())
                 .is_some()
             {}
-            let is_selected = scope.contains_entry(&entry) && known_ids.peek() != Some(&&entry.id);
+            let is_selected =
+                self.selector.is_candidate(&scope, &entry) && known_ids.peek() != Some(&&entry.id);
             byte_count += usize::from(is_selected) * Store::get_size_bound(&entry);
-            if byte_count > self.remaining_bytes
+            if (is_selected && byte_count > max_bytes && !entries.is_empty())
                 || (is_selected && entries.len() == self.remaining_count)
                 || self.visited_count == MAX_VISITED_ENTRY_COUNT
             {
@@ -224,14 +259,16 @@ impl StoreScan {
             (self.missing_ids).extend(ids.filter(|id| !read_ids.contains(id)));
         }
         if let Some(filter) = &self.filter {
-            records.retain(|record| filter.matches_payload(record.payload()));
+            let discarded =
+                records.extract_if(.., |record| !filter.matches_payload(record.payload()));
+            self.discarded_bytes += discarded.map(|record| record.bytes().len()).sum::<usize>();
             // Copies release the allocations that these records share with the omitted ones.
             let copy_record =
                 |record: Record| Record::decode(record.bytes().to_vec().into()).unwrap_or(record);
             records = records.into_iter().map(copy_record).collect();
         }
         self.remaining_count -= records.len();
-        self.remaining_bytes -= (records.iter().map(|record| record.bytes().len())).sum::<usize>();
+        self.record_bytes += (records.iter().map(|record| record.bytes().len())).sum::<usize>();
         self.records.append(&mut records);
         Ok(self)
     }
@@ -242,7 +279,9 @@ impl StoreScan {
             last_id: self.last_id,
             ..self.scope
         };
-        let ids = iter_candidate_ids(&self.index, scope)
+        let ids = iter_entries(&self.index, scope)
+            .filter(|entry| self.selector.is_candidate(&scope, entry))
+            .map(|entry| entry.id)
             .filter(|id| self.missing_ids.binary_search(id).is_err());
         IdSummary::create(&Vec::from_iter(ids), CANDIDATE_DIFFERENCE_COUNT).0
     }

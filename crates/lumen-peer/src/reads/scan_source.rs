@@ -1,19 +1,23 @@
 //! Gets from one store the records that the reader lacks, and verifies them.
 
 use bytes::Bytes;
-use lumen_completeness::Answer;
+use lumen_completeness::{Answer, Verdict, Veto};
 use lumen_core::{IdPrefix, RecordId, VerifiedRecord};
 use lumen_net::decode_batch;
 use lumen_query::Filter;
 
-use super::id_summary::IdSummary;
+use super::id_summary::{IdSummary, MAX_LISTED_ID_COUNT};
 use super::message::{
-    Mismatch, Request, ScanOutcome, ScanRequest, ScanResponse, ScanScope, send_request,
+    LARGE_TARGET_BYTES, Mismatch, Request, ScanOutcome, ScanRequest, ScanResponse, ScanScope,
 };
+use super::request_group::RequestGroup;
 use super::scan::scan_local_records;
 use super::{Reads, is_future_record};
 use crate::ingest::verify_records;
 use crate::membership::PeerRecord;
+
+/// The size of a probe's response on the wire.
+const PROBE_RESPONSE_BYTES: usize = 150;
 
 /// What the reader needs from each store of a step.
 #[derive(Clone, Copy)]
@@ -21,11 +25,19 @@ pub(super) struct StepQuery<'a> {
     pub scope: ScanScope,
     pub filter: Option<&'a Filter>,
     pub max_record_count: usize,
+    /// The size of a page from another peer.
+    pub target_bytes: usize,
     /// The ascending IDs of the records that the reader has. Some may lie outside `scope`.
     pub known_ids: &'a [IdPrefix],
 }
 
 impl StepQuery<'_> {
+    /// The most IDs to send as a list. An uplink is often slower than its downlink, so they take a
+    /// quarter of `target_bytes`.
+    pub fn get_max_listed_id_count(&self) -> usize {
+        (self.target_bytes / 4 / size_of::<IdPrefix>()).min(MAX_LISTED_ID_COUNT)
+    }
+
     /// Runs `summarize` on the known IDs in the scope, as a compute job.
     pub async fn summarize_known_ids<T: Send + 'static>(
         &self,
@@ -58,20 +70,20 @@ impl Source<'_> {
     /// `None` after any failure.
     pub async fn scan_records(
         self,
-        reads: &Reads,
+        group: &RequestGroup<'_>,
         query: StepQuery<'_>,
         summary: IdSummary,
     ) -> Option<SourcePage> {
-        match self.request_page(reads, query, summary).await? {
+        match self.request_page(group, query, summary).await? {
             Ok(page) => Some(page),
-            Err(mismatch) => self.resolve_mismatch(reads, query, mismatch).await,
+            Err(mismatch) => self.resolve_mismatch(group, query, mismatch).await,
         }
     }
 
     /// Sends ever larger sketches of the known IDs, and at last their list.
     pub async fn resolve_mismatch(
         self,
-        reads: &Reads,
+        group: &RequestGroup<'_>,
         mut query: StepQuery<'_>,
         mut mismatch: Mismatch,
     ) -> Option<SourcePage> {
@@ -82,13 +94,16 @@ impl Source<'_> {
             // The counts show all differences if one set contains the other, as it usually does.
             let difference_count =
                 (mismatch.candidate_count.abs_diff(known_ids.len())).max(2 * failed_cell_count);
-            let summarize = move |ids: &[IdPrefix]| IdSummary::create(ids, difference_count);
-            let (summary, id_count) = query.summarize_known_ids(reads, summarize).await;
+            let max_id_count = query.get_max_listed_id_count();
+            let summarize = move |ids: &[IdPrefix]| {
+                IdSummary::create_bounded(ids, difference_count, max_id_count)
+            };
+            let (summary, id_count) = query.summarize_known_ids(group.reads, summarize).await;
             if id_count < known_ids.len() {
                 query.scope.last_id = known_ids[id_count - 1];
             }
             let cell_count = summary.get_cell_count();
-            match self.request_page(reads, query, summary).await? {
+            match self.request_page(group, query, summary).await? {
                 Ok(page) => return Some(page),
                 Err(next_mismatch) => (mismatch, failed_cell_count) = (next_mismatch, cell_count?),
             }
@@ -98,32 +113,66 @@ impl Source<'_> {
     /// One request, with `summary` as its known IDs. `None` after a failure or an invalid response.
     pub async fn request_page(
         self,
-        reads: &Reads,
+        group: &RequestGroup<'_>,
         query: StepQuery<'_>,
         summary: IdSummary,
     ) -> Option<Result<SourcePage, Mismatch>> {
+        let reads = group.reads;
         let mut request = ScanRequest {
             scope: query.scope,
             filter: None,
             max_record_count: query.max_record_count,
             known_ids: summary,
+            target_bytes: matches!(self, Self::Holder(_)).then_some(query.target_bytes),
         };
         request.filter = query.filter.filter(|_| !request.is_probe()).cloned();
         let is_in_scope = |id| (query.scope.first_id..=query.scope.last_id).contains(&id);
-        let (page, encoded) = match self.send_scan_request(reads, request).await? {
+        let (page, encoded) = match self.send_scan_request(group, request).await? {
             ScanOutcome::Page(page, encoded) => (page, encoded),
+            ScanOutcome::TargetTooSmall => {
+                if let Self::Holder(holder) = self
+                    && query.target_bytes < LARGE_TARGET_BYTES
+                {
+                    group.add_report(holder.peer_id());
+                    group.large_record_found.notify_waiters();
+                }
+                return None;
+            }
             ScanOutcome::Mismatch(mismatch) => {
-                return is_in_scope(mismatch.last_id).then_some(Err(mismatch));
+                if !is_in_scope(mismatch.last_id) {
+                    return None;
+                }
+                let scope = ScanScope {
+                    last_id: mismatch.last_id,
+                    ..query.scope
+                };
+                // A different set that is not smaller has a further ID.
+                if let Self::Holder(holder) = self
+                    && mismatch.candidate_count >= scope.select_ids(query.known_ids).len()
+                {
+                    group.add_report(holder.peer_id());
+                }
+                return Some(Err(mismatch));
             }
         };
-        let records = verify_new_records(reads, query, encoded).await?;
-        let is_valid = is_in_scope(page.last_id)
-            && (matches!(self, Self::OwnStore)
-                || !records.iter().any(|record| is_future_record(reads, record)));
-        is_valid.then_some(Ok(SourcePage {
+        let mut records = verify_new_records(reads, query, encoded).await?;
+        if !is_in_scope(page.last_id) {
+            return None;
+        }
+        let mut answer = page.answer;
+        if let Self::Holder(holder) = self {
+            group.remove_report(holder.peer_id());
+            for record in records.extract_if(.., |record| is_future_record(reads, record)) {
+                // Unless the holder's time also rules out a save, the wrong time may be this peer's.
+                if (page.timestamp_limit).is_none_or(|limit| record.timestamp() <= limit) {
+                    answer.verdict = Verdict::Vetoed(Veto::Unreadable);
+                }
+            }
+        }
+        Some(Ok(SourcePage {
             last_id: page.last_id,
             records,
-            answer: page.answer,
+            answer,
             // Without a filter, the reader has every candidate and need not trust a summary.
             candidates: (page.candidates)
                 .filter(|summary| query.filter.is_some() && summary.is_within_limit()),
@@ -132,9 +181,10 @@ impl Source<'_> {
 
     async fn send_scan_request(
         self,
-        reads: &Reads,
+        group: &RequestGroup<'_>,
         request: ScanRequest,
     ) -> Option<ScanOutcome<Vec<Bytes>>> {
+        let reads = group.reads;
         let Self::Holder(holder) = self else {
             return Some(match scan_local_records(reads, request).await? {
                 ScanOutcome::Page(page, records) => {
@@ -142,10 +192,16 @@ impl Source<'_> {
                     ScanOutcome::Page(page, encoded.collect())
                 }
                 ScanOutcome::Mismatch(mismatch) => ScanOutcome::Mismatch(mismatch),
+                ScanOutcome::TargetTooSmall => ScanOutcome::TargetTooSmall,
             });
         };
-        let response: ScanResponse =
-            send_request(reads, holder, Request::Scan(request.into())).await?;
+        let is_probe = request.is_probe();
+        let response: ScanResponse = group
+            .send_request(holder, Request::Scan(request.into()))
+            .await?;
+        if is_probe {
+            group.progress.add_bytes(PROBE_RESPONSE_BYTES);
+        }
         Some(match response {
             ScanOutcome::Page(page, Some(batch)) => {
                 let decoding = (reads.executor()).run_compute_job(move || decode_batch(&batch));
@@ -153,6 +209,7 @@ impl Source<'_> {
             }
             ScanOutcome::Page(page, None) => ScanOutcome::Page(page, Vec::new()),
             ScanOutcome::Mismatch(mismatch) => ScanOutcome::Mismatch(mismatch),
+            ScanOutcome::TargetTooSmall => ScanOutcome::TargetTooSmall,
         })
     }
 }

@@ -218,6 +218,21 @@ impl Link {
         arrival
     }
 
+    /// A frame arrives as a whole, so on a slow link it must be small: real packets leave no pause.
+    pub fn get_max_frame_bytes(&self, sender: Side) -> usize {
+        let [uplink, downlink] = [sender, 1 - sender].map(|side| {
+            let endpoint = &self.endpoints[side];
+            endpoint.network.get_link_profile(endpoint.machine)
+        });
+        let rates = [
+            uplink.upload_bytes_per_second,
+            downlink.download_bytes_per_second,
+        ];
+        (rates.into_iter().flatten().min()).map_or(usize::MAX, |rate| {
+            (rate / 2).max(MAX_UNQUEUED_FRAME_BYTES) as usize
+        })
+    }
+
     /// The sum of the queuing delays of both machines.
     pub fn get_backlog(&self) -> Duration {
         self.endpoints

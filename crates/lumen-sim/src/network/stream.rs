@@ -186,6 +186,7 @@ impl AsyncWrite for Writer {
         let byte_count = data
             .len()
             .min(MAX_DATA_FRAME_BYTES)
+            .min((self.0.connection.link).get_max_frame_bytes(self.0.connection.side))
             .min(WINDOW_BYTES - pipe.uncredited_bytes);
         if byte_count > 0 {
             pipe.uncredited_bytes += byte_count;

@@ -1,5 +1,7 @@
 //! Reads, the listing and the coverage walk.
 
+mod slow_links;
+
 use std::time::Duration;
 
 use lumen_core::{AddressRange, RING_LENGTH, RecordId, VerifiedRecord};

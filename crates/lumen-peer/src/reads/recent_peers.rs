@@ -1,0 +1,27 @@
+//! What listings remember about holders from one step to the next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The time in which holders converge.
+const LIFETIME: Duration = Duration::from_secs(600);
+
+/// The peers that were inserted in the last 10 minutes.
+#[derive(Default)]
+pub(super) struct RecentPeers(Mutex<BTreeMap<PeerId, Instant>>);
+
+impl RecentPeers {
+    pub fn insert(&self, peer_id: PeerId) {
+        let mut times = self.0.lock();
+        times.retain(|_, time| time.elapsed() < LIFETIME);
+        times.insert(peer_id, Instant::now());
+    }
+
+    pub fn get_insertion_time(&self, peer_id: PeerId) -> Option<Instant> {
+        (self.0.lock().get(&peer_id).copied()).filter(|time| time.elapsed() < LIFETIME)
+    }
+}

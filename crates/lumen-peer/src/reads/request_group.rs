@@ -1,0 +1,166 @@
+//! The requests of one read or one listing step: their progress, and what holders have reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::time::Duration;
+
+use lumen_core::PeerId;
+use lumen_net::{NetError, Service, TransferProgress};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+
+use super::Reads;
+use super::listing_window::ListingWindow;
+use super::message::{REQUEST_TIMEOUT, Request};
+use crate::holder_selection::{get_hedge_delay, report_failure};
+use crate::membership::PeerRecord;
+
+/// The silence after which a transfer is hedged. It allows for a scan, or for retransmissions.
+pub(super) const TRANSFER_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+
+/// Requests that ask several holders for the same records.
+pub(super) struct RequestGroup<'a> {
+    pub reads: &'a Reads,
+    pub progress: TransferProgress,
+    /// Notified when a listing step needs a larger share of its window.
+    pub large_record_found: Notify,
+    /// The window that a listing step shares with others.
+    window: Option<&'a ListingWindow>,
+    /// Held by the response that moves from datagrams to a stream, until it ends or stalls.
+    stream_lock: tokio::sync::Mutex<()>,
+    /// The requests since each holder's last whole response, failed and canceled ones included.
+    unanswered_requests: Mutex<BTreeMap<PeerId, Vec<TransferProgress>>>,
+    reporting_ids: Mutex<BTreeSet<PeerId>>,
+}
+
+impl<'a> RequestGroup<'a> {
+    pub fn new(reads: &'a Reads, window: Option<&'a ListingWindow>) -> Self {
+        Self {
+            reads,
+            progress: window.map_or_else(Default::default, |window| window.progress.create_child()),
+            window,
+            large_record_found: Notify::new(),
+            stream_lock: Default::default(),
+            unanswered_requests: Default::default(),
+            reporting_ids: Default::default(),
+        }
+    }
+
+    /// Notes that `peer_id` has a record that the reader has not obtained.
+    pub fn add_report(&self, peer_id: PeerId) {
+        self.reporting_ids.lock().insert(peer_id);
+    }
+
+    /// Notes that `peer_id` has delivered the records that it reported.
+    pub fn remove_report(&self, peer_id: PeerId) {
+        self.reporting_ids.lock().remove(&peer_id);
+    }
+
+    /// Whether a holder has reported records, or begun a response, and has not delivered. Such a
+    /// holder is not silent, so no proof may omit it.
+    pub fn has_open_report(&self) -> bool {
+        !self.reporting_ids.lock().is_empty()
+            || (self.unanswered_requests.lock().values().flatten())
+                .any(TransferProgress::has_response)
+    }
+
+    /// Runs `future`, and fails once all requests have been silent for `timeout`.
+    pub async fn run_until_stall<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T, NetError> {
+        self.run_part_until_stall(&self.progress, timeout, future)
+            .await
+    }
+
+    /// A response may be queued behind those of other steps. So its silence does not count until
+    /// those have had their bytes, or are silent too.
+    async fn run_part_until_stall<T>(
+        &self,
+        progress: &TransferProgress,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T, NetError> {
+        let mut future = pin!(future);
+        let Some(window) = self.window else {
+            return progress.run_until_stall(timeout, future).await;
+        };
+        let count_other_bytes = || {
+            let own_bytes = progress.get_totals().byte_count;
+            window.progress.get_totals().byte_count - own_bytes
+        };
+        let end_bytes = count_other_bytes() + window.get_max_queued_bytes() as u64;
+        loop {
+            let min_bytes = count_other_bytes() + TransferProgress::get_min_bytes(timeout);
+            let result = progress.run_until_stall(timeout, &mut future).await;
+            if result.is_ok() || !(min_bytes..end_bytes).contains(&count_other_bytes()) {
+                return result;
+            }
+        }
+    }
+
+    /// Returns the response, or `None` after any failure.
+    pub async fn send_request<Response: DeserializeOwned>(
+        &self,
+        peer: &PeerRecord,
+        request: Request,
+    ) -> Option<Response> {
+        let (peer_id, progress) = (peer.peer_id(), self.progress.create_child());
+        (self.unanswered_requests.lock().entry(peer_id).or_default()).push(progress.clone());
+        let result = self.exchange_messages(peer, &request, &progress).await;
+        if matches!(
+            result,
+            Ok(_) | Err(NetError::Protocol(_) | NetError::Unsupported)
+        ) {
+            // The holder's other requests may still run.
+            (self.unanswered_requests.lock().entry(peer_id).or_default())
+                .retain(|progress| !progress.has_response());
+        }
+        result
+            .inspect_err(|error| report_failure(self.reads, peer_id, error))
+            .ok()
+    }
+
+    async fn exchange_messages<Response: DeserializeOwned>(
+        &self,
+        peer: &PeerRecord,
+        request: &Request,
+        progress: &TransferProgress,
+    ) -> Result<Response, NetError> {
+        let (network, address) = (&self.reads.network, &peer.address);
+        let exchange_on_stream = || {
+            // Most requests need no stream, so its large future is allocated on first use.
+            Box::pin(self.run_part_until_stall(progress, REQUEST_TIMEOUT, async {
+                let mut stream = network.open_stream(address, Service::Read).await?;
+                stream.set_progress(progress);
+                stream.sender.send_message(request).await?;
+                drop(stream.sender);
+                let max_bytes = request.get_max_response_bytes();
+                stream.receiver.receive_message(max_bytes).await
+            }))
+        };
+        let Some(expected_bytes) = request.get_short_response_bytes() else {
+            return exchange_on_stream().await?;
+        };
+        let exchange =
+            network.try_datagram_request(address, Service::Read, request, expected_bytes, progress);
+        if let Some(response) = self
+            .run_part_until_stall(progress, REQUEST_TIMEOUT, exchange)
+            .await??
+        {
+            return Ok(response);
+        }
+        let mut transfer = pin!(exchange_on_stream());
+        // Without a datagram path, the size of the response is unknown.
+        if progress.has_response() {
+            let _guard = self.stream_lock.lock().await;
+            let delay = get_hedge_delay(self.reads, peer.peer_id()) + TRANSFER_HEDGE_DELAY;
+            if let Ok(result) = self.run_until_stall(delay, &mut transfer).await {
+                return result?;
+            }
+        }
+        transfer.await?
+    }
+}

@@ -1,0 +1,247 @@
+//! Reads and listings over slow links, and with holders that deliver slowly or not at all.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lumen_core::{AddressRange, IdPrefix, RING_LENGTH, RecordId, VerifiedRecord};
+use lumen_peer::reads::{ListQuery, ReadError};
+use lumen_sim::{
+    LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
+};
+use lumen_store::Origin;
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+use crate::reads::get_sorted_ids;
+
+/// The requests that `lumen export` runs at once.
+const CONCURRENT_RANGE_COUNT: u64 = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bottleneck {
+    ReaderLink,
+    DownloadLimit,
+    UploadLimits,
+}
+
+const BOTTLENECKS: [Bottleneck; 3] = [
+    Bottleneck::ReaderLink,
+    Bottleneck::DownloadLimit,
+    Bottleneck::UploadLimits,
+];
+
+/// Returns a reader, and stored records of `payload_bytes` outside its slice.
+async fn start_slow_network(
+    simulation: &Simulation,
+    (bottleneck, bytes_per_second): (Bottleneck, u64),
+    (record_count, payload_bytes): (usize, usize),
+) -> (SimulatedPeer, Vec<VerifiedRecord>) {
+    let get_rate = |kind| (bottleneck == kind).then_some(bytes_per_second);
+    simulation.set_replication(5);
+    let peers = simulation
+        .add_configured_peers(20, |config| {
+            config.limits.download_bytes_per_second = get_rate(Bottleneck::DownloadLimit);
+            config.limits.upload_bytes_per_second = get_rate(Bottleneck::UploadLimits);
+        })
+        .await;
+    sleep(Duration::from_secs(120)).await;
+    let get_slice = |peer: &SimulatedPeer| peer.peer().get_status().slice;
+    let reader = (peers.iter().min_by_key(|peer| get_slice(peer).length())).unwrap();
+    let link = LinkProfile {
+        download_bytes_per_second: get_rate(Bottleneck::ReaderLink),
+        ..LinkProfile::default()
+    };
+    (simulation.network()).set_link_profile(reader.machine(), link);
+    let mut records = simulation.create_records(record_count, payload_bytes);
+    let reader_slice = get_slice(reader);
+    records.retain(|record| !reader_slice.contains(record.address()));
+    for peer in &peers {
+        let (slice, mut replicas) = (get_slice(peer), records.clone());
+        replicas.retain(|record| slice.contains(record.address()));
+        append_records(std::slice::from_ref(peer), &replicas);
+    }
+    (reader.clone(), records)
+}
+
+async fn list_concurrently(reader: &SimulatedPeer) -> (Vec<RecordId>, Vec<AddressRange>) {
+    let get_start = |index| RING_LENGTH * index / CONCURRENT_RANGE_COUNT;
+    let listings = (0..CONCURRENT_RANGE_COUNT).map(|index| {
+        let query = ListQuery {
+            cursor: IdPrefix::from_u128(u128::from(get_start(index)) << 96),
+            last_address: (get_start(index + 1) - 1) as u32,
+            max_record_count: 10_000,
+            ..UNFILTERED_QUERY
+        };
+        list_all_pages(reader, query)
+    });
+    let (ids, ranges): (Vec<_>, Vec<_>) = join_all(listings).await.into_iter().unzip();
+    (ids.concat(), ranges.concat())
+}
+
+async fn assert_listing_is_whole(reader: &SimulatedPeer, records: &[VerifiedRecord]) {
+    let (ids, uncovered_ranges) = list_concurrently(reader).await;
+    assert_eq!((ids.len(), uncovered_ranges), (records.len(), Vec::new()));
+    assert!(ids == get_sorted_ids(records));
+}
+
+/// Asserts that `reader` receives under twice the size of `records` during `operation`.
+async fn assert_single_transfer(
+    reader: &SimulatedPeer,
+    records: &[VerifiedRecord],
+    operation: impl Future<Output = ()>,
+) {
+    let initial_bytes = reader.peer().get_status().bytes_received;
+    operation.await;
+    let received_bytes = reader.peer().get_status().bytes_received - initial_bytes;
+    let record_bytes: usize = records.iter().map(|record| record.bytes().len()).sum();
+    assert!(
+        received_bytes < 2 * record_bytes as u64,
+        "received_bytes is {received_bytes}, and record_bytes is {record_bytes}"
+    );
+}
+
+#[test]
+fn listing_is_whole_at_any_rate() {
+    for bottleneck in BOTTLENECKS {
+        for (rate, records) in [
+            (10_000, (3000, 500)),
+            (10_000, (40, 65_536)),
+            (100_000, (150, 65_536)),
+        ] {
+            println!("{bottleneck:?} of {rate} B/s, records {records:?}");
+            run_simulation(1, async |simulation| {
+                let (reader, records) =
+                    start_slow_network(&simulation, (bottleneck, rate), records).await;
+                let listing = assert_listing_is_whole(&reader, &records);
+                assert_single_transfer(&reader, &records, listing).await;
+            });
+        }
+    }
+}
+
+/// The smaller record fits in datagrams, and the larger one needs a stream.
+#[test]
+fn large_record_is_read_once_at_any_rate() {
+    for bottleneck in BOTTLENECKS {
+        for (rate, payload_bytes) in [(10_000, 30_000), (10_000, 65_536), (50_000, 65_536)] {
+            println!("{bottleneck:?} of {rate} B/s, payload_bytes {payload_bytes}");
+            run_simulation(2, async |simulation| {
+                let (reader, records) =
+                    start_slow_network(&simulation, (bottleneck, rate), (8, payload_bytes)).await;
+                let read_records = async {
+                    for record in &records {
+                        let result = reader.peer().read_record(record.id()).await;
+                        assert_eq!(result.map(|record| record.id()), Ok(record.id()));
+                    }
+                };
+                assert_single_transfer(&reader, &records, read_records).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn trickling_holder_costs_only_time() {
+    for bytes_per_second in [500, 2000] {
+        run_simulation(3, async |simulation| {
+            let bottleneck = (Bottleneck::ReaderLink, 1_000_000);
+            let (reader, records) =
+                start_slow_network(&simulation, bottleneck, (150, 65_536)).await;
+            let peers = simulation.get_peers();
+            let holder = peers
+                .iter()
+                .min_by_key(|peer| peer.count_missing_records(&records));
+            let link = LinkProfile {
+                upload_bytes_per_second: Some(bytes_per_second),
+                ..LinkProfile::HOME
+            };
+            (simulation.network()).set_link_profile(holder.unwrap().machine(), link);
+            assert_listing_is_whole(&reader, &records).await;
+            for record in &records[..30] {
+                assert!(reader.peer().read_record(record.id()).await.is_ok());
+            }
+        });
+    }
+}
+
+#[test]
+fn listing_waits_for_the_only_two_holders_of_records_over_a_slow_link() {
+    run_simulation(4, async |simulation| {
+        let replicas = simulation.add_peers(2).await;
+        let others = simulation
+            .add_configured_peers(4, |config| {
+                config.limits.download_bytes_per_second = Some(10_000)
+            })
+            .await;
+        let records = simulation.create_records(2500, 500);
+        append_records(&replicas, &records);
+        assert_listing_is_whole(&others[0], &records).await;
+    });
+}
+
+#[test]
+fn only_two_holders_of_a_record_are_not_silent_under_an_upload_limit() {
+    run_simulation(5, async |simulation| {
+        let others = simulation.add_peers(4).await;
+        let replicas = simulation
+            .add_configured_peers(2, |config| {
+                config.limits.upload_bytes_per_second = Some(10_000)
+            })
+            .await;
+        let records = simulation.create_records(40, 30_000);
+        append_records(&replicas, &records);
+        assert_eq!(
+            others[0].peer().read_record(records[0].id()).await.err(),
+            None
+        );
+        assert_listing_is_whole(&others[0], &records).await;
+    });
+}
+
+#[test]
+fn holders_that_report_records_and_never_deliver_leave_the_range_uncovered() {
+    run_simulation(6, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        append_records(&peers[..2], &simulation.create_records(1, 100));
+        for peer in &peers[..2] {
+            peer.process().set_disk_latency(Duration::from_secs(600));
+        }
+        let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (Vec::new(), vec![AddressRange::FULL]));
+    });
+}
+
+fn store_future_record(simulation: &Simulation, peer: &SimulatedPeer, origin: Origin) -> RecordId {
+    let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_secs(86_400));
+    let records = [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap()];
+    (peer.peer().store().append_records(&records, origin)).unwrap();
+    records[0].id()
+}
+
+#[test]
+fn unsaved_records_from_the_future_leave_listings_whole() {
+    for origin in [Origin::Own, Origin::Replica] {
+        run_simulation(7, async |simulation| {
+            let peers = simulation.add_peers(9).await;
+            let records = simulation.create_records(50, 100);
+            peers[0].save_records(&records).await;
+            for peer in &peers[6..] {
+                store_future_record(&simulation, peer, origin);
+            }
+            assert_listing_is_whole(&peers[1], &records).await;
+            if origin == Origin::Own {
+                assert_listing_is_whole(&peers[8], &records).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn record_that_is_ahead_of_the_reader_is_not_reported_absent() {
+    run_simulation(8, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let id = store_future_record(&simulation, &peers[0], Origin::Replica);
+        let result = peers[5].peer().read_record(id).await;
+        assert_eq!(result, Err(ReadError::Unavailable));
+    });
+}
