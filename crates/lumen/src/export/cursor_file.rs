@@ -5,13 +5,14 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use lumen_core::IdPrefix;
 
 use super::ExportSelection;
+use super::partial_file::try_lock_at_path;
+use crate::ring_walk::merge_ids;
 
 const FORMAT_NAME: &str = "lumen-cursor ";
 const FORMAT_VERSION: &str = "1";
@@ -39,12 +40,8 @@ impl CursorFile {
         let update_path = path.with_added_extension("next");
         let update_file = (File::options().append(true).create(true).open(&update_path))
             .with_context(|| format!("cannot create {}", update_path.display()))?;
-        // Until the lock is taken, another export can rename the opened file to the cursor.
-        let is_locked = update_file.try_lock().is_ok()
-            && update_path.metadata().ok().map(|metadata| metadata.ino())
-                == Some(update_file.metadata()?.ino());
         ensure!(
-            is_locked,
+            try_lock_at_path(&update_file, &update_path)?,
             "another export is using the cursor {}",
             path.display()
         );
@@ -85,27 +82,14 @@ impl CursorFile {
     /// Makes the next cursor durable beside this one: its IDs and the ascending `new_ids`.
     pub fn prepare_update(
         &self,
-        new_ids: impl Iterator<Item = anyhow::Result<IdPrefix>>,
+        new_ids: impl Iterator<Item = io::Result<IdPrefix>>,
     ) -> anyhow::Result<()> {
         self.update_file.set_len(0)?;
         let output = HashingWriter(&self.update_file, blake3::Hasher::new());
         let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
         let selection = serde_json::to_string(&self.selection)?;
         writeln!(output, "{FORMAT_NAME}{FORMAT_VERSION}\n{selection}")?;
-        let mut old_ids = self.read_ids()?.peekable();
-        for new_id in new_ids {
-            let new_id = new_id?;
-            let precedes_new_id = |id: &io::Result<IdPrefix>| {
-                !id.as_ref().is_ok_and(|id| id.to_u128() > new_id.to_u128())
-            };
-            while let Some(old_id) = old_ids.next_if(precedes_new_id).transpose()? {
-                if old_id != new_id {
-                    output.write_all(&old_id.0)?;
-                }
-            }
-            output.write_all(&new_id.0)?;
-        }
-        old_ids.try_for_each(|id| output.write_all(&id?.0))?;
+        merge_ids(self.read_ids()?, new_ids).try_for_each(|id| output.write_all(&id?.0))?;
         output.flush()?;
         let HashingWriter(file, hasher) = output.get_mut();
         file.write_all(hasher.finalize().as_bytes())?;

@@ -6,6 +6,7 @@ mod encoding;
 mod parquet_table;
 mod partial_file;
 mod query;
+mod resumed_output;
 mod table;
 
 use std::fs::File;
@@ -13,20 +14,21 @@ use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::Path;
 
 use indicatif::ProgressBar;
-use lumen_core::{AddressRange, IdPrefix, RING_LENGTH, Record, RecordId};
+use lumen_core::{AddressRange, RING_LENGTH, Record};
+use lumen_net::Ticket;
 use lumen_query::Columns;
 use serde::{Deserialize, Serialize};
 
 use self::cursor_file::CursorFile;
-use self::encoding::parse_line_id;
 pub(crate) use self::encoding::{JSON_METADATA_NAMES, write_json_line};
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
+use self::resumed_output::read_entries;
 use self::table::Table;
 pub(crate) use self::table::{METADATA_COLUMNS, encode_parquet_page};
 use crate::api::RecordPage;
 use crate::client::Client;
-use crate::record_file::{read_entry, write_entry};
+use crate::record_file::write_entry;
 
 /// The result of an export.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,7 +56,7 @@ pub async fn export_to_stream(
         .map(|table| tempfile::tempfile().map(|file| (table, file)))
         .transpose()?;
     let mut report = ExportReport::default();
-    let mut walk = query.selection.start_walk(client, None);
+    let mut walk = query.selection.start_walk(client);
     while let Some(page) = walk.read_page().await? {
         let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
         match &mut table {
@@ -88,33 +90,31 @@ pub async fn export_to_file(
     let cursor_file = (query.cursor_path.as_ref())
         .map(|path| CursorFile::open(path, &query.selection))
         .transpose()?;
-    let (mut file, first_id, mut report) = PartialFile::open(path, query)?;
+    let mut file = PartialFile::open(path, query, fetch_network_id(client).await?)?;
     let mut table = Table::new(query.format, columns.clone());
-    if let Some(table) = &mut table {
-        table.add_stream(read_from_start(&file.file)?)?;
-    }
-    let mut walk = query.selection.start_walk(client, first_id);
+    let mut report = ExportReport::default();
+    let mut walk = query.selection.start_walk(client);
+    let resumed_ids = file.start_resumption(cursor_file.as_ref())?;
+    let is_resumed = resumed_ids.is_some();
+    walk.skip_known_ids(resumed_ids.into_iter().flatten());
     if let Some(cursor_file) = &cursor_file {
         walk.skip_known_ids(cursor_file.read_ids()?);
     }
     while let Some(page) = walk.read_page().await? {
-        if let Some(table) = &mut table {
+        if let Some(table) = table.as_mut().filter(|_| !is_resumed) {
             page.records
                 .iter()
                 .for_each(|record| table.add_record(record));
         }
         let content = encode_page(&page, query.format, columns.as_ref(), &mut report, progress)?;
-        file.append_content(&content)?;
-        // A resumed export starts before the first uncovered range, and so tries it again.
-        if let Some(next_id) = page
-            .next_cursor
-            .filter(|_| report.uncovered_ranges.is_empty())
-        {
-            file.save_checkpoint_if_due(next_id, report.record_count)?;
-        }
+        report.record_count += file.append_page(&content, page.next_cursor)?;
+    }
+    if let Some(table) = table.as_mut().filter(|_| is_resumed) {
+        table.add_stream(read_from_start(&file.file)?)?;
     }
     if let Some(cursor_file) = &cursor_file {
-        cursor_file.prepare_update(read_written_ids(&file.file, query.format)?)?;
+        let entries = read_entries(read_from_start(&file.file)?, query.format);
+        cursor_file.prepare_update(entries.map(|entry| Ok(entry?.0)))?;
     }
     file.finish_output(table.as_ref())?;
     cursor_file.map(CursorFile::commit_update).transpose()?;
@@ -133,19 +133,11 @@ fn read_from_start(mut file: &File) -> std::io::Result<impl BufRead> {
     Ok(BufReader::with_capacity(table::JOB_BYTES, file))
 }
 
-/// Reads the IDs back from the results of [`encode_page`], which include those of an interrupted run.
-fn read_written_ids(
-    file: &File,
-    format: ExportFormat,
-) -> anyhow::Result<Box<dyn Iterator<Item = anyhow::Result<IdPrefix>> + '_>> {
-    let mut reader = read_from_start(file)?;
-    if format == ExportFormat::Jsonl {
-        return Ok(Box::new(reader.lines().map(|line| parse_line_id(&line?))));
-    }
-    let entries = std::iter::from_fn(move || read_entry(&mut reader).transpose());
-    Ok(Box::new(entries.map(|entry| {
-        Ok(RecordId::from_record_bytes(&entry?).prefix())
-    })))
+/// A hash that identifies the peer's network and does not reveal its secret.
+async fn fetch_network_id(client: &Client) -> anyhow::Result<String> {
+    let ticket: Ticket = client.create_ticket().await?.parse()?;
+    let hash = blake3::derive_key("lumen export checkpoint network ID", &ticket.secret.0);
+    Ok(blake3::Hash::from(hash).to_string())
 }
 
 /// Counts and encodes `page`. A table starts as a record stream, because its header needs all records.

@@ -1,33 +1,40 @@
 //! The resumable output of an export: `FILE.partial` and `FILE.checkpoint`.
 
 use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
+use tempfile::TempPath;
 
+use super::cursor_file::CursorFile;
+use super::resumed_output::ResumedOutput;
 use super::table::Table;
-use super::{ExportQuery, ExportReport, read_from_start};
+use super::{ExportQuery, read_from_start};
 
-const CHECKPOINT_VERSION: u32 = 1;
+const CHECKPOINT_VERSION: u32 = 2;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The first `byte_count` bytes of the partial file are durable and hold all records below `cursor`.
+/// The first `byte_count` bytes of the partial file are durable, and hold whole records in ID order.
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
     version: u32,
     query: ExportQuery,
-    cursor: IdPrefix,
+    /// Absent in version 1.
+    network_id: Option<String>,
     byte_count: u64,
-    record_count: u64,
 }
 
 pub(super) struct PartialFile {
     pub file: File,
+    /// Until the walk has passed the records in `file`: those, and the file that then replaces it.
+    resumption: Option<(ResumedOutput, File)>,
     query: ExportQuery,
+    network_id: String,
     output_path: PathBuf,
     partial_path: PathBuf,
     checkpoint_path: PathBuf,
@@ -35,84 +42,114 @@ pub(super) struct PartialFile {
 }
 
 impl PartialFile {
-    /// Returns the file, and the cursor and report with which an interrupted export resumes.
+    /// Locks the file, and truncates it to its checkpoint.
     pub fn open(
         output_path: &Path,
         query: &ExportQuery,
-    ) -> anyhow::Result<(Self, Option<IdPrefix>, ExportReport)> {
+        network_id: String,
+    ) -> anyhow::Result<Self> {
         let output_path = std::path::absolute(output_path)?;
         check_output_is_absent(&output_path, query)?;
         let partial_path = output_path.with_added_extension("partial");
         let checkpoint_path = output_path.with_added_extension("checkpoint");
-        let file = File::options()
-            .read(true)
-            .append(true)
-            .create(true)
-            .open(&partial_path);
-        let file = file.with_context(|| format!("cannot create {}", partial_path.display()))?;
-        file.try_lock()
-            .with_context(|| format!("another export is writing {}", partial_path.display()))?;
-        let checkpoint = read_checkpoint(&checkpoint_path, query, file.metadata()?.len())
-            .with_context(|| {
-                format!(
-                    "cannot resume the export; to restart it, delete {}",
-                    checkpoint_path.display()
-                )
-            })?;
-        file.set_len(
-            checkpoint
-                .as_ref()
-                .map_or(0, |checkpoint| checkpoint.byte_count),
-        )?;
-        let mut report = ExportReport::default();
-        if let Some(checkpoint) = &checkpoint {
-            report.record_count = checkpoint.record_count;
-            tracing::info!(
-                "resuming after {} records; the export covers what was saved before its first start",
-                report.record_count
-            );
-        }
-        let partial_file = Self {
+        let file = open_for_appending(&partial_path)?;
+        ensure!(
+            try_lock_at_path(&file, &partial_path)?,
+            "another export is writing {}",
+            partial_path.display()
+        );
+        // The export that held the lock may have finished since the first check.
+        check_output_is_absent(&output_path, query)?;
+        let checkpoint =
+            read_checkpoint(&checkpoint_path, query, &network_id, file.metadata()?.len())
+                .with_context(|| {
+                    format!(
+                        "cannot resume the export; to restart it, delete {}",
+                        checkpoint_path.display()
+                    )
+                })?;
+        file.set_len(checkpoint.map_or(0, |checkpoint| checkpoint.byte_count))?;
+        Ok(Self {
             file,
+            resumption: None,
             query: query.clone(),
+            network_id,
             output_path,
             partial_path,
             checkpoint_path,
             next_checkpoint_at: Instant::now(),
-        };
-        Ok((
-            partial_file,
-            checkpoint.map(|checkpoint| checkpoint.cursor),
-            report,
-        ))
+        })
     }
 
-    pub fn append_content(&mut self, content: &[u8]) -> anyhow::Result<()> {
-        self.file
-            .write_all(content)
-            .with_context(|| format!("cannot write {}", self.partial_path.display()))
-    }
-
-    pub fn save_checkpoint_if_due(
+    /// Returns the ascending IDs that an interrupted export has written, if any. Pages must omit them.
+    pub fn start_resumption(
         &mut self,
-        cursor: IdPrefix,
-        record_count: u64,
-    ) -> anyhow::Result<()> {
-        if Instant::now() < self.next_checkpoint_at {
-            return Ok(());
+        cursor: Option<&CursorFile>,
+    ) -> anyhow::Result<Option<impl Iterator<Item = io::Result<IdPrefix>> + use<>>> {
+        if self.file.metadata()?.len() == 0 {
+            return Ok(None);
         }
+        tracing::info!(
+            "resuming with the records in {}",
+            self.partial_path.display()
+        );
+        let resumed = ResumedOutput::open(&self.partial_path, self.query.format, cursor)?;
+        let ids = resumed.read_ids()?;
+        let merged_file = open_for_appending(&get_temporary_path(&self.output_path))?;
+        merged_file.try_lock()?;
+        merged_file.set_len(0)?;
+        self.resumption = Some((resumed, merged_file));
+        Ok(Some(ids))
+    }
+
+    /// Appends the encoded page that ends before `next_id`. Returns how many records of the
+    /// interrupted export it has added to those of the page.
+    pub fn append_page(
+        &mut self,
+        content: &[u8],
+        next_id: Option<IdPrefix>,
+    ) -> anyhow::Result<u64> {
+        let resumed_count = (self.write_page(content, next_id))
+            .with_context(|| format!("cannot write {}", self.partial_path.display()))?;
+        if self.resumption.is_none() && Instant::now() >= self.next_checkpoint_at {
+            self.save_checkpoint()?;
+        }
+        Ok(resumed_count)
+    }
+
+    fn write_page(&mut self, content: &[u8], next_id: Option<IdPrefix>) -> io::Result<u64> {
+        let Some((resumed, merged_file)) = &mut self.resumption else {
+            return self.file.write_all(content).map(|()| 0);
+        };
+        let mut output = BufWriter::new(merged_file);
+        let resumed_count = resumed.merge_page(content, next_id, &mut output)?;
+        output.into_inner()?;
+        if let Some((_, merged_file)) = self
+            .resumption
+            .take_if(|(resumed, _)| resumed.is_finished())
+        {
+            merged_file.sync_data()?;
+            // The checkpoint does not describe the merged file.
+            self.remove_checkpoint()?;
+            std::fs::rename(get_temporary_path(&self.output_path), &self.partial_path)?;
+            self.sync_directory()?;
+            self.file = merged_file;
+        }
+        Ok(resumed_count)
+    }
+
+    fn save_checkpoint(&mut self) -> anyhow::Result<()> {
         self.file.sync_data()?;
-        let byte_count = self.file.metadata()?.len();
         let checkpoint = Checkpoint {
             version: CHECKPOINT_VERSION,
             query: self.query.clone(),
-            cursor,
-            byte_count,
-            record_count,
+            network_id: Some(self.network_id.clone()),
+            byte_count: self.file.metadata()?.len(),
         };
-        write_atomically(&self.checkpoint_path, |file| {
+        let temporary_path = write_temporary_file(&self.checkpoint_path, |file| {
             Ok(file.write_all(&serde_json::to_vec(&checkpoint)?)?)
         })?;
+        std::fs::rename(temporary_path, &self.checkpoint_path)?;
         self.next_checkpoint_at = Instant::now() + CHECKPOINT_INTERVAL;
         Ok(())
     }
@@ -120,24 +157,57 @@ impl PartialFile {
     /// Creates the durable output file, as a `table` if one is given, and removes the other two.
     pub fn finish_output(self, table: Option<&Table>) -> anyhow::Result<()> {
         if let Some(table) = table {
-            write_atomically(&self.output_path, |output| {
-                table.write_rows(read_from_start(&self.file)?, output)?;
-                check_output_is_absent(&self.output_path, &self.query)
-            })?;
+            self.rename_to_output(write_temporary_file(&self.output_path, |output| {
+                table.write_rows(read_from_start(&self.file)?, output)
+            })?)?;
             std::fs::remove_file(&self.partial_path)?;
         } else {
             self.file.sync_all()?;
-            check_output_is_absent(&self.output_path, &self.query)?;
-            std::fs::rename(&self.partial_path, &self.output_path)?;
+            self.rename_to_output(self.partial_path.clone())?;
         }
+        Ok(self.remove_checkpoint()?)
+    }
+
+    /// Fails, and keeps both files, if another program has created the output.
+    fn rename_to_output(&self, path: PathBuf) -> anyhow::Result<()> {
+        let mut path = TempPath::try_from_path(path)?;
+        path.disable_cleanup(true);
+        path.persist_noclobber(&self.output_path)
+            .or_else(|failure| {
+                check_output_is_absent(&self.output_path, &self.query)?;
+                Err(failure.error)
+                    .with_context(|| format!("cannot create {}", self.output_path.display()))
+            })
+    }
+
+    fn remove_checkpoint(&self) -> io::Result<()> {
         if self.checkpoint_path.try_exists()? {
             std::fs::remove_file(&self.checkpoint_path)?;
         }
-        Ok(File::open(self.output_path.with_file_name(""))?.sync_all()?)
+        self.sync_directory()
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(self.output_path.with_file_name(""))?.sync_all()
     }
 }
 
-/// Also runs before the final rename, because another program can create the file during the export.
+fn open_for_appending(path: &Path) -> anyhow::Result<File> {
+    let file = File::options()
+        .read(true)
+        .append(true)
+        .create(true)
+        .open(path);
+    file.with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Whether `file` was locked and is still at `path`. Until the lock is taken, another export can
+/// rename the opened file.
+pub(super) fn try_lock_at_path(file: &File, path: &Path) -> io::Result<bool> {
+    Ok(file.try_lock().is_ok()
+        && path.metadata().ok().map(|metadata| metadata.ino()) == Some(file.metadata()?.ino()))
+}
+
 fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Result<()> {
     let remedy = match query.cursor_path {
         Some(_) => {
@@ -156,6 +226,7 @@ fn check_output_is_absent(output_path: &Path, query: &ExportQuery) -> anyhow::Re
 fn read_checkpoint(
     path: &Path,
     query: &ExportQuery,
+    network_id: &str,
     partial_bytes: u64,
 ) -> anyhow::Result<Option<Checkpoint>> {
     let checkpoint: Checkpoint = match std::fs::read(path) {
@@ -163,13 +234,17 @@ fn read_checkpoint(
         content => serde_json::from_slice(&content?)?,
     };
     ensure!(
-        checkpoint.version == CHECKPOINT_VERSION,
+        (1..=CHECKPOINT_VERSION).contains(&checkpoint.version),
         "the checkpoint has the unknown version {}",
         checkpoint.version
     );
     ensure!(
         checkpoint.query == *query,
         "it was started with another --since, --until, --author, filter, --columns, --cursor or --format"
+    );
+    ensure!(
+        (checkpoint.network_id.as_ref()).is_none_or(|id| id == network_id),
+        "it was started in another network"
     );
     ensure!(
         checkpoint.byte_count <= partial_bytes,
@@ -179,15 +254,20 @@ fn read_checkpoint(
 }
 
 /// The temporary name is fixed, so that the next run replaces what a killed one left.
-fn write_atomically(
+fn get_temporary_path(path: &Path) -> PathBuf {
+    path.with_added_extension("lumen-tmp")
+}
+
+/// Returns the path of a durable file that is to be renamed to `path`.
+fn write_temporary_file(
     path: &Path,
     write_content: impl FnOnce(&mut File) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let temporary_path = path.with_added_extension("lumen-tmp");
+) -> anyhow::Result<PathBuf> {
+    let temporary_path = get_temporary_path(path);
     let mut file = File::create(&temporary_path)?;
     write_content(&mut file)?;
     file.sync_all()?;
-    Ok(std::fs::rename(temporary_path, path)?)
+    Ok(temporary_path)
 }
 
 #[cfg(test)]
@@ -206,12 +286,22 @@ mod tests {
                 cursor_path: None,
                 format,
             };
-            let (file, ..) = PartialFile::open(&path, &query)?;
+            let file = PartialFile::open(&path, &query, String::new())?;
             std::fs::write(&path, "notes")?;
             let table = Table::new(format, None);
             assert!(file.finish_output(table.as_ref()).is_err());
             assert_eq!(std::fs::read_to_string(&path)?, "notes");
         }
+        Ok(())
+    }
+
+    #[test]
+    fn file_that_was_renamed_before_the_lock_is_not_locked() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("output.partial");
+        let file = open_for_appending(&path)?;
+        std::fs::rename(&path, directory.path().join("output"))?;
+        assert!(!try_lock_at_path(&file, &path)?);
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use lumen_core::{IdPrefix, PublicKey};
+use lumen_core::PublicKey;
 use lumen_query::{Columns, FilterOptions};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub struct ExportSelection {
 }
 
 impl ExportSelection {
-    pub(super) fn start_walk(&self, client: &Client, first_id: Option<IdPrefix>) -> RingWalk {
+    pub(super) fn start_walk(&self, client: &Client) -> RingWalk {
         let filter = self.filter.clone();
         let parameters = ListParameters {
             since_us: self.since_us,
@@ -50,7 +50,6 @@ impl ExportSelection {
             area: filter.area,
             equalities: filter.equalities,
             ranges: filter.ranges,
-            cursor: first_id,
             ..ListParameters::default()
         };
         RingWalk::new(client, Listing::Network(Box::new(parameters)))
