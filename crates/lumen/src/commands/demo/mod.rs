@@ -6,7 +6,6 @@ mod writer;
 
 use std::time::{Duration, Instant};
 
-use anyhow::Context as _;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use lumen_core::{RING_LENGTH, Timestamp};
 use lumen_peer::{Clock, NetworkChoice, PeerStatus};
@@ -80,8 +79,9 @@ async fn run_scenario(
         .await?;
 
     let statuses = cluster.wait_until_complete(TIMEOUT).await?;
-    let index = select_returning_peer(&statuses)?;
-    print_step(3, &describe_failure(&statuses, index));
+    let slice_lengths = Vec::from_iter(statuses.iter().map(|status| status.slice.length()));
+    let index = select_returning_peer(&slice_lengths);
+    print_step(3, &describe_failure(slice_lengths, index));
     verification::wait_for_records(&cluster.peers[index], &saved).await?;
     let ids_before = cluster.peers[index].client().list_local_ids().await?;
     cluster.peers[index].kill();
@@ -117,19 +117,15 @@ async fn run_scenario(
     Ok(report)
 }
 
-/// Selects the largest partial slice among the peers that neither take writes nor fail.
-fn select_returning_peer(statuses: &[PeerStatus]) -> anyhow::Result<usize> {
-    (WRITING_PEER_COUNT + CHURN_PEER_COUNT..statuses.len())
-        .filter(|&index| statuses[index].slice.length() < RING_LENGTH)
-        .max_by_key(|&index| statuses[index].slice.length())
-        .context("no peer has a partial slice")
+/// Selects the largest partial slice among the peers that neither take writes nor fail. In a small
+/// network, each of them can hold the whole ring.
+fn select_returning_peer(slice_lengths: &[u64]) -> usize {
+    (WRITING_PEER_COUNT + CHURN_PEER_COUNT..slice_lengths.len())
+        .max_by_key(|&index| (slice_lengths[index] % RING_LENGTH, slice_lengths[index]))
+        .expect("--peers exceeds the number of writing and failing peers")
 }
 
-fn describe_failure(statuses: &[PeerStatus], index: usize) -> String {
-    let mut lengths: Vec<_> = statuses
-        .iter()
-        .map(|status| status.slice.length())
-        .collect();
+fn describe_failure(mut lengths: Vec<u64>, index: usize) -> String {
     let share = format_ring_share(lengths.swap_remove(index));
     lengths.sort_unstable();
     let [smallest, largest] = [lengths[0], lengths[lengths.len() - 1]].map(format_ring_share);
@@ -171,4 +167,18 @@ fn get_current_time() -> Timestamp {
 fn create_progress_bar(record_count: usize) -> ProgressBar {
     let style = ProgressStyle::with_template("      {bar:40} {human_pos}/{human_len} records");
     ProgressBar::new(record_count as u64).with_style(style.expect("the template is valid"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn returning_peer_holds_the_whole_ring_only_if_no_candidate_has_a_partial_slice() {
+        let mut slice_lengths = [RING_LENGTH; 16];
+        slice_lengths[0] = RING_LENGTH / 2;
+        assert_eq!(select_returning_peer(&slice_lengths), 15);
+        slice_lengths[8] = RING_LENGTH / 4;
+        assert_eq!(select_returning_peer(&slice_lengths), 8);
+    }
 }

@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt};
-use lumen_core::ChunkState;
+use lumen_core::{Chunk, ChunkState, RecordId};
 use lumen_peer::PeerStatus;
 
 use super::writer::{SavedRecord, filter_by_slice};
@@ -42,27 +42,58 @@ pub(super) async fn wait_for_records(
 }
 
 /// Checks that the peer stores nothing but `saved`, and reads back and verifies each of those
-/// records that lies in its slice. Returns their number.
+/// records that lies in its slice. Starts again if the slice shrinks meanwhile. Returns their number.
 pub(super) async fn verify_disk(peer: &PeerProcess, saved: &[SavedRecord]) -> anyhow::Result<u64> {
-    let (status, _) = wait_for_records(peer, saved).await?;
     let saved_ids: HashSet<_> = saved.iter().map(|record| record.id).collect();
-    for id in peer.client().list_local_ids().await? {
-        ensure!(
-            saved_ids.contains(&id),
-            "the peer stores record {id}, which was never written"
-        );
+    poll_until("the peer's slice to settle", TIMEOUT, || async {
+        let (status, _) = wait_for_records(peer, saved).await?;
+        for id in peer.client().list_local_ids().await? {
+            ensure!(
+                saved_ids.contains(&id),
+                "the peer stores record {id}, which was never written"
+            );
+        }
+        let progress = create_progress_bar(filter_by_slice(saved, status.slice).count());
+        let reads = filter_by_slice(saved, status.slice).map(async |record| {
+            let is_stored = peer.client().read_local_record(record.id).await?.is_some();
+            if !is_stored {
+                check_withdrawal(record.id, &peer.client().get_status().await?.chunks)?;
+            }
+            progress.inc(1);
+            anyhow::Ok(is_stored)
+        });
+        let has_all = futures::stream::iter(reads)
+            .buffer_unordered(MAX_CONCURRENT_READS)
+            .try_all(std::future::ready)
+            .await?;
+        Ok(has_all.then(|| progress.position()))
+    })
+    .await
+}
+
+/// Fails unless the peer, which lacks the record `id`, has withdrawn its address from `chunks`.
+fn check_withdrawal(id: RecordId, chunks: &[Chunk]) -> anyhow::Result<()> {
+    let is_complete =
+        |chunk: &Chunk| chunk.state == ChunkState::Complete && chunk.range.contains(id.address());
+    ensure!(
+        !chunks.iter().any(is_complete),
+        "the peer lists record {id} but does not return it"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::AddressRange;
+
+    use super::*;
+
+    #[test]
+    fn missing_record_is_an_error_only_while_its_address_is_in_the_slice() {
+        let id = RecordId::from_record_bytes(b"record");
+        let (range, state) = (AddressRange::new(id.address(), 1), ChunkState::Complete);
+        assert!(check_withdrawal(id, &[Chunk { range, state }]).is_err());
+        let range = range.complement();
+        assert!(check_withdrawal(id, &[Chunk { range, state }]).is_ok());
     }
-    let progress = create_progress_bar(filter_by_slice(saved, status.slice).count());
-    let reads = filter_by_slice(saved, status.slice).map(async |record| {
-        let stored = peer.client().read_local_record(record.id).await?;
-        progress.inc(1);
-        stored
-            .map(drop)
-            .with_context(|| format!("the peer lists record {} but does not return it", record.id))
-    });
-    futures::stream::iter(reads)
-        .buffer_unordered(MAX_CONCURRENT_READS)
-        .try_collect::<()>()
-        .await?;
-    Ok(progress.position())
 }
