@@ -78,18 +78,27 @@ fn import_key(context: &Context, path: &Path) -> anyhow::Result<()> {
         ),
         result => StateFiles::new(result?),
     };
-    let mut backup_file = None;
-    if let Some(previous_key) = Identity::read_author_key(&files)?
-        && previous_key.public_key() != author
-    {
-        let path = directory.join(format!(
-            "replaced-author-{:.16}.key",
-            previous_key.public_key()
-        ));
-        write_key_file(&path, &previous_key)?;
-        eprintln!("The previous key is kept in {}.", path.display());
-        backup_file = Some(path.display().to_string());
-    }
+    let backup_path = match Identity::read_author_key(&files) {
+        Ok(Some(previous_key)) if previous_key.public_key() != author => {
+            let path = directory.join(format!(
+                "replaced-author-{:.16}.key",
+                previous_key.public_key()
+            ));
+            write_key_file(&path, &previous_key)?;
+            eprintln!("The previous key is kept in {}.", path.display());
+            Some(path)
+        }
+        Err(StoreError::DamagedStateFile { file_name }) => {
+            let content = std::fs::read(directory.join(file_name))?;
+            let hash = blake3::hash(&content).to_hex();
+            let path = directory.join(format!("damaged-author-{}.bin", &hash[..16]));
+            create_secret_file(&path, &content, |stored| stored == content)?;
+            eprintln!("The damaged key file is kept in {}.", path.display());
+            Some(path)
+        }
+        result => result.map(|_| None)?,
+    };
+    let backup_file = backup_path.map(|path| path.display().to_string());
     mark_author_key_imported(&directory)?;
     Identity::write_author_key(&files, &key)?;
     context.print_result(
@@ -121,13 +130,24 @@ fn read_key_file(path: &Path) -> anyhow::Result<SecretKey> {
         .context("the input is not an intact key from `lumen key export`")
 }
 
-/// Creates a durable file that only its owner can read. An existing file must hold the same key.
+/// An existing file must hold the same key.
 fn write_key_file(path: &Path, key: &SecretKey) -> anyhow::Result<()> {
+    create_secret_file(path, (format_key(key) + "\n").as_bytes(), |stored| {
+        parse_key(stored).is_some_and(|stored| stored.public_key() == key.public_key())
+    })
+}
+
+/// Creates a durable file that only its owner can read. An existing file must satisfy `is_equal`.
+fn create_secret_file(
+    path: &Path,
+    content: &[u8],
+    is_equal: impl Fn(&[u8]) -> bool,
+) -> anyhow::Result<()> {
     let create_file = || -> std::io::Result<()> {
         let mut directory = std::path::absolute(path)?;
         directory.pop();
         let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-        writeln!(file, "{}", format_key(key))?;
+        file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
         std::fs::File::open(directory)?.sync_all()
@@ -135,8 +155,8 @@ fn write_key_file(path: &Path, key: &SecretKey) -> anyhow::Result<()> {
     match create_file() {
         Err(error)
             if error.kind() == ErrorKind::AlreadyExists
-                && read_key_file(path)
-                    .is_ok_and(|stored| stored.public_key() == key.public_key()) =>
+                && read_input(path, MAX_KEY_FILE_BYTES.max(content.len()))
+                    .is_ok_and(|stored| is_equal(&stored)) =>
         {
             Ok(())
         }

@@ -195,6 +195,27 @@ async fn imported_key_signs_and_the_replaced_key_can_be_restored() -> Result<()>
     Ok(())
 }
 
+#[tokio::test]
+async fn key_import_replaces_and_keeps_a_damaged_key_file() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    let author = cluster.get_client(0).get_status().await?.author;
+    let exported_key = get_stdout(&mut cluster.build_command(0, &["key", "export"]));
+    cluster.peers[0].kill();
+    let path = cluster.peers[0]
+        .spec
+        .data_directory
+        .join("author-key.state");
+    let damaged_content = vec![0; std::fs::read(&path)?.len()];
+    std::fs::write(&path, &damaged_content)?;
+
+    let result = get_json((cluster.build_command(0, &["key", "import"])).write_stdin(exported_key));
+    let backup_file = result["backup_file"].as_str().unwrap();
+    assert_eq!(std::fs::read(backup_file)?, damaged_content);
+    cluster.peers[0].restart().await?;
+    assert_eq!(cluster.get_client(0).get_status().await?.author, author);
+    Ok(())
+}
+
 #[test]
 fn completions_name_the_options() -> Result<()> {
     let directory = tempfile::tempdir()?;
