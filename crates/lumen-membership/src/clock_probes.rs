@@ -1,5 +1,5 @@
-//! Pings neighbors for clock samples: after discovery or a jump of the own clock, and when their
-//! relayed clocks give a median that the own samples do not support.
+//! Pings neighbors for clock samples: after discovery or a step of any clock, before a refusal, and when
+//! their relayed clocks give a median that the own samples do not support.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::message::Request;
 use super::state::State;
-use super::timing::{HEARTBEAT_INTERVAL, SLOW_ROUND_TRIP};
+use super::timing::HEARTBEAT_INTERVAL;
 use super::view::Member;
 use super::{Membership, PeerRecord};
 
@@ -20,7 +20,7 @@ const PING_COUNT: usize = 8;
 
 impl Membership {
     /// Returns at once if the own samples support the median of the view. Otherwise samples further
-    /// machines until they do, for at most [`SLOW_ROUND_TRIP`].
+    /// machines until they do, in one round of pings.
     pub(super) async fn confirm_network_time(&self) {
         let is_confirmed = || self.update_state(|state| state.time.is_confirmed());
         if is_confirmed() {
@@ -30,16 +30,27 @@ impl Membership {
         if probed_at.is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL) {
             return;
         }
-        let records = self.select_machines(|state, member| {
-            !state.time.has_matching_sample(member.machine, member.clock)
-        });
+        let records = self
+            .select_machines(|state, member| state.time.needs_sample(member.machine, member.clock));
         let records = (self.environment).with_rng(|rng| records.sample(rng, PING_COUNT));
         *probed_at = (!records.is_empty()).then(Instant::now);
-        let _ = timeout(
-            SLOW_ROUND_TRIP,
-            self.ping_peers_until(records, is_confirmed),
-        )
-        .await;
+        let ping_timeout = self.update_state(|state| state.time.get_ping_timeout());
+        let _ = timeout(ping_timeout, self.ping_peers_until(records, is_confirmed)).await;
+    }
+
+    /// Samples machines again until they show whether the own clocks were paused before this call.
+    /// Concurrent callers share the pings.
+    pub(super) async fn resample_clocks(&self) {
+        let start = Instant::now();
+        let is_resampled = || self.update_state(|state| state.time.is_resampled_since(start));
+        let mut resampled_at = self.clocks_resampled_at.lock().await;
+        if *resampled_at >= Some(start) || is_resampled() {
+            return;
+        }
+        *resampled_at = Some(Instant::now());
+        let records = self.select_machines(|state, member| state.time.has_sample(member.machine));
+        let records = (self.environment).with_rng(|rng| records.sample(rng, PING_COUNT));
+        self.ping_peers_until(records, is_resampled).await;
     }
 
     /// Samples other machines until network time has a median.
@@ -68,8 +79,9 @@ impl Membership {
         records: Vec<Arc<PeerRecord>>,
         is_finished: impl Fn() -> bool,
     ) {
+        let ping_timeout = self.update_state(|state| state.time.get_ping_timeout());
         let mut pings: FuturesUnordered<_> = (records.iter())
-            .map(|record| self.send_request(&record.address, &Request::Ping, SLOW_ROUND_TRIP))
+            .map(|record| self.send_request(&record.address, &Request::Ping, ping_timeout))
             .collect();
         while !is_finished() && pings.next().await.is_some() {}
     }

@@ -221,7 +221,7 @@ impl Membership {
     }
 
     /// Asks the network for a range around `target` and the records relevant to it.
-    async fn search_records(
+    pub(super) async fn search_records(
         &self,
         target: Address,
     ) -> Result<(AddressRange, Vec<Arc<PeerRecord>>), NetError> {

@@ -15,9 +15,11 @@ mod links;
 mod maintenance;
 mod merge_detector;
 mod message;
+mod missing_machines;
 mod network_time;
 mod pacing;
 mod partition;
+mod pause_detector;
 mod persistence;
 mod probe_scheduler;
 mod probes;
@@ -133,6 +135,8 @@ pub struct Membership {
     contacts_file_lock: Arc<tokio::sync::Mutex<()>>,
     /// Locked while clocks are probed.
     clocks_probed_at: tokio::sync::Mutex<Option<Instant>>,
+    /// Locked while clocks are sampled before a refusal.
+    clocks_resampled_at: tokio::sync::Mutex<Option<Instant>>,
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -148,9 +152,13 @@ impl Membership {
         } else {
             persistence::read_contacts(&environment).await
         };
+        // A failed read is no sign of damage, and the next write would replace the file.
+        if let Err(StoreError::Io(error)) = stored {
+            return Err(StoreError::Io(error));
+        }
         let mut is_file_intact = stored.is_ok();
         let stored = stored
-            .inspect_err(|error| tracing::warn!(%error, "the contacts file is unreadable: waiting for a ticket or an incoming connection"))
+            .inspect_err(|error| tracing::warn!(%error, "the contacts file is damaged: waiting for a ticket or an incoming connection"))
             .unwrap_or_default();
         let mut contacts = stored.clone();
         for ticket in &config.tickets {
@@ -215,6 +223,7 @@ impl Membership {
             refresh_signal: Notify::new(),
             contacts_file_lock: Arc::default(),
             clocks_probed_at: Default::default(),
+            clocks_resampled_at: Default::default(),
             tasks: Mutex::default(),
         });
         persistence::offer_forwarders(&membership).await;
@@ -222,6 +231,7 @@ impl Membership {
         *membership.tasks.lock() = vec![
             executor.spawn_task(discovery::run_discovery_loop(membership.clone())),
             executor.spawn_task(maintenance::run_maintenance_loop(membership.clone())),
+            executor.spawn_task(missing_machines::run_lookup_loop(membership.clone())),
             executor.spawn_task(persistence::run_persistence_loop(
                 membership.clone(),
                 has_new_ticket,
@@ -365,7 +375,7 @@ impl Membership {
     }
 
     /// Waits, for at most 10 s after a jump of the own clock, until network time accounts for it,
-    /// and for at most a second until the own samples support the median of the view.
+    /// and for one round of pings until the own samples support the median of the view.
     pub async fn wait_for_network_time(&self) {
         let deadline = Instant::now() + SUSPICION_TIMEOUT + TYPICAL_ROUND_TRIP;
         while self.update_state(|state| state.now < deadline && state.time.is_uncertain(state.now))
@@ -373,6 +383,24 @@ impl Membership {
             tokio::time::sleep(TYPICAL_ROUND_TRIP).await;
         }
         self.confirm_network_time().await;
+    }
+
+    /// The timestamp limit at the time of the call, from samples that are taken after it. Only those
+    /// reveal a pause in which both own clocks stopped, so call this before a final refusal.
+    pub async fn verify_timestamp_limit(&self) -> Timestamp {
+        let start = Instant::now();
+        self.resample_clocks().await;
+        self.wait_for_network_time().await;
+        self.get_timestamp_limit().saturating_sub(start.elapsed())
+    }
+
+    /// The latest timestamp that a saved record can have. Other peers' network times can be ahead of the
+    /// own, and by any amount while the own is unconfirmed.
+    pub fn get_max_saved_timestamp(&self) -> Timestamp {
+        match self.update_state(|state| state.time.is_confirmed()) {
+            true => (self.get_timestamp_limit()).saturating_add(lumen_core::MAX_FUTURE_OFFSET),
+            false => Timestamp::MAX,
+        }
     }
 
     /// The latest admissible timestamp.

@@ -3,7 +3,7 @@
 //! A sample is a remote clock minus the own monotonic clock. A suspend stops the monotonic clock and
 //! makes every sample too low. Its only local sign is a jump of the wall clock, whose length and
 //! direction prove nothing, because the wall clock can also be set meanwhile. So each jump discards
-//! the samples.
+//! the samples. So does a pause of both clocks, which [`PauseDetector`] infers from new samples.
 //!
 //! A peer samples only the few machines to which it sends requests, and small samples give
 //! neighbors different medians. So each entry of the view relays its peer's clock, and network time
@@ -17,8 +17,9 @@ use std::time::Duration;
 use lumen_core::Timestamp;
 use tokio::time::Instant;
 
+use super::pause_detector::PauseDetector;
 use super::record::MachineHash;
-use super::timing::{EVENT_LIFETIME, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
+use super::timing::{EVENT_LIFETIME, REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 
 const MAX_SAMPLES: usize = 64;
 /// Samples expire only while more than this many remain.
@@ -58,6 +59,8 @@ fn find_median(sorted_offsets: &[i64], own_offset: i64) -> Option<i64> {
 struct Sample {
     offset_us: i64,
     taken_at: Instant,
+    /// The error of `offset_us` is at most this.
+    round_trip_time: Duration,
 }
 
 /// One or more jumps of the own wall clock, after which too few machines were sampled.
@@ -82,6 +85,7 @@ pub(super) struct NetworkTime {
     /// The response to an earlier request may predate a suspend.
     last_jump_at: Instant,
     jump: Option<Jump>,
+    pause_detector: PauseDetector,
 }
 
 impl NetworkTime {
@@ -95,6 +99,7 @@ impl NetworkTime {
             view_offsets_us: Vec::new(),
             last_jump_at: now,
             jump: None,
+            pause_detector: PauseDetector::default(),
         }
     }
 
@@ -106,11 +111,12 @@ impl NetworkTime {
         (reading.time.0).saturating_sub(self.get_elapsed_us(reading.read_at))
     }
 
-    /// Records a reading of the own wall clock, and returns the length of a jump in either direction
-    /// that exceeds the error of a sample.
+    /// Records a reading of the own wall clock, and returns the length of a jump in either direction,
+    /// or of a pause, that exceeds the error of a sample.
     pub fn observe_own_clock(&mut self, wall_time: Timestamp, now: Instant) -> Option<Duration> {
         let offset_us = wall_time.0.saturating_sub(self.get_elapsed_us(now));
-        let length = Duration::from_micros(offset_us.abs_diff(self.own_offset_us));
+        let length = Duration::from_micros(offset_us.abs_diff(self.own_offset_us))
+            .saturating_add(self.pause_detector.poll_pause(now).unwrap_or_default());
         if length >= SLOW_ROUND_TRIP {
             if self.has_median() && !self.is_uncertain(now) {
                 self.jump = Some(Jump {
@@ -128,7 +134,7 @@ impl NetworkTime {
     }
 
     /// Records the clock of another machine, from the response to a request sent at `sent_at`.
-    /// Returns the reading unless it is too imprecise.
+    /// Returns the reading unless the request predates a jump.
     pub fn add_sample(
         &mut self,
         machine: MachineHash,
@@ -136,20 +142,39 @@ impl NetworkTime {
         sent_at: Instant,
         now: Instant,
     ) -> Option<ClockReading> {
-        // The error of a sample can be half of its round-trip time.
-        if sent_at < self.last_jump_at || now - sent_at > 2 * SLOW_ROUND_TRIP {
+        if sent_at < self.last_jump_at {
             return None;
         }
-        let reading = ClockReading {
-            time: clock,
-            read_at: sent_at + (now - sent_at) / 2,
+        let round_trip_time = now - sent_at;
+        let get_offset_us = |read_at| {
+            self.get_offset_us(ClockReading {
+                time: clock,
+                read_at,
+            })
         };
-        let offset_us = self.get_offset_us(reading);
+        let possible_offsets_us = get_offset_us(now)..=get_offset_us(sent_at);
+        let previous = self.samples.get(&machine);
+        // The middle of a slow round trip is imprecise, so a known offset that fits is preferred.
+        let offset_us = (previous.map(|sample| sample.offset_us).into_iter())
+            .chain([self.own_offset_us])
+            .find(|it| round_trip_time > 2 * SLOW_ROUND_TRIP && possible_offsets_us.contains(it))
+            .unwrap_or_else(|| get_offset_us(sent_at + round_trip_time / 2));
+        if let Some(previous) = previous {
+            let step = Timestamp(*possible_offsets_us.start())
+                .saturating_duration_since(Timestamp(previous.offset_us))
+                .saturating_sub(previous.round_trip_time);
+            self.pause_detector.record_step(machine, step, now);
+        }
+        let reading = ClockReading {
+            time: Timestamp(offset_us.saturating_add(self.get_elapsed_us(now))),
+            read_at: now,
+        };
         self.samples.insert(
             machine,
             Sample {
                 offset_us,
                 taken_at: now,
+                round_trip_time,
             },
         );
         while self.samples.len() > MIN_RETAINED_SAMPLES
@@ -188,11 +213,32 @@ impl NetworkTime {
         }
     }
 
-    /// Whether the own sample of `machine` confirms `reading`.
-    pub fn has_matching_sample(&self, machine: MachineHash, reading: ClockReading) -> bool {
-        self.samples.get(&machine).is_some_and(|sample| {
-            sample.offset_us.abs_diff(self.get_offset_us(reading)) <= RELAY_TOLERANCE_US
+    /// Whether a new sample of `machine`, whose clock in the view is `reading`, helps to confirm
+    /// network time.
+    pub fn needs_sample(&self, machine: MachineHash, reading: ClockReading) -> bool {
+        if self.pause_detector.is_voting() {
+            return self.has_sample(machine) && !self.pause_detector.has_vote(machine);
+        }
+        self.samples.get(&machine).is_none_or(|sample| {
+            sample.offset_us.abs_diff(self.get_offset_us(reading)) > RELAY_TOLERANCE_US
         })
+    }
+
+    pub fn has_sample(&self, machine: MachineHash) -> bool {
+        self.samples.contains_key(&machine)
+    }
+
+    /// Whether the samples since `start` have shown if a pause preceded it. Two are awaited, because one
+    /// machine can have been paused too.
+    pub fn is_resampled_since(&self, start: Instant) -> bool {
+        let is_new = |sample: &&Sample| sample.taken_at >= start + sample.round_trip_time;
+        !self.pause_detector.is_voting() && self.samples.values().filter(is_new).count() >= 2
+    }
+
+    /// A timeout that the own link allows a ping to meet, with the validation of a new address.
+    pub fn get_ping_timeout(&self) -> Duration {
+        let round_trip_times = self.samples.values().map(|sample| sample.round_trip_time);
+        (round_trip_times.min()).map_or(REQUEST_TIMEOUT, |time| SLOW_ROUND_TRIP.max(3 * time))
     }
 
     /// Whether too few machines were sampled since a recent jump, so that network time may lag by a
@@ -209,6 +255,7 @@ impl NetworkTime {
     /// Whether the own samples allow network time to be the median of the view.
     pub fn is_confirmed(&self) -> bool {
         self.jump.is_none()
+            && !self.pause_detector.is_voting()
             && find_median(&self.view_offsets_us, self.own_offset_us).is_none_or(|view_median_us| {
                 view_median_us.abs_diff(self.compute_median_us()) <= RELAY_TOLERANCE_US
             })

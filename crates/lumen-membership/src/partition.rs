@@ -150,23 +150,20 @@ impl PartitionDetector {
         });
     }
 
-    /// Stops waiting for machines outside `known_range`, whose return would not be seen. Such a
-    /// machine can only be forgotten because others have returned or joined closer by.
+    /// Forgets the single losses and departures outside `known_range`. A suspicion keeps its
+    /// machines: joins on this side of a partition shorten the range too.
     pub fn restrict_range(&mut self, known_range: AddressRange) {
         (self.departures).retain(|_, (position, _)| known_range.contains(*position));
         self.recent_losses
             .retain(|_, loss| known_range.contains(loss.position));
-        self.suspicion.take_if(|(suspicion, _)| {
-            let earlier_count = suspicion.missing_machines.len();
-            suspicion
-                .missing_machines
-                .retain(|_, position| known_range.contains(*position));
-            let removed_count = earlier_count - suspicion.missing_machines.len();
-            suspicion.original_machine_count = suspicion
-                .original_machine_count
-                .saturating_sub(removed_count);
-            suspicion.is_resolved()
-        });
+    }
+
+    /// The missing machines outside `known_range`, whose return the view does not show.
+    pub fn list_missing_outside(&self, known_range: AddressRange) -> MachinePositions {
+        (self.suspicion.iter())
+            .flat_map(|(suspicion, _)| suspicion.missing_machines.clone())
+            .filter(|(_, position)| !known_range.contains(*position))
+            .collect()
     }
 
     /// Ends a suspicion that has reached its lifetime, and returns whether it did.

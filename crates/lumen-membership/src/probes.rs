@@ -36,7 +36,14 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
                         .await,
                 )
             }),
-            Probe::Lookup(address) => executor.spawn_detached(merge_view(membership, address)),
+            Probe::Lookup(address) => executor.spawn_detached(async move {
+                let peer_id = address.peer_id;
+                let is_in_own_ring = merge_view(&membership, address).await;
+                membership.update_state(|state| {
+                    (state.probes).finish_lookup(peer_id, is_in_own_ring, state.now);
+                    state.has_pending_work = true;
+                });
+            }),
             Probe::Refresh(sectors) => executor.spawn_detached(async move {
                 for &sector in &sectors {
                     refresh_sector(&membership, sector).await;
@@ -103,8 +110,9 @@ fn list_absent_contacts(state: &State, recent_ids: Vec<PeerId>) -> Vec<AbsentCon
         .collect()
 }
 
-/// Looks up the own position through `address` alone, and merges the view that this finds.
-async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
+/// Looks up the own position through `address` alone, and merges the view that this finds. Returns
+/// whether that peer is in the own ring.
+pub(super) async fn merge_view(membership: &Membership, address: PeerAddress) -> bool {
     let _permit = (membership
         .network
         .load()
@@ -116,7 +124,7 @@ async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
             excluded_range: AddressRange::EMPTY,
         },
     };
-    let mut search = Search::new(&membership, query, MAX_LOOKUP_QUERY_COUNT);
+    let mut search = Search::new(membership, query, MAX_LOOKUP_QUERY_COUNT);
     search.stops_at_neighbor = true;
     let peer_id = address.peer_id;
     search.add_candidate(address);
@@ -127,8 +135,6 @@ async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
         if is_in_own_ring {
             state.contacts.remove_lost(peer_id);
         }
-        (state.probes).finish_lookup(peer_id, is_in_own_ring, state.now);
-        state.has_pending_work = true;
         if let Some(answer) = answer {
             // Each ring may hold recent tombstones for the other. The link carries them to their
             // subjects as suspicions, and carries the refutations back.
@@ -142,7 +148,8 @@ async fn merge_view(membership: Arc<Membership>, address: PeerAddress) {
             // Verified entries cannot fail.
             let _ = state.apply_entries(answer.entries, Source::Peer(answer.responder_id));
         }
-    });
+        is_in_own_ring
+    })
 }
 
 /// Copies the lost contacts of `ticket_contacts` after the first join of a small ring. Otherwise

@@ -59,6 +59,8 @@ pub(super) struct State {
     /// When the views sent so far are paid for, at one per typical round trip.
     pub views_settled_at: Instant,
     pub epoch: u64,
+    /// The sum of this epoch's clock jumps. The monotonic clock may have missed that much time.
+    jump_sum: Duration,
     /// Increases when the view is discarded. Results of earlier look-ups are then invalid.
     pub view_generation: u64,
     /// Whether the known range has been sufficient since the view was last discarded.
@@ -116,6 +118,7 @@ impl State {
             last_message_at: now,
             views_settled_at: now,
             epoch: 0,
+            jump_sum: Duration::ZERO,
             view_generation: 0,
             is_discovered: false,
             discovered_at: now,
@@ -149,7 +152,8 @@ impl State {
         };
         let previous_clock = std::mem::replace(&mut self.own.clock, clock);
         if let Some(jump) = self.time.observe_own_clock(wall_time, now) {
-            gap = gap.saturating_add(jump);
+            self.jump_sum = self.jump_sum.saturating_add(jump);
+            gap = gap.saturating_add(self.jump_sum);
             // The responses replace the discarded samples.
             self.links.request_heartbeats();
         }
@@ -199,6 +203,7 @@ impl State {
         self.links = Links::default();
         self.update_view_clocks();
         self.epoch += 1;
+        self.jump_sum = Duration::ZERO;
         self.view_generation += 1;
         let was_discovered = std::mem::take(&mut self.is_discovered);
         // The neighbors may hold a tombstone for the current version.

@@ -156,7 +156,12 @@ impl Ingest {
         if source == IngestSource::Client {
             self.membership.wait_for_network_time().await;
         }
-        let timestamp_limit = self.membership.get_timestamp_limit();
+        let mut timestamp_limit = self.membership.get_timestamp_limit();
+        if source == IngestSource::Client
+            && (verified.iter().flatten()).any(|record| record.timestamp() > timestamp_limit)
+        {
+            timestamp_limit = self.membership.verify_timestamp_limit().await;
+        }
         let accept =
             |record: VerifiedRecord| record.check_timestamp(timestamp_limit).map(|()| record);
         let results: Vec<_> = verified

@@ -123,3 +123,28 @@ fn write_is_repeated_at_once_after_a_clock_step_voids_its_attempt() {
         assert_eq!(result.unwrap().status, WriteStatus::Saved);
     });
 }
+
+#[test]
+fn pause_of_both_clocks_causes_no_refusal_and_starts_an_epoch() {
+    const PAUSE: Duration = Duration::from_secs(400);
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(12).await;
+        sleep(Duration::from_mins(2)).await;
+        simulation.skip_time(PAUSE);
+        (simulation.get_clock(peers[0].machine())).set_offset_us(-(PAUSE.as_micros() as i64));
+
+        let (author, now) = (peers[0].peer(), simulation.get_true_time());
+        let timeout = Duration::from_secs(30);
+        let (result, ()) = tokio::join!(
+            author.write_payload(Bytes::from("present"), Some(now), timeout),
+            async {
+                let deadline = Instant::now() + Duration::from_secs(10);
+                while author.get_status().state != ChunkState::Syncing {
+                    assert!(Instant::now() < deadline, "the pause started no epoch");
+                    sleep(Duration::from_millis(10)).await;
+                }
+            }
+        );
+        assert_eq!(result.unwrap().status, WriteStatus::Saved);
+    });
+}

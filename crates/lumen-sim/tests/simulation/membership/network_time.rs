@@ -1,8 +1,10 @@
 //! Network time under wrong, stepped and stopped clocks.
 
+use std::time::Duration;
+
 use lumen_core::Timestamp;
-use lumen_sim::Direction;
 use lumen_sim::scale::{MembershipPeer, MembershipRing};
+use lumen_sim::{Direction, LinkProfile};
 
 use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
 
@@ -155,6 +157,39 @@ fn both_sides_of_a_long_partition_keep_the_median_of_all_clocks() {
                 let error_us = peer.membership.get_network_time().0 - expected_us;
                 assert!(error_us.abs() < 1_000_000, "the error is {error_us} us");
             }
+        }
+    });
+}
+
+#[test]
+fn peer_with_a_wrong_clock_has_network_time_over_a_long_round_trip() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 6).await;
+        for (latency_ms, offset_us) in [(550, -DAY_US), (1100, -DAY_US), (1100, DAY_US)] {
+            let machine = simulation.allocate_machine();
+            simulation.get_clock(machine).set_offset_us(offset_us);
+            let profile = LinkProfile {
+                latency: Duration::from_millis(latency_ms),
+                ..LinkProfile::default()
+            };
+            simulation.network().set_link_profile(machine, profile);
+            let peer = ring.add_peer(machine).await;
+            peer.wait_until_known().await;
+            assert_network_time(&peer, simulation.get_true_time());
+            peer.process.kill();
+            sleep_seconds(60).await;
+        }
+    });
+}
+
+#[test]
+fn short_suspends_add_up_to_an_epoch() {
+    run_test(async |simulation| {
+        let ring = create_ring(&simulation, 6).await;
+        for expected_epoch in [0, 0, 1] {
+            simulation.skip_time(Duration::from_secs(8));
+            sleep_seconds(3).await;
+            assert_eq!(get_epoch(&ring.peers[0]), expected_epoch);
         }
     });
 }

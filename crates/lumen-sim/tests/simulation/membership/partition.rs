@@ -185,3 +185,22 @@ fn suspicion_outlasts_a_contact_sweep_if_only_new_peers_appear_on_the_lost_machi
         assert!(!ring.peers[..6].iter().any(is_partition_suspected));
     });
 }
+
+#[test]
+fn suspicion_outlasts_joins_on_the_own_side_and_ends_with_the_heal() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 15).await;
+        let machines = ring.peers[10..].iter().map(|peer| peer.setup.machine);
+        (simulation.network()).partition_machines(machines, Direction::Both);
+        sleep_seconds(60).await;
+        let other_side = ring.peers.split_off(10);
+        ring.add_peers(120, Duration::from_secs(30)).await;
+        ring.wait_until_exact(MERGE_TIMEOUT).await;
+        assert!(ring.peers[..10].iter().all(is_partition_suspected));
+
+        simulation.network().heal_partitions();
+        ring.peers.extend(other_side);
+        let is_resolved = || !ring.peers.iter().any(is_partition_suspected);
+        (simulation.wait_until("no suspicion", Duration::from_mins(3), is_resolved)).await;
+    });
+}

@@ -1,0 +1,57 @@
+//! Recognizes a pause in which both own clocks stopped, as those of a virtual machine do. No I/O.
+//!
+//! It leaves no local trace, but every other clock then seems to have stepped forward.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::record::MachineHash;
+use super::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
+
+/// This many machines decide a vote, either way. They outvote two clocks that were set.
+const DECIDING_MACHINE_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(super) struct PauseDetector {
+    /// The end of the running vote.
+    deadline: Option<Instant>,
+    /// The longest forward step of each machine's clock during the vote.
+    steps: BTreeMap<MachineHash, Duration>,
+}
+
+impl PauseDetector {
+    /// Records that a sample of `machine` is `step` ahead of its previous one.
+    pub fn record_step(&mut self, machine: MachineHash, step: Duration, now: Instant) {
+        if step >= SLOW_ROUND_TRIP {
+            self.deadline.get_or_insert(now + SUSPICION_TIMEOUT);
+        }
+        if self.is_voting() {
+            let longest_step = self.steps.entry(machine).or_default();
+            *longest_step = step.max(*longest_step);
+        }
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    pub fn has_vote(&self, machine: MachineHash) -> bool {
+        self.steps.contains_key(&machine)
+    }
+
+    /// Ends a decided vote, and returns the length of the pause that it found. At its deadline, the
+    /// machines that have answered decide.
+    pub fn poll_pause(&mut self, now: Instant) -> Option<Duration> {
+        let deadline = self.deadline?;
+        let (stepped, unchanged): (Vec<Duration>, Vec<_>) =
+            (self.steps.values()).partition(|step| **step >= SLOW_ROUND_TRIP);
+        if stepped.len().max(unchanged.len()) < DECIDING_MACHINE_COUNT && now < deadline {
+            return None;
+        }
+        *self = Self::default();
+        let is_majority = stepped.len() > unchanged.len();
+        stepped.into_iter().min().filter(|_| is_majority)
+    }
+}
