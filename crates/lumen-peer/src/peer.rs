@@ -138,6 +138,7 @@ impl Peer {
             started_at: tokio::time::Instant::now(),
             opening_duration: called_at.elapsed(),
         });
+        let write_losses = writes::WriteLosses::start(services.clone()).await?;
         let slice = Arc::new(SliceManager::load(services.clone(), persisted).await?);
         if is_founder {
             // The parameters are stored last, so that the next start repeats an interrupted founding.
@@ -157,10 +158,12 @@ impl Peer {
             slice.clone(),
             ingest.clone(),
             repair.clone(),
+            write_losses,
         ));
         slice::start_tasks(&slice);
         replication::start_tasks(&replication);
         writes::start_tasks(&writes);
+        executor.spawn_detached(writes::run_refetch_loop(reads.clone(), ingest.clone()));
         executor.spawn_detached(store_maintenance::run_maintenance_loop(services.clone()));
         executor.spawn_detached(store_maintenance::run_scrub_loop(slice.clone()));
         executor.spawn_detached(server::serve_streams(Arc::new(Server {
@@ -211,6 +214,16 @@ impl Peer {
         writes::get_write_result(&self.writes, id).await
     }
 
+    /// Changes whenever damage destroys a pending write, no later than that write leaves the outbox.
+    pub fn get_write_loss_count(&self) -> u64 {
+        self.writes.losses.get_total_count()
+    }
+
+    /// Removes the writes that are lost so far from the status.
+    pub async fn dismiss_lost_writes(&self) -> Result<(), StoreError> {
+        self.writes.losses.dismiss_losses().await
+    }
+
     /// Reads a record from this peer or from its holders.
     pub async fn read_record(&self, id: RecordId) -> Result<Record, ReadError> {
         reads::read_record(&self.reads, id).await
@@ -257,6 +270,8 @@ impl Peer {
         status.problems.extend(slice::find_problems(&self.slice));
         status.problems.extend(self.ingest.disk.find_problem());
         status.problems.extend(self.writes.find_problems());
+        status.lost_write_count = self.writes.losses.get_reported_count(&status.store);
+        (status.problems).extend(writes::describe_lost_writes(status.lost_write_count));
         status
     }
 

@@ -39,6 +39,9 @@ pub struct PeerStatus {
     pub record_count: u64,
     /// The number of own records that are not yet saved.
     pub pending_write_count: u64,
+    /// The pending writes that damage has destroyed, until they return or are dismissed.
+    #[serde(default)]
+    pub lost_write_count: u64,
     /// The number of online neighbors.
     pub neighbor_count: usize,
     /// Whether this peer and its neighbors can be contacted.
@@ -89,6 +92,7 @@ pub(crate) fn get_status(
         chunks: slice.chunks().to_vec(),
         record_count: store.record_count,
         pending_write_count: store.pending_write_count,
+        lost_write_count: 0,
         neighbor_count: services.membership.get_neighborhood().neighbors.len(),
         reachability,
         bytes_sent: traffic.bytes_sent,

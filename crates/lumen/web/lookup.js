@@ -11,6 +11,7 @@ const ERROR_MESSAGES = {
 const WRITE_DESCRIPTIONS = {
   saved: "saved: on this peer and 3 other machines",
   pending: "pending: on this peer, but not yet on 3 other machines",
+  lost: "damaged on this peer before it was saved; the peer fetches this copy",
 };
 
 /** The latest look-up: `{record, write}` once it has succeeded. */
@@ -50,7 +51,10 @@ export async function updateLookup() {
 
 async function readRecord(id) {
   if (!/^[0-9a-f]{64}$/.test(id)) throw new Error("A record ID has 64 hexadecimal digits. Paste a whole ID, or choose a record under “Your recent records”.");
-  const record = await sendRequest(`/v1/records/${id}`, { messages: ERROR_MESSAGES });
+  const record = await sendRequest(`/v1/records/${id}`, { messages: ERROR_MESSAGES }).catch(async (error) => {
+    const isLost = error.code in ERROR_MESSAGES && (await readWriteResult(id))?.status === "lost";
+    throw isLost ? new Error("This write was lost to disk damage before it was saved. Write it again.") : error;
+  });
   return { record, write: await readWriteResult(id) };
 }
 

@@ -53,6 +53,7 @@ function describeCatchUp({ active_source_count: sourceCount, remaining_record_co
 
 function describePendingWrites(status, imports) {
   if (status.pending_write_count > 0) return "not yet on 3 other machines";
+  if (status.lost_write_count > 0) return `but ${formatQuantity(status.lost_write_count, "write")} lost to disk damage`;
   const openImport = imports.find(({ state }) => state === "running" || state === "unfinished");
-  return openImport ? `but an import is ${openImport.state}` : "every write is saved";
+  return openImport ? `but an import is ${openImport.state}` : `every ${status.store.missing_pending_record_count > 0 ? "remaining " : ""}write is saved`;
 }

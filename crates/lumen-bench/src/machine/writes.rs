@@ -143,7 +143,7 @@ fn convert_result(result: Option<&WriteResult>) -> WriteResponse {
                 .collect(),
         ),
         WriteStatus::Pending => WriteResponse::Pending,
-        WriteStatus::Refused => {
+        WriteStatus::Refused | WriteStatus::Lost => {
             WriteResponse::Refused(error.clone().map(|error| error.code).unwrap_or_default())
         }
     }

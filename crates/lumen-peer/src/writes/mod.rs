@@ -17,10 +17,12 @@ mod forwarding;
 mod forwarding_plan;
 mod grouping;
 mod late_coordinators;
+mod losses;
 pub mod message;
 mod obstacles;
 mod push_buffer;
 mod queue;
+mod refetch;
 mod replica;
 mod submission;
 mod tally;
@@ -38,9 +40,11 @@ use tokio::sync::{Notify, Semaphore};
 use self::allowances::Allowances;
 pub(crate) use self::allowances::get_allowance_bytes;
 use self::late_coordinators::LateCoordinators;
+pub(crate) use self::losses::{WriteLosses, describe_lost_writes};
 use self::obstacles::Obstacles;
 use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
+pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
 pub(crate) use self::submission::{get_write_result, write_payload, write_records};
 use crate::byte_budget::ByteBudget;
@@ -65,6 +69,8 @@ pub enum WriteStatus {
     Saved,
     /// On disk here, and retried until saved.
     Pending,
+    /// Destroyed on disk here while it was pending. It is never the result of a submission.
+    Lost,
     /// Invalid, and not stored.
     Refused(RecordError),
 }
@@ -115,6 +121,7 @@ pub(crate) struct Writes {
     slice: Arc<SliceManager>,
     ingest: Arc<Ingest>,
     repair: Arc<Repair>,
+    pub losses: Arc<WriteLosses>,
     /// One permit per byte of client requests.
     submission_permits: Semaphore,
     attempt_permits: Semaphore,
@@ -140,12 +147,14 @@ impl Writes {
         slice: Arc<SliceManager>,
         ingest: Arc<Ingest>,
         repair: Arc<Repair>,
+        losses: Arc<WriteLosses>,
     ) -> Self {
         Self {
             services,
             slice,
             ingest,
             repair,
+            losses,
             submission_permits: Semaphore::new(MAX_SUBMITTED_BYTES),
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
             late_coordinators: Mutex::default(),

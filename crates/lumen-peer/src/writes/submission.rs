@@ -130,6 +130,7 @@ async fn persist_pending_writes(writes: &Writes, mut ids: Vec<IdPrefix>) -> Resu
         let disk = &writes.ingest.disk;
         (disk.run_write(writes, move |store| store.revoke_receipts(ids))).await?;
     }
+    writes.losses.record_pending_writes().await;
     Ok(())
 }
 
@@ -146,6 +147,9 @@ pub(crate) async fn get_write_result(
     });
     let disk = &writes.ingest.disk;
     let state: Result<_, StoreError> = disk.limit_stall(SLOW_SAVE_LATENCY, reading).await;
+    if writes.store.is_write_lost(&id.prefix()) {
+        return Ok(Some(WriteResult::new(id, WriteStatus::Lost)));
+    }
     Ok(state?.map(|state| {
         let mut result = WriteResult::new(id, WriteStatus::Pending);
         if let WriteState::Saved { replicas, .. } = state {

@@ -154,3 +154,80 @@ fn online_author_restores_old_saves_behind_thousands_of_later_ones() {
         }
     });
 }
+
+fn damage_record(peer: &SimulatedPeer, record: &VerifiedRecord) {
+    let name = "records-0000000.log";
+    let suffix = &record.bytes()[record.bytes().len() - 12..];
+    let content = &peer.disk().read_files()[name];
+    let offset = content.windows(12).position(|window| window == suffix);
+    peer.disk().flip_bits(name, offset.unwrap() as u64, 1);
+}
+
+#[test]
+fn damaged_saves_outside_the_slice_are_fetched_again() {
+    for restarts in [false, true] {
+        run_simulation(3, async |simulation| {
+            let (author, _) = start_ring(&simulation).await;
+            let records = create_records_outside_slice(&simulation, &author, 30);
+            author.save_records(&records).await;
+            records
+                .iter()
+                .for_each(|record| damage_record(&author, record));
+            author.peer().set_paused(restarts);
+            let report = author.peer().scrub_store().await.unwrap();
+            assert_eq!(report.damaged_record_count, records.len() as u64);
+            if restarts {
+                author.shut_down().await;
+                author.start().await;
+            }
+            let are_stored =
+                || author.peer().get_status().store.own_record_count == records.len() as u64;
+            simulation
+                .wait_until("all are back", Duration::from_secs(60), are_stored)
+                .await;
+            assert_eq!(author.peer().get_status().lost_write_count, 0);
+        });
+    }
+}
+
+#[test]
+fn destroyed_pending_writes_are_reported_until_they_are_dismissed() {
+    for has_snapshot in [true, false] {
+        run_simulation(4, async |simulation| {
+            let author = &simulation.add_peers(5).await[4];
+            let records = simulation.create_records(5, 100);
+            write_pending_records(author, &records).await;
+            match has_snapshot {
+                true => author.shut_down().await,
+                false => author.kill(),
+            }
+            records[..3]
+                .iter()
+                .for_each(|record| damage_record(author, record));
+            author.configure(|config| config.is_paused = false);
+            let check_after_restart = async |expected_count| {
+                author.start().await;
+                sleep(Duration::from_secs(60)).await;
+                let status = author.peer().get_status();
+                assert_eq!(
+                    (status.pending_write_count, status.lost_write_count),
+                    (0, expected_count)
+                );
+                let has_problem = status
+                    .problems
+                    .iter()
+                    .any(|problem| problem.code == "lost_writes");
+                assert_eq!(has_problem, expected_count > 0);
+                let status = get_write_status(author, records[0].id()).await;
+                assert_eq!(status, has_snapshot.then_some(WriteStatus::Lost));
+            };
+            check_after_restart(3).await;
+            check_after_restart(3).await;
+            author.peer().dismiss_lost_writes().await.unwrap();
+            check_after_restart(0).await;
+            author.save_records(&records).await;
+            let status = get_write_status(author, records[0].id()).await;
+            assert_eq!(status, Some(WriteStatus::Saved));
+        });
+    }
+}

@@ -53,13 +53,15 @@ fn restart_verifies_recent_and_older_saves_with_one_offer_each() {
         simulation.set_replication(5);
         let author = &simulation.add_peers(24).await[23];
         sleep(Duration::from_secs(60)).await;
-        let records = create_records_outside_slice(&simulation, author, 8000);
-        author.save_records(&records).await;
-        let measure_recheck_bytes = async || {
+        let measure_start_bytes = async || {
             let peer = author.start().await;
             sleep(Duration::from_secs(69)).await;
             peer.get_status().bytes_sent
         };
+        let baseline_bytes = measure_start_bytes().await;
+        let records = create_records_outside_slice(&simulation, author, 8000);
+        author.save_records(&records).await;
+        let measure_recheck_bytes = async || measure_start_bytes().await - baseline_bytes;
         let id_bytes = 16 * records.len() as u64;
         let recent_bytes = measure_recheck_bytes().await;
         assert!(

@@ -80,8 +80,11 @@ async fn write_log(state: &Arc<ApiState>) -> Result<(), StoreError> {
 fn update_pending_counts(state: &Arc<ApiState>) {
     let mut entries = state.imports.entries.lock();
     // Read under the lock, so that the count includes the writes of every ended import.
-    if entries.limit_pending_counts(state.peer.store().get_statistics().pending_write_count) {
-        // After a failure, the next start finds the import saved again.
+    let pending_write_count = state.peer.store().get_statistics().pending_write_count;
+    // Read second, so that it includes every write that has left the outbox unsaved.
+    let has_lost_rows = entries.apply_write_losses(state.peer.get_write_loss_count());
+    if entries.limit_pending_counts(pending_write_count) || has_lost_rows {
+        // After a failure, the next start finds the same state again.
         let state = state.clone();
         tokio::spawn(async move { write_log(&state).await });
     }
@@ -177,6 +180,7 @@ pub(super) async fn update_import(
     // A concurrent report may have brought the plan, which must be durable before this one returns.
     let is_publication_start =
         update.progress.plan.is_some() && update.progress.published_count == 0;
+    update_pending_counts(&state);
     let has_changed = state.imports.entries.lock().apply_update(id, update);
     if has_changed || is_publication_start {
         write_log(&state).await?;

@@ -115,6 +115,7 @@ fn build_page_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(recent_writes::list_recent_writes))
         .routes(routes!(imports::list_imports))
         .routes(routes!(imports::dismiss_import))
+        .routes(routes!(writes::dismiss_lost_writes))
         .routes(routes!(import_form::list_import_options))
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::get_upload))

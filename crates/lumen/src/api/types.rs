@@ -53,6 +53,8 @@ pub enum WriteStatus {
     Saved,
     /// On disk at this peer, which keeps trying to replicate it.
     Pending,
+    /// Destroyed on disk at this peer while it was pending. It is never the result of a submission.
+    Lost,
     /// Invalid, and not stored.
     Refused,
 }
@@ -76,6 +78,7 @@ impl From<writes::WriteResult> for WriteResult {
         let (status, error) = match result.status {
             writes::WriteStatus::Saved => (WriteStatus::Saved, None),
             writes::WriteStatus::Pending => (WriteStatus::Pending, None),
+            writes::WriteStatus::Lost => (WriteStatus::Lost, None),
             writes::WriteStatus::Refused(error) => (WriteStatus::Refused, Some(error)),
         };
         Self {

@@ -87,6 +87,7 @@ pub(super) async fn write_payload(
     let status = match result.status {
         WriteStatus::Saved => StatusCode::CREATED,
         WriteStatus::Pending => StatusCode::SERVICE_UNAVAILABLE,
+        WriteStatus::Lost => StatusCode::INTERNAL_SERVER_ERROR,
         WriteStatus::Refused => StatusCode::BAD_REQUEST,
     };
     Ok((status, Json(result)))
@@ -193,7 +194,7 @@ fn encode_results(results: Vec<writes::WriteResult>) -> Vec<u8> {
 #[utoipa::path(
     get, path = "/v1/writes/{id}", params(("id" = String, Path, description = "The record ID")),
     responses(
-        (status = 200, description = "Saved or pending", body = WriteResult),
+        (status = 200, description = "Saved, pending or lost", body = WriteResult),
         (status = "default", description = "Error", body = ErrorResponse),
     ),
 )]
@@ -207,4 +208,17 @@ pub(super) async fn get_write_result(
             "this peer took no write with ID {id}"
         ))),
     }
+}
+
+/// Remove the writes that are lost so far from the status. Their write results stay `lost`.
+#[utoipa::path(
+    post, path = "/v1/lost-writes/dismiss",
+    responses(
+        (status = 204, description = "The dismissal is durable"),
+        (status = "default", description = "Error", body = ErrorResponse),
+    ),
+)]
+pub(super) async fn dismiss_lost_writes(state: SharedState) -> Result<StatusCode, ApiError> {
+    state.peer.dismiss_lost_writes().await?;
+    Ok(StatusCode::NO_CONTENT)
 }

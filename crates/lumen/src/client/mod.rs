@@ -288,6 +288,12 @@ impl Client {
             .await
     }
 
+    /// Removes the writes that are lost so far from the peer's status.
+    pub async fn dismiss_lost_writes(&self) -> Result<(), ClientError> {
+        let request = self.build_request(Method::POST, "/v1/lost-writes/dismiss");
+        require_success(self.send_request(request, Bytes::new()).await?).map(drop)
+    }
+
     /// Verifies the peer's whole store.
     pub async fn scrub_store(&self) -> Result<ScrubReport, ClientError> {
         self.request_json(Method::POST, "/v1/scrub", Bytes::new())

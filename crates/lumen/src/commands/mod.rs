@@ -81,7 +81,7 @@ enum Command {
     /// Write the network's records as JSON Lines, CSV or a backup
     Export(export::Arguments),
     /// Show this peer's state and problems
-    Status,
+    Status(status::Arguments),
     /// Open this peer's web page in a browser
     Open(open::Arguments),
     /// List this peer's online neighbors
@@ -123,7 +123,7 @@ impl Command {
             Self::Import(arguments) => import::run_command(context, arguments).await,
             Self::Imports(arguments) => imports::run_command(context, arguments).await,
             Self::Export(arguments) => export::run_command(context, arguments).await,
-            Self::Status => status::run_command(context).await,
+            Self::Status(arguments) => status::run_command(context, arguments).await,
             Self::Open(arguments) => open::run_command(context, arguments).await,
             Self::Peers => peers::run_command(context).await,
             Self::Coverage => coverage::run_command(context).await,

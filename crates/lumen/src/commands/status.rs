@@ -7,8 +7,22 @@ use lumen_peer::{PeerStatus, ReachabilityState};
 use super::format::{format_bytes, format_fields, format_range, format_state};
 use super::{Context, Outcome};
 
-pub(super) async fn run_command(context: &Context) -> anyhow::Result<Outcome> {
-    context.print_result(&context.create_client()?.get_status().await?, format_status)?;
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    /// Stop reporting the pending writes that damage has destroyed so far
+    #[arg(long)]
+    dismiss_lost_writes: bool,
+}
+
+pub(super) async fn run_command(
+    context: &Context,
+    arguments: Arguments,
+) -> anyhow::Result<Outcome> {
+    let client = context.create_client()?;
+    if arguments.dismiss_lost_writes {
+        client.dismiss_lost_writes().await?;
+    }
+    context.print_result(&client.get_status().await?, format_status)?;
     Ok(Outcome::Success)
 }
 

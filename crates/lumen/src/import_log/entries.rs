@@ -34,6 +34,7 @@ impl ImportEntries {
             source,
             progress: Default::default(),
             pending_count: 0,
+            write_loss_count: 0,
             error: None,
         };
         self.0.insert(0, entry);
@@ -95,6 +96,31 @@ impl ImportEntries {
                 entry.state = ImportState::Unfinished;
             }
         }
+    }
+
+    /// Takes the peer's total of lost writes. Any new one may be a pending row of any import. Returns
+    /// whether an import became unfinished.
+    pub fn apply_write_losses(&mut self, write_loss_count: u64) -> bool {
+        let mut has_changed = false;
+        for entry in &mut self.0 {
+            let Some(plan) = &mut entry.progress.plan else {
+                entry.write_loss_count = write_loss_count;
+                continue;
+            };
+            let lost_count =
+                (write_loss_count.abs_diff(entry.write_loss_count)).min(entry.pending_count);
+            if entry.state == ImportState::Pending && lost_count > 0 {
+                let new_count = lost_count.min(entry.progress.published_count);
+                entry.progress.published_count -= new_count;
+                plan.duplicate_count = plan.duplicate_count.saturating_sub(lost_count - new_count);
+                plan.new_count += lost_count - new_count;
+                entry.error = Some(format!(
+                    "up to {lost_count} of its rows were lost to damage on disk before they were saved"
+                ));
+                (entry.state, has_changed) = (ImportState::Unfinished, true);
+            }
+        }
+        has_changed
     }
 
     /// No import has more pending rows than the peer ever had pending writes after it. Returns
@@ -247,6 +273,24 @@ mod tests {
         ] {
             entries.limit_pending_counts(pending_write_count);
             assert_eq!((entries.0[0].state, entries.0[0].pending_count), expected);
+        }
+    }
+
+    #[test]
+    fn pending_import_is_unfinished_only_after_a_loss_since_its_publication() {
+        for (write_loss_count, expected) in [
+            (7, (ImportState::Saved, 3000)),
+            (9, (ImportState::Unfinished, 2998)),
+        ] {
+            let mut entries = ImportEntries::default();
+            let id = start_import(&mut entries, false);
+            entries.apply_write_losses(7);
+            let outcome = ImportOutcome::Published { pending_count: 30 };
+            entries.apply_update(id, create_update(Some("a"), 3000, Some(outcome)));
+            entries.apply_write_losses(write_loss_count);
+            entries.limit_pending_counts(0);
+            let entry = &entries.0[0];
+            assert_eq!((entry.state, entry.progress.published_count), expected);
         }
     }
 

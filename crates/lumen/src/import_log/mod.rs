@@ -77,7 +77,7 @@ pub enum ImportState {
     Saved,
     /// The command line reported an error before anything was published.
     Refused,
-    /// It stopped early. This is a problem in the status.
+    /// It stopped early, or damage may have destroyed pending rows. This is a problem in the status.
     Unfinished,
     /// It was unfinished, and a later import of the file took over.
     Continued,
@@ -102,6 +102,10 @@ pub struct ImportEntry {
     pub progress: ImportProgress,
     /// An upper bound on the rows that are not yet saved, once all are published.
     pub pending_count: u64,
+    /// The peer's total of lost writes before the publication. A pending import is unfinished once
+    /// the total differs.
+    #[serde(default)]
+    pub write_loss_count: u64,
     /// The error that stopped it; null if its process or the peer ended.
     pub error: Option<String>,
 }

@@ -1,0 +1,172 @@
+//! Counts the pending writes that damage has destroyed.
+//!
+//! The store knows their IDs, unless the damage hit the log after its latest snapshot while the peer
+//! was stopped. A state file therefore keeps the number of writes, and the next start compares it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::Problem;
+use lumen_store::{StateFiles, StoreError, StoreStatistics};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::services::{Services, deref_to_services};
+
+const STATE_FILE: &str = "writes";
+const FORMAT_VERSION: u16 = 1;
+const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct WriteCounts {
+    /// The own records, missing ones included. Only damage lowers it.
+    write_count: u64,
+    /// Those of them without a receipt.
+    unsaved_count: u64,
+}
+
+impl WriteCounts {
+    fn from_statistics(store: &StoreStatistics) -> Self {
+        let missing_count = store.missing_saved_record_count + store.missing_pending_record_count;
+        Self {
+            write_count: store.own_record_count + missing_count,
+            unsaved_count: store.pending_write_count + store.missing_pending_record_count,
+        }
+    }
+
+    /// How many of the unsaved writes may have vanished from a `store` that has just been opened.
+    fn count_vanished_writes(self, store: &StoreStatistics) -> u64 {
+        let current = Self::from_statistics(store);
+        let deficit =
+            (self.write_count.saturating_sub(current.write_count)).min(self.unsaved_count);
+        match store.damaged_record_count {
+            0 => deficit,
+            // Later writes can hide the deficit.
+            _ => deficit.max(self.unsaved_count.saturating_sub(current.unsaved_count)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct LossState {
+    counts: WriteCounts,
+    /// All lost writes whose IDs are unknown.
+    unidentified_count: u64,
+    /// The values of `unidentified_count` and of the store's loss count at the latest dismissal.
+    dismissed_counts: (u64, u64),
+}
+
+pub(crate) struct WriteLosses {
+    services: Arc<Services>,
+    state: Mutex<LossState>,
+    /// Locked while the state file is written.
+    stored_state: Arc<tokio::sync::Mutex<LossState>>,
+}
+
+deref_to_services!(WriteLosses);
+
+impl WriteLosses {
+    /// Call it before the peer accepts a write.
+    pub async fn start(services: Arc<Services>) -> Result<Arc<Self>, StoreError> {
+        let read_file = |files: StateFiles| files.read_value(STATE_FILE, FORMAT_VERSION);
+        let stored_state = match services.environment.run_state_file_job(read_file).await {
+            Err(error @ StoreError::DamagedStateFile { .. }) => {
+                tracing::warn!(%error, "the number of earlier writes is unknown");
+                LossState::default()
+            }
+            result => result?.unwrap_or_default(),
+        };
+        let (mut state, statistics) = (stored_state, services.store.get_statistics());
+        state.unidentified_count += state.counts.count_vanished_writes(&statistics);
+        if state != stored_state {
+            state.counts = WriteCounts::from_statistics(&statistics);
+        }
+        // The store's count restarts if its snapshot is lost.
+        state.dismissed_counts.1 = state
+            .dismissed_counts
+            .1
+            .min(services.store.get_write_loss_count());
+        let losses = Arc::new(Self {
+            services,
+            state: state.into(),
+            stored_state: Arc::new(stored_state.into()),
+        });
+        (losses.executor()).spawn_detached(run_update_loop(losses.clone()));
+        Ok(losses)
+    }
+
+    /// Call it before a write is reported as pending. A failure is only logged, because the write
+    /// itself is durable, and is retried.
+    pub async fn record_pending_writes(&self) {
+        self.update_counts();
+        if let Err(error) = self.persist_state().await {
+            tracing::warn!(%error, "the number of pending writes was not stored");
+        }
+    }
+
+    /// Changes with every loss.
+    pub fn get_total_count(&self) -> u64 {
+        self.store.get_write_loss_count() + self.state.lock().unidentified_count
+    }
+
+    /// The lost writes that have neither returned nor been dismissed.
+    pub fn get_reported_count(&self, store: &StoreStatistics) -> u64 {
+        let state = *self.state.lock();
+        let identified_count = self.store.get_write_loss_count() - state.dismissed_counts.1;
+        identified_count.min(store.missing_pending_record_count)
+            + (state.unidentified_count - state.dismissed_counts.0)
+    }
+
+    pub async fn dismiss_losses(&self) -> Result<(), StoreError> {
+        {
+            let mut state = self.state.lock();
+            state.dismissed_counts = (state.unidentified_count, self.store.get_write_loss_count());
+        }
+        self.persist_state().await
+    }
+
+    fn update_counts(&self) {
+        let mut state = self.state.lock();
+        state.counts = WriteCounts::from_statistics(&self.store.get_statistics());
+    }
+
+    async fn persist_state(&self) -> Result<(), StoreError> {
+        let mut stored_state = self.stored_state.clone().lock_owned().await;
+        let state = *self.state.lock();
+        if *stored_state == state {
+            return Ok(());
+        }
+        // The job owns the lock, because it outlives a canceled request.
+        let write_file = move |files: StateFiles| {
+            files.write_value(STATE_FILE, FORMAT_VERSION, &state)?;
+            *stored_state = state;
+            Ok(())
+        };
+        self.environment.run_state_file_job(write_file).await
+    }
+}
+
+/// Follows the saves of pending writes, so that later damage to them is not taken for a loss.
+async fn run_update_loop(losses: Arc<WriteLosses>) {
+    loop {
+        if losses.state.lock().counts.unsaved_count > 0 {
+            losses.update_counts();
+        }
+        if let Err(error) = losses.persist_state().await {
+            tracing::debug!(%error, "the number of pending writes was not stored");
+        }
+        sleep(UPDATE_INTERVAL).await;
+    }
+}
+
+pub(crate) fn describe_lost_writes(lost_write_count: u64) -> Option<Problem> {
+    (lost_write_count > 0).then(|| {
+        let message = format!(
+            "Damage on disk destroyed writes before they were saved (lost writes: {lost_write_count}). \
+            Check the disk, and repeat the unfinished imports and the other writes that were pending. \
+            Then run `lumen status --dismiss-lost-writes`."
+        );
+        Problem::new("lost_writes", message)
+    })
+}
