@@ -219,6 +219,16 @@ fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
             ),
         );
     }
+    if status.store.unreadable_bytes > 0 {
+        report(
+            "disk_read_failed",
+            format!(
+                "{} bytes of the log files cannot be read. The peer keeps them, retries, and fetches \
+            their records from other peers. Check the disk, its mount and the data directory.",
+                status.store.unreadable_bytes
+            ),
+        );
+    }
     if let Some(error) = &status.store.append_error {
         report(
             "disk_write_failed",
@@ -232,7 +242,7 @@ fn find_problems(services: &Services, status: &PeerStatus) -> Vec<Problem> {
         report(
             "damaged_records",
             format!(
-                "{} records were damaged on disk. The peer fetches them again; check \
+                "{} records were damaged on disk. The peer fetches those that other peers have; check \
             the disk if the number grows.",
                 status.store.damaged_record_count
             ),

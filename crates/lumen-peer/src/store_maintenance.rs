@@ -4,17 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_store::{LogCursor, ScrubReport, StateFiles, StoreError};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::services::Services;
 use crate::slice::SliceManager;
 use crate::writes::get_allowance_bytes;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause before each background scrub pass, which keeps the first one out of catch-up.
-const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(120);
-/// With [`SCRUB_STEP_BYTES`], this throttles the background scrub to about 100 kB/s.
-const SCRUB_STEP_INTERVAL: Duration = Duration::from_secs(40);
+/// Keeps the background scrub out of the catch-up that follows a start.
+const SCRUB_START_DELAY: Duration = Duration::from_secs(120);
+/// A background scrub pass reads at this rate, within the two limits of its duration.
+const SCRUB_BYTES_PER_SECOND: u64 = 100_000;
+const MIN_SCRUB_PASS_DURATION: Duration = Duration::from_secs(120);
+/// With [`SCRUB_START_DELAY`], this leaves one of the 10 minutes of convergence for the repair.
+const MAX_SCRUB_PASS_DURATION: Duration = Duration::from_secs(420);
+/// The position of the scrub is stored at most once in this time.
+const SCRUB_POSITION_INTERVAL: Duration = Duration::from_secs(30);
 const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SCRUB_FILE: &str = "scrub";
 const FORMAT_VERSION: u16 = 1;
@@ -34,38 +39,51 @@ pub(crate) async fn run_maintenance_loop(services: Arc<Services>) {
     }
 }
 
+/// Reads the log in a cycle. A pass can take longer than a process runs, so the number of its
+/// current log file is stored.
 pub(crate) async fn run_scrub_loop(slice: Arc<SliceManager>) {
+    sleep(SCRUB_START_DELAY).await;
+    let read_number = |files: StateFiles| files.read_value(SCRUB_FILE, FORMAT_VERSION);
+    let stored = slice.environment.run_state_file_job(read_number).await;
+    let mut stored_number = stored.ok().flatten().unwrap_or(0);
+    let mut cursor = LogCursor::from_file_number(stored_number);
+    let (mut next_step_at, mut next_position_write_at) = (Instant::now(), Instant::now());
+    // The greatest length of the log during the pass, so that compaction does not slow the pass.
+    let mut pass_bytes = 0;
     loop {
-        sleep(SCRUB_PASS_INTERVAL).await;
-        if let Err(error) = resume_scrub_pass(&slice).await {
-            tracing::warn!(%error, "scrub failed");
+        pass_bytes = slice.store.get_log_bytes().max(pass_bytes);
+        let (report, next_cursor) = (run_scrub_step(&slice, cursor).await)
+            .inspect_err(|error| tracing::warn!(%error, "scrub failed"))
+            .unwrap_or_default();
+        next_step_at += compute_step_interval(report.checked_bytes, pass_bytes);
+        // A disk that was slow makes up for at most one pass.
+        next_step_at += (next_step_at.elapsed()).saturating_sub(MAX_SCRUB_PASS_DURATION);
+        if next_cursor.is_none() {
+            pass_bytes = 0;
         }
-    }
-}
-
-/// A pass can take longer than a process runs, so the number of its current log file is stored.
-async fn resume_scrub_pass(slice: &SliceManager) -> Result<(), StoreError> {
-    let stored = slice
-        .environment
-        .run_state_file_job(move |files| files.read_value(SCRUB_FILE, FORMAT_VERSION));
-    let mut cursor = LogCursor::from_file_number(stored.await.ok().flatten().unwrap_or(0));
-    loop {
-        let (_, next_cursor) = run_scrub_step(slice, cursor).await?;
-        let file_number = next_cursor.unwrap_or_default().file_number();
-        if file_number != cursor.file_number() {
+        cursor = next_cursor.unwrap_or_default();
+        if cursor.file_number() != stored_number && Instant::now() >= next_position_write_at {
+            stored_number = cursor.file_number();
+            next_position_write_at = Instant::now() + SCRUB_POSITION_INTERVAL;
             let write_number = move |files: StateFiles| {
-                files.write_value(SCRUB_FILE, FORMAT_VERSION, &file_number)
+                files.write_value(SCRUB_FILE, FORMAT_VERSION, &stored_number)
             };
             if let Err(error) = slice.environment.run_state_file_job(write_number).await {
                 tracing::warn!(%error, "the scrub position was not stored");
             }
         }
-        let Some(next_cursor) = next_cursor else {
-            return Ok(());
-        };
-        cursor = next_cursor;
-        sleep(SCRUB_STEP_INTERVAL).await;
+        sleep_until(next_step_at).await;
     }
+}
+
+/// The share of the duration of a pass over `pass_bytes` that belongs to a step of `step_bytes`.
+fn compute_step_interval(step_bytes: u64, pass_bytes: u64) -> Duration {
+    if step_bytes == 0 {
+        return MAINTENANCE_INTERVAL;
+    }
+    Duration::from_secs(pass_bytes / SCRUB_BYTES_PER_SECOND)
+        .clamp(MIN_SCRUB_PASS_DURATION, MAX_SCRUB_PASS_DURATION)
+        .mul_f64(step_bytes as f64 / pass_bytes.max(step_bytes) as f64)
 }
 
 /// Verifies every log file without pausing.
@@ -93,4 +111,14 @@ async fn run_scrub_step(
         .await;
     slice.apply_store_damage();
     result
+}
+
+#[test]
+fn first_scrub_pass_ends_within_nine_minutes_at_any_log_size() {
+    for step_count in [1, 2, 10, 100, 2400, 24_000] {
+        let interval =
+            compute_step_interval(SCRUB_STEP_BYTES, u64::from(step_count) * SCRUB_STEP_BYTES);
+        let pass_seconds = (interval * step_count).as_secs_f64().round() as u64;
+        assert!((120..=540 - SCRUB_START_DELAY.as_secs()).contains(&pass_seconds));
+    }
 }

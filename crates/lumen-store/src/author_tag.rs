@@ -1,13 +1,12 @@
 //! Author tags: 16 bits per index entry, which find an author's records without reading the others.
 
-use std::io;
-
 use lumen_core::{IdPrefix, PublicKey};
 use lumen_sync::IndexEntry;
 
 use crate::catalog::{Catalog, create_index_entry, sort_entries};
-use crate::log_files::LogFiles;
-use crate::scanner::{LogItem, scan_log_file};
+use crate::log_files::{CacheMode, LogFiles};
+use crate::log_reader::LogReader;
+use crate::scanner::LogItem;
 
 /// Bounds the memory of the migration.
 const MAX_BATCH_ENTRY_COUNT: usize = 1 << 16;
@@ -25,8 +24,8 @@ pub fn compute_author_tag(author: &PublicKey, id: &IdPrefix) -> u16 {
 }
 
 /// Migrates an index that was loaded without tags, by one scan of the log. A record whose frame is
-/// damaged has no known author, so it leaves the index.
-pub(crate) fn add_author_tags(log_files: &LogFiles, catalog: &mut Catalog) -> io::Result<()> {
+/// damaged or unreadable has no known author, so it leaves the index.
+pub(crate) fn add_author_tags(log_files: &LogFiles, catalog: &mut Catalog) {
     tracing::info!("adding authors to the index, which reads every log file once");
     let lengths = catalog
         .files
@@ -34,8 +33,9 @@ pub(crate) fn add_author_tags(log_files: &LogFiles, catalog: &mut Catalog) -> io
         .map(|(number, file)| (number, file.length));
     for (file_number, file_length) in Vec::from_iter(lengths) {
         let (mut entries, mut gaps) = (Vec::new(), Vec::new());
-        for item in scan_log_file(log_files, file_number, 0..file_length) {
-            match item? {
+        let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
+        for item in reader.scan_range(0..file_length) {
+            match item {
                 LogItem::Frame(frame) => entries.extend(create_index_entry(file_number, &frame)),
                 LogItem::Gap(range) => gaps.push(range),
             }
@@ -45,10 +45,12 @@ pub(crate) fn add_author_tags(log_files: &LogFiles, catalog: &mut Catalog) -> io
         }
         replace_live_entries(catalog, entries);
         if !gaps.is_empty() {
-            catalog.discard_records(&catalog.find_records(file_number, &gaps));
+            let records = catalog.find_records(file_number, &gaps);
+            gaps.retain(|gap| reader.is_unreadable(gap));
+            catalog.add_unreadable_gaps(file_number, &gaps, Some(&records));
+            catalog.discard_records(&records);
         }
     }
-    Ok(())
 }
 
 fn replace_live_entries(catalog: &Catalog, mut entries: Vec<IndexEntry>) {

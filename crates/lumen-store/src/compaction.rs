@@ -3,6 +3,7 @@
 //! The copies are ordinary commits, and a frame may exist twice, so a crash at any step loses nothing.
 
 use std::io;
+use std::ops::Range;
 
 use lumen_core::MIN_RECORD_BYTES;
 
@@ -10,8 +11,10 @@ use crate::Store;
 use crate::catalog::{Catalog, FileState};
 use crate::frame::{ControlEntry, Frame, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::location::Location;
+use crate::log_files::{CacheMode, format_log_name};
+use crate::log_reader::LogReader;
 use crate::own_writes::REVOCATION_TIME;
-use crate::scanner::{LogItem, scan_log_file};
+use crate::scanner::LogItem;
 
 /// Bounds the memory of a compaction and the time for which it delays appends.
 const BATCH_BYTES: u64 = 2 << 20;
@@ -45,7 +48,10 @@ impl Store {
             };
             file.is_stale || file.garbage_bytes >= threshold_bytes.max(MIN_GARBAGE_BYTES)
         };
-        let due_files = catalog.files.iter().filter(is_due);
+        let is_readable = |(_, file): &(u32, &FileState)| {
+            file.read_failure.is_none() && file.unreadable_gaps.is_none()
+        };
+        let due_files = catalog.files.iter().filter(is_due).filter(is_readable);
         due_files
             .max_by_key(|(_, file)| (file.is_stale, file.garbage_bytes))
             .map(|(file_number, _)| file_number)
@@ -54,10 +60,16 @@ impl Store {
     /// Copies the live frames of a file that takes no more appends, and removes it from the catalog.
     pub(crate) fn evacuate_file(&self, file_number: u32, file_length: u64) -> io::Result<()> {
         let mut frames = Vec::new();
-        for item in scan_log_file(&self.log_files, file_number, 0..file_length) {
-            // Entries in gaps stay located in the file, so its removal reports them as damaged.
-            let LogItem::Frame(frame) = item? else {
-                continue;
+        let mut unreadable_gaps = Vec::new();
+        let reader = LogReader::open(&self.log_files, file_number, CacheMode::Cached);
+        for item in reader.scan_range(0..file_length) {
+            let frame = match item {
+                LogItem::Frame(frame) => frame,
+                // Entries in gaps stay located in the file, so its removal reports them as damaged.
+                LogItem::Gap(gap) => {
+                    unreadable_gaps.extend(reader.is_unreadable(&gap).then_some(gap));
+                    continue;
+                }
             };
             let end_offset = frame.offset + frame.length;
             frames.push(frame);
@@ -66,10 +78,28 @@ impl Store {
             }
         }
         self.copy_live_frames(file_number, frames)?;
+        self.check_unreadable_gaps(file_number, unreadable_gaps)?;
         // A separate commit: a torn write must not keep this frame and lose a copy.
         let removal = LogEntry::Control(ControlEntry::FileRemoved { file_number });
         self.lock_writer()
             .commit_entries(vec![removal], &self.catalog)
+    }
+
+    /// Fails if an entry that was not copied may lie in `gaps`.
+    fn check_unreadable_gaps(&self, file_number: u32, gaps: Vec<Range<u64>>) -> io::Result<()> {
+        let mut catalog = self.catalog.write();
+        let has_entries =
+            (catalog.files.get(file_number)).is_some_and(|file| file.reference_count > 0);
+        if gaps.is_empty() || !has_entries {
+            return Ok(());
+        }
+        for gap in gaps {
+            catalog.add_read_failure(file_number, gap);
+        }
+        drop(catalog);
+        self.log_files.close_file(file_number);
+        let name = format_log_name(file_number);
+        Err(io::Error::other(format!("a part of {name} is unreadable")))
     }
 
     fn copy_live_frames(&self, file_number: u32, frames: Vec<Frame>) -> io::Result<()> {

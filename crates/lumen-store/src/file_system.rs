@@ -10,6 +10,10 @@ pub trait FileSystem: Send + Sync + 'static {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file for reading and writing.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for reads that bypass the page cache, if there is one.
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_file(name)
+    }
     /// Lists the names of the regular files in ascending order.
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Renames a file atomically, replacing any file named `new_name`.
@@ -37,6 +41,18 @@ pub trait File: Send + Sync {
     /// Makes the content and length durable. After an error, unsynced data may be lost even if a
     /// later call succeeds.
     fn sync_data(&self) -> io::Result<()>;
+    /// Fails unless the name by which the file was opened still refers to it.
+    fn check_link(&self) -> io::Result<()>;
+}
+
+pub(crate) fn open_or_create_file(
+    file_system: &dyn FileSystem,
+    name: &str,
+) -> io::Result<Arc<dyn File>> {
+    match file_system.open_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => file_system.create_file(name),
+        result => result,
+    }
 }
 
 pub(crate) fn remove_file_if_present(file_system: &dyn FileSystem, name: &str) -> io::Result<()> {

@@ -184,11 +184,11 @@ pub(crate) fn decode_frame(
     })
 }
 
-/// Whether a frame starts at `buffer[start]` and ends beyond the buffer, according to its header.
-pub(crate) fn is_frame_incomplete(buffer: &[u8], start: usize) -> bool {
-    let frame = buffer.get(start..).unwrap_or_default();
-    matches!(frame.strip_prefix(&MARKER), Some(&[low, middle, high, ..])
-        if HEADER_BYTES + u32::from_le_bytes([low, middle, high, 0]) as usize > frame.len())
+/// The length of the frame at the start of `buffer`, according to its header.
+pub(crate) fn read_frame_length(buffer: &[u8]) -> Option<usize> {
+    let &[low, middle, high] = buffer.strip_prefix(&MARKER)?.first_chunk()?;
+    Some(HEADER_BYTES + u32::from_le_bytes([low, middle, high, 0]) as usize)
+        .filter(|length| *length <= MAX_FRAME_BYTES)
 }
 
 fn decode_record_entry(mut body: Bytes, origin: Origin) -> Option<LogEntry> {

@@ -73,9 +73,4 @@ impl Location {
         // Random bytes need one escape byte in 65,536.
         self.offset()..self.offset() + frame_bytes + 2 + frame_bytes / 4096
     }
-
-    /// File offsets that contain the frame, whatever its number of escape bytes.
-    pub fn enclosing_range(self) -> Range<u64> {
-        self.offset()..self.offset() + self.record_frame_bytes() * 3 / 2
-    }
 }

@@ -1,4 +1,4 @@
-//! The names of log files, a bounded cache of their handles, and reads that tolerate damage.
+//! The names of log files, a bounded cache of their handles, and reads of their content.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,7 +16,15 @@ use crate::{File, FileSystem};
 const MAX_OPEN_FILE_COUNT: usize = 64;
 /// The unit in which the operating system fails reads of a bad sector.
 pub(crate) const PAGE_BYTES: u64 = 4096;
-const EIO: i32 = 5;
+
+/// Where a read takes its bytes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CacheMode {
+    /// An open handle and the page cache, which can both outlive the file on the disk.
+    Cached,
+    /// What a start after a power loss would read.
+    Uncached,
+}
 
 pub(crate) fn format_log_name(file_number: u32) -> String {
     format!("records-{file_number:07}.log")
@@ -33,7 +41,7 @@ pub(crate) fn parse_log_name(name: &str) -> Option<u32> {
 
 pub(crate) struct LogFiles {
     pub file_system: Arc<dyn FileSystem>,
-    /// The bytes read to return records, which excludes replay, scrub and compaction.
+    /// The bytes read to return records, which excludes replay, scrub, verification and compaction.
     pub record_read_bytes: AtomicU64,
     /// The most recently opened first.
     handles: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
@@ -69,9 +77,24 @@ impl LogFiles {
         Ok(file)
     }
 
+    pub fn open_for_reading(&self, file_number: u32, mode: CacheMode) -> io::Result<Arc<dyn File>> {
+        match mode {
+            CacheMode::Cached => self.open_file(file_number),
+            CacheMode::Uncached => {
+                (self.file_system).open_uncached_file(&format_log_name(file_number))
+            }
+        }
+    }
+
     /// Durably removes a file.
     pub fn remove_file(&self, file_number: u32) -> io::Result<()> {
         remove_file_if_present(&*self.file_system, &format_log_name(file_number))?;
+        self.close_file(file_number);
+        self.file_system.sync_directory()
+    }
+
+    /// Drops the cached handle. One that has failed, as with `ESTALE`, may never work again.
+    pub fn close_file(&self, file_number: u32) {
         let mut handles = self.handles.lock();
         let index = handles
             .iter()
@@ -79,56 +102,38 @@ impl LogFiles {
         // Closing the last handle frees the file's blocks, which readers must not wait for.
         let _last_handle = index.and_then(|index| handles.remove(index));
         drop(handles);
-        self.file_system.sync_directory()
     }
 
-    /// Reads `range`, or the part of it that exists. A missing file is empty, and unreadable pages
-    /// are zeros, so that both fail the frame checksums like any other damage.
-    pub fn read_range(&self, file_number: u32, range: Range<u64>) -> io::Result<Bytes> {
-        self.read_range_into(file_number, range, &mut BytesMut::new())
-    }
-
-    /// Like `read_range`, but takes the result's memory from the capacity of the empty `block`.
-    pub fn read_range_into(
+    /// Opens a file and calls [`read_existing_bytes`].
+    pub fn read_range(
         &self,
         file_number: u32,
         range: Range<u64>,
+        mode: CacheMode,
         block: &mut BytesMut,
     ) -> io::Result<Bytes> {
-        let file = match self.open_file(file_number) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
-            result => result?,
-        };
-        block.resize(range.end.saturating_sub(range.start) as usize, 0);
-        let mut buffer = block.split();
-        let mut result = file.read_exact_at(&mut buffer, range.start);
-        if result.is_err() {
-            buffer.truncate(file.get_length()?.saturating_sub(range.start) as usize);
-            result = if buffer.is_empty() {
-                Ok(())
-            } else {
-                file.read_exact_at(&mut buffer, range.start)
-            };
-        }
-        if result.is_err() {
-            read_pages(&*file, &mut buffer, range.start)?;
-        }
-        Ok(buffer.into())
+        let file = self.open_for_reading(file_number, mode)?;
+        read_existing_bytes(&*file, range, block).inspect_err(|_| self.close_file(file_number))
     }
 }
 
-fn read_pages(file: &dyn File, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
-    while !buffer.is_empty() {
-        let length = buffer
-            .len()
-            .min((PAGE_BYTES - offset % PAGE_BYTES) as usize);
-        let (page, remainder) = buffer.split_at_mut(length);
-        match file.read_exact_at(page, offset) {
-            Err(error) if error.raw_os_error() == Some(EIO) => page.fill(0),
-            result => result?,
+/// Reads `range`, or its part before the end of `file`. Takes the result's memory from the capacity
+/// of the empty `block`.
+pub(crate) fn read_existing_bytes(
+    file: &dyn File,
+    range: Range<u64>,
+    block: &mut BytesMut,
+) -> io::Result<Bytes> {
+    block.resize(range.end.saturating_sub(range.start) as usize, 0);
+    let mut buffer = block.split();
+    match file.read_exact_at(&mut buffer, range.start) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            buffer.truncate(file.get_length()?.saturating_sub(range.start) as usize);
+            if !buffer.is_empty() {
+                file.read_exact_at(&mut buffer, range.start)?;
+            }
         }
-        buffer = remainder;
-        offset += length as u64;
+        result => result?,
     }
-    Ok(())
+    Ok(buffer.into())
 }

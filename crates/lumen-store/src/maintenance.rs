@@ -79,6 +79,12 @@ impl Store {
         let mut state = self.maintenance.lock();
         state.call_count += 1;
         state.has_bulk_snapshot = false;
+        if self.has_disk_failed() {
+            self.probe_disk()?;
+        }
+        let retry_result = self.retry_reads();
+        let flag_result =
+            self.retry_with_reserve(|| self.writer.lock().sync_damage_flag(&self.catalog));
         if state.call_count.is_multiple_of(MEASUREMENT_INTERVAL_CALLS) {
             self.other_file_bytes.store(
                 measure_other_files(&*self.log_files.file_system)?,
@@ -93,7 +99,8 @@ impl Store {
         if self.check_snapshot_due(&mut state) {
             self.retry_with_reserve(|| self.replace_snapshot(&mut state))?;
         }
-        compaction_result.map(drop)
+        retry_result?;
+        compaction_result.and(flag_result)
     }
 
     /// Blocks. Writes an index snapshot now, as before a clean exit.
@@ -143,6 +150,8 @@ impl Store {
         writer.finish_failed_commit(&self.catalog)?;
         let serialization_guard = self.snapshot_serialization.lock();
         let catalog = self.catalog.read().clone();
+        // Recovery does not find the damage that a snapshot has applied.
+        writer.sync_damage_flag(&self.catalog)?;
         drop(writer);
         state.attempt_progress = Progress::from_catalog(&catalog);
         let replay_start = catalog.files.get_replay_start();
@@ -179,6 +188,8 @@ impl Store {
 
     fn remove_obsolete_file(&self, state: &mut MaintenanceState) -> Result<(), StoreError> {
         if let Some(file_number) = state.obsolete_file_number {
+            // An earlier value includes the file in its total length.
+            self.writer.lock().sync_log_end(&self.catalog)?;
             self.log_files.remove_file(file_number)?;
             state.obsolete_file_number = None;
             *self.compacted_file.lock() = None;

@@ -5,13 +5,14 @@
 
 use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::FallocateFlags;
 
 use crate::file_system::remove_file_if_present;
+use crate::log_files::PAGE_BYTES;
 use crate::{File, FileSystem, StoreError};
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -22,7 +23,9 @@ const FILE_MODE: u32 = 0o600;
 pub struct OsFileSystem {
     directory: PathBuf,
     /// `None` if the directory is open for reading only.
-    lock_file: Option<fs::File>,
+    lock_file: Option<OsFile>,
+    /// The [`get_inode_id`] of the locked directory.
+    directory_id: Option<(u64, u64)>,
 }
 
 impl OsFileSystem {
@@ -40,14 +43,16 @@ impl OsFileSystem {
         for parent in directory.ancestors().skip(1).take(missing_count) {
             fs::File::open(parent)?.sync_all()?;
         }
-        let lock_file = create_open_options()
-            .create(true)
-            .open(directory.join(LOCK_FILE_NAME))?;
-        lock_file.try_lock().map_err(|error| match error {
+        let lock_file = OsFile::open(
+            create_open_options().create(true),
+            directory.join(LOCK_FILE_NAME),
+        )?;
+        lock_file.file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StoreError::Locked,
             TryLockError::Error(error) => error.into(),
         })?;
         Ok(Arc::new(Self {
+            directory_id: Some(get_inode_id(fs::metadata(&directory)?)),
             directory,
             lock_file: Some(lock_file),
         }))
@@ -58,6 +63,7 @@ impl OsFileSystem {
         Ok(Arc::new(Self {
             directory: std::path::absolute(directory)?,
             lock_file: None,
+            directory_id: None,
         }))
     }
 
@@ -65,8 +71,26 @@ impl OsFileSystem {
         self.lock_file
             .as_ref()
             .ok_or(io::ErrorKind::ReadOnlyFilesystem)?;
-        Ok(self.directory.join(name))
+        Ok(self.get_directory()?.join(name))
     }
+
+    /// Fails if the locked directory is not at its path, as after the loss of a mount. The error is
+    /// never `NotFound`, which means that a file does not exist.
+    fn get_directory(&self) -> io::Result<&Path> {
+        let get_current_id = || fs::metadata(&self.directory).map(get_inode_id).ok();
+        if self.directory_id.is_some() && self.directory_id != get_current_id() {
+            return Err(io::Error::other(format!(
+                "the data directory {} is inaccessible, or was moved or replaced",
+                self.directory.display()
+            )));
+        }
+        Ok(&self.directory)
+    }
+}
+
+/// The device and the inode number.
+fn get_inode_id(metadata: fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
 }
 
 fn create_open_options() -> OpenOptions {
@@ -80,23 +104,36 @@ impl FileSystem for OsFileSystem {
         // Truncation would keep the mode of the old file and change it under its open handles.
         remove_file_if_present(self, name)?;
         let path = self.get_writable_path(name)?;
-        Ok(Arc::new(OsFile(
-            create_open_options().create_new(true).open(path)?,
-        )))
+        Ok(Arc::new(OsFile::open(
+            create_open_options().create_new(true),
+            path,
+        )?))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let path = self.directory.join(name);
-        Ok(Arc::new(OsFile(
-            create_open_options()
-                .write(self.lock_file.is_some())
-                .open(path)?,
-        )))
+        let path = self.get_directory()?.join(name);
+        let is_writable = self.lock_file.is_some();
+        Ok(Arc::new(OsFile::open(
+            create_open_options().write(is_writable),
+            path,
+        )?))
+    }
+
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.get_directory()?.join(name);
+        let mut file = OsFile::open(create_open_options().write(false), path)?;
+        #[cfg(target_vendor = "apple")]
+        let result = rustix::fs::fcntl_nocache(&file.file, true);
+        #[cfg(not(target_vendor = "apple"))]
+        let result = rustix::fs::fcntl_setfl(&file.file, rustix::fs::OFlags::DIRECT);
+        // A file system without direct I/O refuses the flag, and can only be read through its cache.
+        file.is_direct = result.is_ok();
+        Ok(Arc::new(file))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.directory)? {
+        for entry in fs::read_dir(self.get_directory()?)? {
             let entry = entry?;
             if entry.file_type()?.is_file() {
                 names.extend(entry.file_name().into_string());
@@ -118,7 +155,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        fs::File::open(&self.directory)?.sync_all()
+        fs::File::open(self.get_directory()?)?.sync_all()
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
@@ -127,34 +164,91 @@ impl FileSystem for OsFileSystem {
     }
 }
 
-struct OsFile(fs::File);
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+    /// Whether reads need an aligned offset, length and buffer.
+    is_direct: bool,
+}
+
+impl OsFile {
+    fn open(options: &OpenOptions, path: PathBuf) -> io::Result<Self> {
+        Ok(Self {
+            file: options.open(&path)?,
+            path,
+            is_direct: false,
+        })
+    }
+
+    /// Fills `buffer` by a read of the pages that enclose it.
+    fn read_aligned(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        const ALIGNMENT: usize = PAGE_BYTES as usize;
+        let start_offset = offset - offset % PAGE_BYTES;
+        let skipped_bytes = (offset - start_offset) as usize;
+        let required_bytes = skipped_bytes + buffer.len();
+        let length = required_bytes.next_multiple_of(ALIGNMENT);
+        let mut allocation = vec![0u8; length + ALIGNMENT];
+        let padding_bytes = allocation.as_ptr().align_offset(ALIGNMENT);
+        let pages = &mut allocation[padding_bytes..][..length];
+        let mut filled_bytes = 0;
+        while filled_bytes < required_bytes {
+            // A short read is continued from the start of its last page.
+            let index = filled_bytes - filled_bytes % ALIGNMENT;
+            match self
+                .file
+                .read_at(&mut pages[index..], start_offset + index as u64)
+            {
+                Ok(byte_count) if index + byte_count > filled_bytes => {
+                    filled_bytes = index + byte_count
+                }
+                Ok(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.copy_from_slice(&pages[skipped_bytes..required_bytes]);
+        Ok(())
+    }
+}
 
 impl File for OsFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        if self.is_direct {
+            return self.read_aligned(buffer, offset);
+        }
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(data, offset)
+        self.file.write_all_at(data, offset)
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {
         // `fallocate` refuses a length of 0.
         if length > 0 {
-            rustix::fs::fallocate(&self.0, FallocateFlags::empty(), 0, length)?;
+            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length)?;
         }
         Ok(())
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
+    }
+
+    fn check_link(&self) -> io::Result<()> {
+        let linked_id = fs::metadata(&self.path).map(get_inode_id).ok();
+        if linked_id != Some(get_inode_id(self.file.metadata()?)) {
+            let path = self.path.display();
+            return Err(io::Error::other(format!("{path} was removed or replaced")));
+        }
+        Ok(())
     }
 }

@@ -1,32 +1,33 @@
 //! Reads records and receipts. No lock is held during I/O.
 //!
-//! Compaction can remove a file between the look-up of a location and the read. A failed read is
-//! therefore damage only if the catalog still has that location, and is repeated otherwise.
+//! Compaction can remove a file between the look-up of a location and the read. An error or an invalid
+//! frame therefore counts only if the catalog still has that location, and the read is repeated otherwise.
 
 use std::io;
 use std::sync::atomic::Ordering;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use lumen_core::{IdPrefix, Record, RecordId};
 use lumen_sync::IndexEntry;
 use parking_lot::RwLock;
 
 use crate::catalog::Catalog;
-use crate::frame::{ControlEntry, LogEntry, decode_frame, is_frame_incomplete};
+use crate::frame::{ControlEntry, LogEntry, decode_frame, read_frame_length};
 use crate::location::Location;
-use crate::log_files::LogFiles;
+use crate::log_files::{CacheMode, LogFiles};
 use crate::{Store, StoreError, WriteState};
 
 /// Frames at most this far apart share one read. The returned records keep the whole buffer alive.
 pub(crate) const MAX_MERGED_GAP_BYTES: u64 = 1024;
 /// Only frames that start in the same aligned block of this size share one read.
-const MERGED_BLOCK_BYTES: u64 = 64 << 10;
+pub(crate) const MERGED_BLOCK_BYTES: u64 = 64 << 10;
 /// Short reads share allocations of up to this size. One allocation per record would take a third of
 /// an export's CPU time.
 const MAX_SHARED_BYTES: usize = 64 << 10;
 
 impl Store {
-    /// Blocks. Checks the hash; a damaged record leaves the index and gives `None`.
+    /// Blocks. Checks the hash; a damaged record leaves the index and gives `None`. An unreadable
+    /// record stays indexed and gives an error.
     pub fn read_record(&self, id: &RecordId) -> Result<Option<Record>, StoreError> {
         let mut records =
             read_indexed_records(&self.log_files, &self.catalog, vec![id.prefix()], 0)?;
@@ -66,8 +67,14 @@ impl Store {
             drop(catalog);
             let (file_number, offset) = location.position();
             let range = offset..offset + location.content_bytes();
-            let buffer = self.log_files.read_range(file_number, range.clone())?;
-            if let Some(frame) = decode_frame(&buffer, 0, file_number, offset)
+            let result = self.log_files.read_range(
+                file_number,
+                range.clone(),
+                CacheMode::Cached,
+                &mut BytesMut::new(),
+            );
+            if let Ok(buffer) = &result
+                && let Some(frame) = decode_frame(buffer, 0, file_number, offset)
                 && let LogEntry::Control(ControlEntry::Receipt {
                     replicas, saved_at, ..
                 }) = frame.entry
@@ -76,6 +83,10 @@ impl Store {
             }
             let mut catalog = self.catalog.write();
             if catalog.get_receipt_location(id) == Some(location) {
+                if let Err(error) = result {
+                    catalog.add_read_failure(file_number, range);
+                    return Err(error.into());
+                }
                 tracing::warn!(file_number, offset, "a receipt is damaged");
                 catalog.discard_receipts(file_number, &[range]);
             }
@@ -86,10 +97,33 @@ impl Store {
 pub(crate) fn read_indexed_records(
     log_files: &LogFiles,
     catalog: &RwLock<Catalog>,
-    mut ids: Vec<IdPrefix>,
+    ids: Vec<IdPrefix>,
     max_gap_bytes: u64,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::with_capacity(ids.len());
+    let add_record = |record| records.push(record);
+    let read_bytes = visit_indexed_records(
+        log_files,
+        catalog,
+        ids,
+        max_gap_bytes,
+        CacheMode::Cached,
+        add_record,
+    )?;
+    (log_files.record_read_bytes).fetch_add(read_bytes, Ordering::Relaxed);
+    Ok(records)
+}
+
+/// Passes each intact record among `ids` to `handle_record`, also after an error. Returns the bytes read.
+pub(crate) fn visit_indexed_records(
+    log_files: &LogFiles,
+    catalog: &RwLock<Catalog>,
+    mut ids: Vec<IdPrefix>,
+    max_gap_bytes: u64,
+    mode: CacheMode,
+    mut handle_record: impl FnMut(Record),
+) -> io::Result<u64> {
+    let mut read_error = None;
     let mut read_bytes = 0;
     while !ids.is_empty() {
         let guard = catalog.read();
@@ -116,20 +150,28 @@ pub(crate) fn read_indexed_records(
                 block = BytesMut::with_capacity(length.max(shared_bytes));
             }
             remaining_count -= run.len();
+            // After an error each frame is read separately, so a bad sector fails only its own.
             let buffer =
-                log_files.read_range_into(file_number, start_offset..end_offset, &mut block)?;
+                (log_files.read_range(file_number, start_offset..end_offset, mode, &mut block))
+                    .unwrap_or_default();
             read_bytes += buffer.len() as u64;
             for &(id, location) in run {
                 let start = (location.offset() - start_offset) as usize;
-                let mut frame = decode_frame(&buffer, start, file_number, location.offset());
-                if frame.is_none() && is_frame_incomplete(&buffer, start) {
-                    let buffer = log_files.read_range(file_number, location.enclosing_range())?;
-                    read_bytes += buffer.len() as u64;
-                    frame = decode_frame(&buffer, 0, file_number, location.offset());
-                }
-                match frame.and_then(|frame| frame.entry.into_record()) {
-                    Some(record) if record.id().prefix() == id => records.push(record),
-                    _ => failed_targets.push((id, location)),
+                let result = match decode_frame(&buffer, start, file_number, location.offset()) {
+                    Some(frame) => Ok(Some(frame)),
+                    None => read_frame_bytes(log_files, location, mode).map(|buffer| {
+                        read_bytes += buffer.len() as u64;
+                        decode_frame(&buffer, 0, file_number, location.offset())
+                    }),
+                };
+                match result.map(|frame| frame?.entry.into_record()) {
+                    Ok(Some(record)) if record.id().prefix() == id => handle_record(record),
+                    Ok(_) => failed_targets.push((id, location)),
+                    Err(_) if catalog.read().get_location(&id) != Some(location) => ids.push(id),
+                    Err(error) => {
+                        (catalog.write()).add_read_failure(file_number, location.likely_range());
+                        read_error = Some(error);
+                    }
                 }
             }
         }
@@ -138,8 +180,29 @@ pub(crate) fn read_indexed_records(
             ids.extend(failed_targets.iter().map(|(id, _)| id));
         }
     }
-    (log_files.record_read_bytes).fetch_add(read_bytes, Ordering::Relaxed);
-    Ok(records)
+    read_error.map_or(Ok(read_bytes), Err)
+}
+
+/// Reads the frame of a record, and no byte after the end that its header states.
+fn read_frame_bytes(
+    log_files: &LogFiles,
+    location: Location,
+    mode: CacheMode,
+) -> io::Result<Bytes> {
+    let (file_number, offset) = location.position();
+    let read_prefix = |length| {
+        log_files.read_range(
+            file_number,
+            offset..offset + length,
+            mode,
+            &mut BytesMut::new(),
+        )
+    };
+    let buffer = read_prefix(location.record_frame_bytes())?;
+    match read_frame_length(&buffer) {
+        Some(length) if length > buffer.len() => read_prefix(length as u64),
+        _ => Ok(buffer),
+    }
 }
 
 fn can_merge_reads(first: Location, second: Location, max_gap_bytes: u64) -> bool {

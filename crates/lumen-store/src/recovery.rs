@@ -1,9 +1,11 @@
 //! Rebuilds the catalog from the snapshot and the log, and makes the replayed tail durable.
 
+use std::cmp::Ordering;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::BytesMut;
 use lumen_core::{AddressRange, MIN_RECORD_BYTES, Record};
 use parking_lot::RwLock;
 
@@ -11,17 +13,23 @@ use crate::author_tag::add_author_tags;
 use crate::catalog::Catalog;
 use crate::file_system::{format_temporary_name, remove_file_if_present};
 use crate::frame::{ControlEntry, LOG_VERSION, LogEntry, RECORD_OVERHEAD_BYTES};
-use crate::log_files::{LogFiles, format_log_name};
+use crate::log_end::{LogEnd, LogEndWriter};
+use crate::log_files::{CacheMode, LogFiles, format_log_name, read_existing_bytes};
+use crate::log_reader::LogReader;
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
-use crate::scanner::{LogItem, scan_log_file};
+use crate::scanner::LogItem;
 use crate::snapshot::{SNAPSHOT_NAME, Snapshot, read_snapshot};
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
-use crate::{FileSystem, StoreError};
+use crate::{File, FileSystem, StoreError};
+
+/// A shorter gap holds no record.
+const MIN_RECORD_FRAME_BYTES: u64 = MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES;
 
 pub(crate) struct Recovery {
     pub catalog: Catalog,
-    /// The newest log file, unless it is missing or truncated.
+    /// The newest log file, unless it is missing, truncated or partly unreadable.
     pub active_file: Option<ActiveFile>,
+    pub log_end: LogEndWriter,
     /// The first file that the snapshot does not cover completely.
     pub replay_start: u32,
     pub snapshot_bytes: u64,
@@ -38,6 +46,10 @@ struct Tail {
     commit: ControlEntry,
     /// The length of the gaps after the last commit frame.
     gap_bytes: u64,
+    /// The start of the first of those gaps.
+    first_gap_offset: Option<u64>,
+    /// The gaps of the whole file in which a read failed. They are neither torn writes nor damage.
+    unreadable_gaps: Vec<Range<u64>>,
 }
 
 /// Returns the records that a store would hold after a replay of all its log files, in log order.
@@ -65,6 +77,8 @@ pub fn read_stored_records(file_system: Arc<dyn FileSystem>) -> Result<Vec<Recor
 }
 
 pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError> {
+    // Read first, so that it is a lower bound even for an inspection beside a running peer.
+    let stored_end = LogEnd::read_file(&*log_files.file_system);
     let file_numbers = log_files.list_file_numbers()?;
     let Snapshot {
         mut catalog,
@@ -72,9 +86,16 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
         lacks_author_tags,
     } = load_snapshot(&*log_files.file_system, &file_numbers)?;
     let replay_start = catalog.files.get_replay_start();
-    let newest_file_number = file_numbers
-        .last()
-        .map_or(replay_start, |last| replay_start.max(*last));
+    let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
+        replay_start.max(*last).max(stored_end.file_number)
+    });
+    if !file_numbers.is_empty()
+        && newest_file_number >= catalog.files.next_file_number()
+        && snapshot_bytes == 0
+    {
+        // If the file is missing, it may return, so its number is not used again.
+        catalog.files.set_length(newest_file_number, 0);
+    }
     if snapshot_bytes > 0 {
         // Compaction removes only files that the snapshot covers, so all later numbers must exist.
         for file_number in catalog.files.next_file_number()..=newest_file_number {
@@ -84,42 +105,74 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
 
     let mut truncated_files = Vec::new();
     let mut active_file = None;
+    // What remains of the bytes that `stored_end.total_length` counts.
+    let mut remaining_length = 0;
     for &file_number in &file_numbers {
-        let file = log_files.open_file(file_number)?;
+        let file = log_files.open_file(file_number).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("{}: {error}", format_log_name(file_number)),
+            )
+        })?;
         let file_length = file.get_length()?;
+        let mut valid_length = file_length.min(catalog.files.get_length(file_number));
         if file_length < catalog.files.get_length(file_number) {
             truncated_files.push((file_number, file_length));
         } else if file_number >= replay_start {
             let tail = replay_file(log_files, &mut catalog, file_number, file_length)?;
+            valid_length = (tail.first_gap_offset)
+                .unwrap_or(u64::MAX)
+                .min(catalog.files.get_length(file_number));
             if file_number == newest_file_number {
-                rewrite_range(log_files, file_number, tail.uncommitted_range.clone())?;
-                active_file = Some(ActiveFile::new(
-                    file_number,
-                    file,
-                    tail.uncommitted_range.end,
-                    tail.commit,
-                ));
+                rewrite_tail(&*file, &tail)?;
+                active_file = (tail.unreadable_gaps.is_empty()).then(|| {
+                    ActiveFile::new(file_number, file, tail.uncommitted_range.end, tail.commit)
+                });
             } else if tail.gap_bytes > MAX_TRAILER_BYTES {
                 // A file is complete before its successor exists, so only its trailer can be torn.
                 report_gap(&mut catalog, file_number);
             }
         }
+        remaining_length += match file_number.cmp(&stored_end.file_number) {
+            Ordering::Less => valid_length,
+            Ordering::Equal => valid_length.min(stored_end.file_length),
+            Ordering::Greater => 0,
+        };
     }
     catalog.index_staged_records();
     discard_lost_files(&mut catalog, &file_numbers, truncated_files);
     if lacks_author_tags {
-        add_author_tags(log_files, &mut catalog)?;
+        add_author_tags(log_files, &mut catalog);
     }
+    let lost_bytes = stored_end.total_length.saturating_sub(remaining_length);
+    if lost_bytes >= MIN_RECORD_FRAME_BYTES {
+        tracing::warn!(lost_bytes, "a committed part of the log is missing");
+    }
+    if lost_bytes >= MIN_RECORD_FRAME_BYTES || stored_end.has_unacknowledged_damage {
+        catalog.damage.add_range(AddressRange::FULL);
+    }
+    let has_damage = catalog.damage.is_unacknowledged();
+    catalog.damage.record_count = catalog.damage.record_count.max(has_damage.into());
 
     log_files.file_system.sync_directory()?;
-    for file_number in file_numbers {
-        if catalog.files.get(file_number).is_none() {
-            log_files.remove_file(file_number)?;
+    let mut obsolete_numbers = file_numbers;
+    obsolete_numbers.retain(|number| catalog.files.get(*number).is_none());
+    let mut log_end = LogEndWriter::new(log_files.file_system.clone(), stored_end);
+    // The writer is about to truncate the newest file, which can remove the trace of damage.
+    if has_damage || !obsolete_numbers.is_empty() {
+        match log_end.sync_value(LogEnd::from_catalog(&catalog)) {
+            // A peer on a full disk must start. Maintenance repeats the call.
+            Err(StoreError::Full) => {}
+            result => result?,
         }
+    }
+    for file_number in obsolete_numbers {
+        log_files.remove_file(file_number)?;
     }
     Ok(Recovery {
         catalog,
         active_file,
+        log_end,
         replay_start,
         snapshot_bytes,
         is_migrated: lacks_author_tags,
@@ -161,11 +214,20 @@ fn replay_file(
         uncommitted_range: start_offset..start_offset,
         commit: ControlEntry::Commit,
         gap_bytes: 0,
+        first_gap_offset: None,
+        unreadable_gaps: Vec::new(),
     };
-    for item in scan_log_file(log_files, file_number, start_offset..file_length) {
-        let frame = match item? {
+    let reader = LogReader::open(log_files, file_number, CacheMode::Cached);
+    for item in reader.scan_range(start_offset..file_length) {
+        let frame = match item {
             LogItem::Frame(frame) => frame,
+            LogItem::Gap(range) if reader.is_unreadable(&range) => {
+                tail.uncommitted_range.end = range.end;
+                tail.unreadable_gaps.push(range);
+                continue;
+            }
             LogItem::Gap(range) => {
+                tail.first_gap_offset.get_or_insert(range.start);
                 tail.gap_bytes += range.end - range.start;
                 continue;
             }
@@ -182,15 +244,15 @@ fn replay_file(
             LogEntry::Control(
                 commit @ (ControlEntry::Commit | ControlEntry::CommitAfterTornWrite),
             ) => {
-                if commit == ControlEntry::Commit
-                    && tail.gap_bytes >= MIN_RECORD_BYTES as u64 + RECORD_OVERHEAD_BYTES
-                {
+                if commit == ControlEntry::Commit && tail.gap_bytes >= MIN_RECORD_FRAME_BYTES {
                     report_gap(catalog, file_number);
                 }
                 tail = Tail {
                     uncommitted_range: frame.offset..frame.offset,
                     commit,
                     gap_bytes: 0,
+                    first_gap_offset: None,
+                    ..tail
                 };
             }
             _ => {
@@ -205,12 +267,19 @@ fn replay_file(
     catalog
         .files
         .set_length(file_number, tail.uncommitted_range.end);
+    if !tail.unreadable_gaps.is_empty() {
+        catalog.add_unreadable_gaps(file_number, &tail.unreadable_gaps, None);
+        report_gap(catalog, file_number);
+    }
     Ok(tail)
 }
 
 /// Reports damage in a part of a file for which no index entries tell the addresses.
 fn report_gap(catalog: &mut Catalog, file_number: u32) {
-    tracing::warn!(file_number, "replay skipped a damaged part of a log file");
+    tracing::warn!(
+        file_number,
+        "replay skipped a damaged or unreadable part of a log file"
+    );
     catalog.files.mark_stale(file_number);
     catalog.damage.add_record(AddressRange::FULL);
 }
@@ -240,19 +309,20 @@ fn discard_lost_files(
     }
 }
 
-/// Makes `range` durable by writing its bytes again. An fsync alone would skip the pages that a
-/// failed fsync of the previous process left cached and marked clean.
-fn rewrite_range(log_files: &LogFiles, file_number: u32, range: Range<u64>) -> io::Result<()> {
-    if range.is_empty() {
+/// Makes the uncommitted range durable by writing its readable bytes again. An fsync alone would skip
+/// the pages that a failed fsync of the previous process left cached and marked clean.
+fn rewrite_tail(file: &dyn File, tail: &Tail) -> io::Result<()> {
+    let Range { mut start, end } = tail.uncommitted_range;
+    if start == end {
         return Ok(());
     }
-    let file = log_files.open_file(file_number)?;
-    for offset in range.clone().step_by(WRITE_BUFFER_BYTES) {
-        let content = log_files.read_range(
-            file_number,
-            offset..range.end.min(offset + WRITE_BUFFER_BYTES as u64),
-        )?;
-        file.write_all_at(&content, offset)?;
+    for gap in tail.unreadable_gaps.iter().chain([&(end..end)]) {
+        for offset in (start..gap.start).step_by(WRITE_BUFFER_BYTES) {
+            let range = offset..gap.start.min(offset + WRITE_BUFFER_BYTES as u64);
+            let content = read_existing_bytes(file, range, &mut BytesMut::new())?;
+            file.write_all_at(&content, offset)?;
+        }
+        start = start.max(gap.end);
     }
     file.sync_data()
 }

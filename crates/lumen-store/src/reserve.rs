@@ -4,11 +4,11 @@
 //! Every other write that finds the disk full borrows its space.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use crate::catalog::Catalog;
-use crate::{File, FileSystem, Store, StoreError};
+use crate::file_system::open_or_create_file;
+use crate::{FileSystem, Store, StoreError};
 
 pub(crate) const RESERVE_NAME: &str = "reserve";
 /// The reserve grows by this fraction more than required, so that few commits resize it.
@@ -32,15 +32,6 @@ impl Default for ReserveState {
     }
 }
 
-fn open_reserve(file_system: &dyn FileSystem) -> io::Result<Arc<dyn File>> {
-    match file_system.open_file(RESERVE_NAME) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            file_system.create_file(RESERVE_NAME)
-        }
-        result => result,
-    }
-}
-
 /// Runs `operation`. If the disk is full, frees the reserve of the store in `file_system`, runs it
 /// again, and takes back the remaining space before another program does.
 pub fn retry_with_reserve<T>(
@@ -51,7 +42,7 @@ pub fn retry_with_reserve<T>(
         Err(StoreError::Full) => {}
         result => return result,
     }
-    let reserve = open_reserve(file_system)?;
+    let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
     let length = reserve.get_length()?;
     reserve.set_length(0)?;
     let result = operation();
@@ -136,7 +127,7 @@ impl Store {
         drop(catalog);
         let target_bytes = max_bytes.min(required_bytes + required_bytes / GROWTH_DIVISOR);
         let file_system = &*self.log_files.file_system;
-        let reserve = open_reserve(file_system)?;
+        let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
         let length = reserve.get_length()?;
         if length < required_bytes.min(max_bytes) {
             reserve.allocate_space(target_bytes)?;

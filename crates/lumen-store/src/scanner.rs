@@ -1,12 +1,11 @@
 //! Sequential parsing of a log file in bounded memory, with resynchronization after damage.
 
-use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::frame::{Frame, MARKER, MAX_FRAME_BYTES, decode_frame};
-use crate::log_files::{LogFiles, parse_log_name};
+use crate::log_files::parse_log_name;
 
 const WINDOW_BYTES: u64 = 256 << 10;
 
@@ -15,38 +14,35 @@ const WINDOW_BYTES: u64 = 256 << 10;
 pub enum LogItem {
     /// A frame with a valid checksum.
     Frame(Frame),
-    /// A maximal range of offsets without a valid frame: damage or a torn write.
+    /// A maximal range of offsets without a valid frame: damage, a torn write or a failed read.
     Gap(Range<u64>),
+}
+
+impl LogItem {
+    pub(crate) fn get_range(&self) -> Range<u64> {
+        match self {
+            Self::Frame(frame) => frame.offset..frame.offset + frame.length,
+            Self::Gap(range) => range.clone(),
+        }
+    }
 }
 
 /// Parses `content` as the log file `file_name`, such as `records-0000000.log`. Accepts any
 /// `content`, and returns `None` if `file_name` is not the name of a log file.
 pub fn parse_log_file(file_name: &str, content: Bytes) -> Option<Vec<LogItem>> {
-    let read_range =
-        |range: Range<u64>| Ok(content.slice(range.start as usize..range.end as usize));
+    let read_range = |range: Range<u64>| content.slice(range.start as usize..range.end as usize);
     Some(
         Scanner::new(
             parse_log_name(file_name)?,
             0..content.len() as u64,
             read_range,
         )
-        .flatten()
         .collect(),
     )
 }
 
-/// Iterates over the items in `range` of a log file.
-pub(crate) fn scan_log_file(
-    files: &LogFiles,
-    file_number: u32,
-    range: Range<u64>,
-) -> impl Iterator<Item = io::Result<LogItem>> {
-    Scanner::new(file_number, range, move |range| {
-        files.read_range(file_number, range)
-    })
-}
-
-struct Scanner<F> {
+/// Iterates over the items in a range of a log file.
+pub(crate) struct Scanner<F> {
     read_range: F,
     file_number: u32,
     offset: u64,
@@ -56,8 +52,8 @@ struct Scanner<F> {
     window_range: Range<u64>,
 }
 
-impl<F: Fn(Range<u64>) -> io::Result<Bytes>> Scanner<F> {
-    fn new(file_number: u32, range: Range<u64>, read_range: F) -> Self {
+impl<F: Fn(Range<u64>) -> Bytes> Scanner<F> {
+    pub fn new(file_number: u32, range: Range<u64>, read_range: F) -> Self {
         Self {
             read_range,
             file_number,
@@ -73,7 +69,7 @@ impl<F: Fn(Range<u64>) -> io::Result<Bytes>> Scanner<F> {
     }
 
     /// Decodes the frame at `offset`. After `None`, the window spans the longest possible frame.
-    fn peek_frame(&mut self) -> io::Result<Option<Frame>> {
+    fn peek_frame(&mut self) -> Option<Frame> {
         loop {
             let frame = decode_frame(
                 &self.window,
@@ -85,11 +81,11 @@ impl<F: Fn(Range<u64>) -> io::Result<Bytes>> Scanner<F> {
                 || self.window_range.end
                     >= self.end_offset.min(self.offset + MAX_FRAME_BYTES as u64)
             {
-                return Ok(frame);
+                return frame;
             }
             self.window = Bytes::new();
             self.window_range = self.offset..self.end_offset.min(self.offset + WINDOW_BYTES);
-            self.window = (self.read_range)(self.window_range.clone())?;
+            self.window = (self.read_range)(self.window_range.clone());
         }
     }
 
@@ -106,23 +102,23 @@ impl<F: Fn(Range<u64>) -> io::Result<Bytes>> Scanner<F> {
         };
     }
 
-    fn read_item(&mut self) -> io::Result<LogItem> {
-        if let Some(frame) = self.peek_frame()? {
+    fn read_item(&mut self) -> LogItem {
+        if let Some(frame) = self.peek_frame() {
             self.offset += frame.length;
-            return Ok(LogItem::Frame(frame));
+            return LogItem::Frame(frame);
         }
         let gap_start = self.offset;
         loop {
             self.skip_to_next_marker();
-            if self.offset == self.end_offset || self.peek_frame()?.is_some() {
-                return Ok(LogItem::Gap(gap_start..self.offset));
+            if self.offset == self.end_offset || self.peek_frame().is_some() {
+                return LogItem::Gap(gap_start..self.offset);
             }
         }
     }
 }
 
-impl<F: Fn(Range<u64>) -> io::Result<Bytes>> Iterator for Scanner<F> {
-    type Item = io::Result<LogItem>;
+impl<F: Fn(Range<u64>) -> Bytes> Iterator for Scanner<F> {
+    type Item = LogItem;
 
     fn next(&mut self) -> Option<Self::Item> {
         (self.offset < self.end_offset).then(|| self.read_item())

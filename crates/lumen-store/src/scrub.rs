@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::LogEntry;
 use crate::location::Location;
-use crate::scanner::{LogItem, scan_log_file};
+use crate::log_files::CacheMode;
+use crate::log_reader::LogReader;
+use crate::scanner::LogItem;
 use crate::{Store, StoreError};
 
 /// The result of one or more scrub steps.
@@ -18,7 +20,7 @@ pub struct ScrubReport {
     pub checked_record_count: u64,
     /// The log bytes that were read.
     pub checked_bytes: u64,
-    /// The records that left the index.
+    /// The records that were damaged or unreadable.
     pub damaged_record_count: u64,
 }
 
@@ -66,6 +68,11 @@ fn check_item(item: LogItem) -> (Range<u64>, Verdict) {
 }
 
 impl Store {
+    /// The bytes that a scrub pass reads.
+    pub fn get_log_bytes(&self) -> u64 {
+        self.catalog.read().files.get_total_length()
+    }
+
     /// Blocks. Verifies about `max_bytes` from `cursor`; returns the next cursor, or `None` at the end.
     pub fn scrub_log(
         &self,
@@ -78,13 +85,10 @@ impl Store {
                 return Ok((report, Some(cursor)));
             }
             let (mut valid_ids, mut valid_offsets) = (Vec::new(), Vec::new());
-            let mut damaged_ranges = Vec::new();
-            for item in scan_log_file(
-                &self.log_files,
-                cursor.file_number,
-                cursor.offset..file_length,
-            ) {
-                let (range, verdict) = check_item(item?);
+            let (mut damaged_ranges, mut unreadable_ranges) = (Vec::new(), Vec::new());
+            let reader = LogReader::open(&self.log_files, cursor.file_number, CacheMode::Uncached);
+            for item in reader.scan_range(cursor.offset..file_length) {
+                let (range, verdict) = check_item(item);
                 cursor.offset = range.end;
                 report.checked_bytes += range.end - range.start;
                 match verdict {
@@ -93,13 +97,17 @@ impl Store {
                         valid_offsets.push(range.start);
                     }
                     Verdict::ValidControlEntry => {}
+                    Verdict::Damaged if reader.is_unreadable(&range) => {
+                        unreadable_ranges.push(range)
+                    }
                     Verdict::Damaged => damaged_ranges.push(range),
                 }
                 if report.checked_bytes >= max_bytes {
                     break;
                 }
             }
-            let record_count = self.discard_ranges(cursor.file_number, &damaged_ranges) as u64;
+            let record_count = self.discard_ranges(cursor.file_number, &damaged_ranges) as u64
+                + self.report_read_failures(cursor.file_number, &unreadable_ranges) as u64;
             report.checked_record_count += record_count
                 + self.count_indexed_records(cursor.file_number, &valid_ids, &valid_offsets);
             report.damaged_record_count += record_count;
@@ -134,14 +142,33 @@ impl Store {
             .count() as u64
     }
 
+    /// Returns the number of records in the unreadable `ranges` of a file.
+    fn report_read_failures(&self, file_number: u32, ranges: &[Range<u64>]) -> usize {
+        if ranges.is_empty() {
+            return 0;
+        }
+        for range in ranges {
+            (self.catalog.write()).add_read_failure(file_number, range.clone());
+        }
+        self.find_records(file_number, ranges).len()
+    }
+
+    /// The records that overlap the ascending `ranges` of a file. The scan of the index holds no lock.
+    pub(crate) fn find_records(
+        &self,
+        file_number: u32,
+        ranges: &[Range<u64>],
+    ) -> Vec<(IdPrefix, Location)> {
+        let snapshot = self.catalog.read().clone();
+        snapshot.find_records(file_number, ranges)
+    }
+
     /// Removes the entries in the damaged `ranges` of a file. Returns the number of records.
     fn discard_ranges(&self, file_number: u32, ranges: &[Range<u64>]) -> usize {
         if ranges.is_empty() {
             return 0;
         }
-        // The scan of the index holds no lock.
-        let snapshot = self.catalog.read().clone();
-        let records = snapshot.find_records(file_number, ranges);
+        let records = self.find_records(file_number, ranges);
         let mut catalog = self.catalog.write();
         catalog.discard_receipts(file_number, ranges);
         catalog.discard_records(&records)

@@ -1,7 +1,7 @@
 //! The snapshot file, a cache of the catalog that bounds replay.
 //!
-//! The content is: version (u16), metadata length (u64), postcard metadata, outbox, receipts,
-//! lost writes, region index. It is cut into blocks, each followed by its CRC-32, so that the
+//! The content is: version (u16), metadata length (u64), postcard metadata and unreadable gaps, outbox,
+//! receipts, lost writes, region index. It is cut into blocks, each followed by its CRC-32, so that the
 //! streaming reader never parses unchecked bytes.
 
 use std::io::{self, Read, Write};
@@ -11,7 +11,7 @@ use lumen_core::{IdPrefix, Timestamp};
 use lumen_sync::RegionIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, FileTable, ReceiptEntry, RecordTotals};
+use crate::catalog::{Catalog, FileTable, ReceiptEntry, RecordTotals, UnreadableGaps};
 use crate::file_system::replace_file;
 use crate::id_map::IdMap;
 use crate::location::Location;
@@ -57,6 +57,10 @@ pub(crate) fn write_snapshot(
     };
     let mut encoded_metadata = Vec::new();
     postcard::to_extend(&metadata, &mut encoded_metadata).map_err(io::Error::other)?;
+    let unreadable_gaps = (catalog.files.iter())
+        .filter_map(|(number, file)| Some((number, file.unreadable_gaps.as_ref()?)));
+    postcard::to_extend(&Vec::from_iter(unreadable_gaps), &mut encoded_metadata)
+        .map_err(io::Error::other)?;
     replace_file(file_system, SNAPSHOT_NAME, |file| {
         let mut writer = BlockWriter {
             file,
@@ -119,7 +123,8 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
     }
     let mut encoded_metadata = vec![0; metadata_bytes as usize];
     reader.read_exact(&mut encoded_metadata)?;
-    let metadata: Metadata = postcard::from_bytes(&encoded_metadata).map_err(io::Error::other)?;
+    let (metadata, encoded_gaps): (Metadata, _) =
+        postcard::take_from_bytes(&encoded_metadata).map_err(io::Error::other)?;
     if !metadata.files.is_within_limits() {
         return Err(io::Error::other(
             "the snapshot's file table has a value out of range",
@@ -127,6 +132,14 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
     }
     let mut catalog = Catalog::default();
     catalog.files = metadata.files;
+    // Before version 3, the metadata ends without a list of gaps.
+    if !encoded_gaps.is_empty() {
+        let unreadable_gaps: Vec<(u32, UnreadableGaps)> =
+            postcard::from_bytes(encoded_gaps).map_err(io::Error::other)?;
+        for (file_number, gaps) in unreadable_gaps {
+            (catalog.files).update_file(file_number, |file| file.unreadable_gaps = Some(gaps));
+        }
+    }
     catalog.totals = metadata.totals;
     catalog.outbox = IdMap::from_sorted(
         (0..metadata.outbox_length).map(|_| reader.read_field().map(|id| (IdPrefix(id), ()))),

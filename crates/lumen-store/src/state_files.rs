@@ -40,7 +40,8 @@ impl StateFiles {
     }
 
     /// Blocks. `None` if never written; an error if `version` differs or the damage is beyond repair.
-    /// Repairs one damaged copy, and two that are damaged in a few different bytes.
+    /// Repairs one damaged copy, and two that are damaged in a few different bytes. After a failed
+    /// read, the error is [`StoreError::Io`], because the value may be intact.
     pub fn read_value<T: DeserializeOwned>(
         &self,
         name: &str,
@@ -52,8 +53,15 @@ impl StateFiles {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let [first_copy, second_copy] = &read_copies(&*file)?;
-        for copy in iter_candidate_copies(first_copy, second_copy) {
+        let mut read_error = None;
+        let [first_copy, second_copy, content] = &read_parts(&*file)?.map(|result| {
+            result
+                .map_err(|error| read_error = Some(error))
+                .unwrap_or_default()
+        });
+        let candidates = iter_candidate_copies(first_copy, second_copy)
+            .chain(iter_checksummed_prefixes(content));
+        for copy in candidates {
             let Some((stored_version, encoded_value)) = decode_copy(&copy) else {
                 continue;
             };
@@ -67,14 +75,14 @@ impl StateFiles {
             let Ok(value) = postcard::from_bytes(encoded_value) else {
                 continue;
             };
-            if first_copy != second_copy
+            if (copy != *first_copy || copy != *second_copy)
                 && let Err(error) = self.write_copies(&file_name, &copy)
             {
                 tracing::warn!(%error, file_name, "cannot repair the damaged copy in a state file");
             }
             return Ok(Some(value));
         }
-        Err(StoreError::DamagedStateFile { file_name })
+        Err(read_error.map_or(StoreError::DamagedStateFile { file_name }, StoreError::Io))
     }
 
     /// Blocks until durable.
@@ -103,18 +111,33 @@ impl StateFiles {
     }
 }
 
-/// An unreadable copy is returned empty, unless both are unreadable.
-fn read_copies(file: &dyn File) -> io::Result<[Vec<u8>; 2]> {
+/// Reads the two copies at the positions that the file length implies, and the whole content.
+fn read_parts(file: &dyn File) -> io::Result<[io::Result<Vec<u8>>; 3]> {
     let file_length = file.get_length()?;
     let second_offset = file_length.next_multiple_of(2 * PAGE_BYTES) / 2;
-    let read_copy = |offset| {
-        let mut copy = vec![0; file_length.saturating_sub(second_offset) as usize];
-        file.read_exact_at(&mut copy, offset).map(|()| copy)
+    let copy_length = file_length.saturating_sub(second_offset);
+    let read_part = |(offset, length): (u64, u64)| {
+        let mut part = vec![0; length as usize];
+        file.read_exact_at(&mut part, offset).map(|()| part)
     };
-    match [0, second_offset].map(read_copy) {
-        [Err(error), Err(_)] => Err(error),
-        results => Ok(results.map(Result::unwrap_or_default)),
-    }
+    Ok([
+        (0, copy_length),
+        (second_offset, copy_length),
+        (0, file_length),
+    ]
+    .map(read_part))
+}
+
+/// Yields each prefix of `content` that ends in its own checksum. One of them is the first copy of
+/// a file whose length has changed.
+fn iter_checksummed_prefixes(content: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let mut hasher = crc32fast::Hasher::new();
+    let windows = content.windows(size_of::<u32>()).enumerate();
+    windows.filter_map(move |(offset, checksum)| {
+        let is_valid = checksum == hasher.clone().finalize().to_le_bytes();
+        hasher.update(&checksum[..1]);
+        is_valid.then(|| content[..offset + checksum.len()].to_vec())
+    })
 }
 
 /// Yields both copies, then every other way to take each differing byte from one of them.
@@ -145,7 +168,7 @@ fn format_file_name(name: &str) -> String {
 }
 
 /// Returns the version and the encoded value if the checksum of `copy` is valid.
-fn decode_copy(copy: &[u8]) -> Option<(u16, &[u8])> {
+pub(crate) fn decode_copy(copy: &[u8]) -> Option<(u16, &[u8])> {
     let (content, checksum) = copy.split_last_chunk()?;
     let (version, encoded_value) = content.split_first_chunk()?;
     (crc32fast::hash(content) == u32::from_le_bytes(*checksum))

@@ -80,12 +80,15 @@ pub struct StoreStatistics {
     /// The same for own records without a receipt.
     #[serde(default)]
     pub missing_pending_record_count: u64,
-    /// Why the latest append failed; `None` once a new record was stored or the lacking space is free.
+    /// The length of the parts of the log for which the disk returns errors.
+    #[serde(default)]
+    pub unreadable_bytes: u64,
+    /// Why the latest append failed; `None` once the disk takes writes again or the lacking space is free.
     pub append_error: Option<String>,
 }
 
 /// The records, the outbox and the write receipts of one peer.
-// Lock order: `id_locks` or `maintenance`, `writer`, `catalog`, `index`. The last two are never
+// Lock order: `maintenance`, `id_locks`, `writer`, `catalog`, `index`. The last two are never
 // held during I/O.
 pub struct Store {
     pub(crate) options: StoreOptions,
@@ -123,8 +126,13 @@ impl Store {
             other_file_bytes: measure_other_files(&*file_system)?.into(),
             snapshot_bytes: recovery.snapshot_bytes.into(),
             maintenance: MaintenanceState::new(recovery.replay_start).into(),
-            writer: LogWriter::new(file_system, options.log_file_bytes, recovery.active_file)?
-                .into(),
+            writer: LogWriter::new(
+                file_system,
+                options.log_file_bytes,
+                recovery.active_file,
+                recovery.log_end,
+            )?
+            .into(),
             snapshot_serialization: Mutex::default(),
             id_locks: IdLocks::default(),
             index: recovery.catalog.index.clone(),
@@ -237,7 +245,21 @@ impl Store {
         if self.catalog.read().damage.unreported_ranges.is_empty() {
             return Vec::new();
         }
-        std::mem::take(&mut self.catalog.write().damage.unreported_ranges)
+        let damage = &mut self.catalog.write().damage;
+        damage.reported_count = damage.finding_count;
+        std::mem::take(&mut damage.unreported_ranges)
+    }
+
+    /// The number of findings that [`Self::take_damaged_ranges`] has returned.
+    pub fn get_reported_damage_count(&self) -> u64 {
+        self.catalog.read().damage.reported_count
+    }
+
+    /// Declares the consequences of the first `reported_count` findings durable. While any other
+    /// finding exists, a later `open` reports damage on the whole ring.
+    pub fn acknowledge_damage(&self, reported_count: u64) {
+        let damage = &mut self.catalog.write().damage;
+        damage.acknowledged_count = damage.acknowledged_count.max(reported_count);
     }
 
     /// The current counts and sizes.
@@ -257,7 +279,8 @@ impl Store {
             damaged_record_count: catalog.damage.record_count,
             missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),
             missing_pending_record_count: catalog.lost_writes.ids.len() as u64,
-            append_error,
+            unreadable_bytes: catalog.get_unreadable_bytes(),
+            append_error: append_error.or_else(|| catalog.write_error.clone()),
         }
     }
 }

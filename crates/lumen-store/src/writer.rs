@@ -7,10 +7,12 @@ use lumen_sync::IndexEntry;
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::catalog::{Catalog, create_index_entry};
+use crate::error::is_space_error;
 use crate::frame::{ControlEntry, Frame, LOG_VERSION, LogEntry, encode_frame};
 use crate::location::MAX_FILE_NUMBER;
+use crate::log_end::{LogEnd, LogEndWriter};
 use crate::log_files::format_log_name;
-use crate::{File, FileSystem};
+use crate::{File, FileSystem, StoreError};
 
 /// A batch is written in parts of about this size.
 pub(crate) const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -107,6 +109,7 @@ impl ActiveFile {
         self.file
             .write_all_at(&buffer, end_offset - buffer.len() as u64)?;
         self.sync_data()?;
+        self.file.check_link()?;
         Ok(end_offset)
     }
 }
@@ -120,6 +123,7 @@ pub(crate) struct LogWriter {
     needs_truncation: bool,
     /// The tombstones of one failed deletion, whose records have already left the index.
     deferred_tombstones: Vec<LogEntry>,
+    log_end: LogEndWriter,
 }
 
 impl LogWriter {
@@ -127,8 +131,10 @@ impl LogWriter {
         file_system: Arc<dyn FileSystem>,
         log_file_bytes: u64,
         active_file: Option<ActiveFile>,
+        log_end: LogEndWriter,
     ) -> io::Result<Self> {
         let mut writer = Self {
+            log_end,
             file_system,
             log_file_bytes,
             active_file,
@@ -137,6 +143,22 @@ impl LogWriter {
         };
         writer.finish_truncation()?;
         Ok(writer)
+    }
+
+    /// Makes the extent of the log, and the existence of unacknowledged damage, durable.
+    pub fn sync_log_end(&mut self, catalog: &RwLock<Catalog>) -> Result<(), StoreError> {
+        let value = LogEnd::from_catalog(&catalog.read());
+        self.log_end.sync_value(value)
+    }
+
+    /// Calls [`Self::sync_log_end`] if damage has been found or acknowledged since.
+    pub fn sync_damage_flag(&mut self, catalog: &RwLock<Catalog>) -> Result<(), StoreError> {
+        if catalog.read().damage.is_unacknowledged()
+            == self.log_end.synced_value.has_unacknowledged_damage
+        {
+            return Ok(());
+        }
+        self.sync_log_end(catalog)
     }
 
     fn finish_truncation(&mut self) -> io::Result<()> {
@@ -196,7 +218,7 @@ impl LogWriter {
 
     /// Makes the durable log agree with the catalog after a failed commit, if there was one.
     pub fn finish_failed_commit(&mut self, catalog: &RwLock<Catalog>) -> io::Result<()> {
-        self.finish_truncation()?;
+        (self.finish_truncation()).inspect_err(|error| record_write_error(catalog, error))?;
         self.write_entries(self.deferred_tombstones.clone(), None, catalog)?;
         self.deferred_tombstones.clear();
         Ok(())
@@ -213,6 +235,7 @@ impl LogWriter {
             if let Err(error) =
                 self.commit_to_one_file(&mut entries, unindexed.as_deref_mut(), catalog)
             {
+                record_write_error(catalog, &error);
                 self.needs_truncation = true;
                 // If this fails too, the next commit repeats it.
                 let _ = self.finish_truncation();
@@ -238,7 +261,8 @@ impl LogWriter {
         let active_file = match self.active_file.take() {
             Some(file)
                 if !file.has_sync_failed
-                    && file.length + MAX_TRAILER_BYTES < self.log_file_bytes =>
+                    && file.length + MAX_TRAILER_BYTES < self.log_file_bytes
+                    && file.file.check_link().is_ok() =>
             {
                 file
             }
@@ -267,6 +291,7 @@ impl LogWriter {
         active_file.write_trailer();
 
         let mut catalog = catalog.write();
+        catalog.write_error = None;
         catalog.files.set_length(file_number, length);
         if let Some(unindexed) = unindexed {
             replicas
@@ -281,6 +306,10 @@ impl LogWriter {
             catalog.index_staged_records();
             RwLockWriteGuard::bump(&mut catalog);
         }
+        let log_end = LogEnd::from_catalog(&catalog);
+        drop(catalog);
+        // No acknowledgement depends on it, and an earlier value remains a lower bound.
+        let _ = self.log_end.write_value(log_end);
         Ok(())
     }
 
@@ -295,4 +324,8 @@ impl LogWriter {
             .create_file(&format_log_name(file_number))?;
         Ok(ActiveFile::new(file_number, file, 0, ControlEntry::Commit))
     }
+}
+
+fn record_write_error(catalog: &RwLock<Catalog>, error: &io::Error) {
+    catalog.write().write_error = (!is_space_error(error)).then(|| error.to_string());
 }

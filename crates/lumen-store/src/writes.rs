@@ -40,7 +40,7 @@ pub(crate) enum RequestEntry {
 pub(crate) struct AppendFailure {
     pub message: String,
     /// After a lack of space, the room at which the failure is over.
-    required_room_bytes: Option<u64>,
+    pub required_room_bytes: Option<u64>,
 }
 
 impl Store {
@@ -60,7 +60,8 @@ impl Store {
 
     /// Blocks until every record, duplicates included, is durable and indexed; concurrent calls
     /// share an fsync. Returns whether each record was new. `Origin::Own` also converts a stored
-    /// replica to an own, pending record. After an I/O error, any of the records may be stored.
+    /// replica to an own, pending record. A stored copy is read from the disk, and replaced unless it
+    /// is intact. After an I/O error, any of the records may be stored.
     pub fn append_records(
         &self,
         records: &[VerifiedRecord],
@@ -90,6 +91,11 @@ impl Store {
         let ids: Vec<_> = records.iter().map(|record| record.id().prefix()).collect();
         let (id_guard, first_flags) = self.id_locks.lock_ids(&ids);
         let absent_flags = self.find_absent_ids(&ids);
+        let duplicates = (0..ids.len())
+            .filter(|&index| first_flags[index] && !absent_flags[index])
+            .filter(|&index| self.contains_record(&ids[index]));
+        let verification =
+            self.verify_duplicates(duplicates.map(|index| &records[index]).collect());
         let entries = records.iter().enumerate().map(|(index, record)| {
             let (id, bytes) = (ids[index], record.bytes().clone());
             let entry = LogEntry::Record { id, origin, bytes };
@@ -102,7 +108,8 @@ impl Store {
                 },
             }
         });
-        let result = self.append_entries((entries.collect(), min_room_bytes));
+        let result =
+            verification.and_then(|()| self.append_entries((entries.collect(), min_room_bytes)));
         drop(id_guard);
         match &result {
             Ok(new_flags) if !new_flags.contains(&true) => {}

@@ -44,7 +44,7 @@ fn snapshot_of_version_1_gets_author_tags_once() {
         assert_eq!(statistics.pending_write_count, 0);
         assert_eq!(statistics.damaged_record_count, 0);
         let snapshot = fs::read(directory.path().join(SNAPSHOT_NAME)).unwrap();
-        assert_eq!(snapshot[..2], 2u16.to_le_bytes());
+        assert_eq!(snapshot[..2], 3u16.to_le_bytes());
     }
 }
 

@@ -206,3 +206,52 @@ fn records_with_any_number_of_escape_bytes_are_read_whole() {
         assert_eq!(stored_record.as_ref(), Some(&*record));
     }
 }
+
+#[test]
+fn uncached_read_returns_any_range_of_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let file_system = OsFileSystem::open(directory.path()).unwrap();
+    let content = Vec::from_iter((0..10_000u32).map(|index| (index % 251) as u8));
+    (file_system.create_file("file").unwrap())
+        .write_all_at(&content, 0)
+        .unwrap();
+    let file = file_system.open_uncached_file("file").unwrap();
+    let offsets = [
+        0, 1, 4095, 4096, 4097, 8192, 9999, 10_000, 10_001, 12_288, 20_000,
+    ];
+    for (index, &start) in offsets.iter().enumerate() {
+        for &end in &offsets[index + 1..] {
+            let mut buffer = vec![0; end - start];
+            let result = file.read_exact_at(&mut buffer, start as u64);
+            assert_eq!(
+                result.map(|()| &buffer[..]).map_err(|error| error.kind()),
+                content
+                    .get(start..end)
+                    .ok_or(std::io::ErrorKind::UnexpectedEof)
+            );
+        }
+    }
+}
+
+/// An empty directory at the path stands for the mount point of a lost mount.
+#[test]
+fn absent_or_replaced_directory_fails_operations_and_loses_nothing() {
+    let parent = tempfile::tempdir().unwrap();
+    let (directory, moved_directory) = (parent.path().join("data"), parent.path().join("moved"));
+    let (store, records) = (open_store(&directory), create_records(1, 10));
+    store.append_records(&records[..5], Origin::Own).unwrap();
+    fs::rename(&directory, &moved_directory).unwrap();
+    for _ in 0..2 {
+        assert!(store.read_record(&records[0].id()).is_err());
+        assert!(store.append_records(&records[5..], Origin::Own).is_err());
+        assert!(store.run_maintenance().is_err());
+        fs::create_dir_all(&directory).unwrap();
+    }
+    fs::remove_dir(&directory).unwrap();
+    fs::rename(&moved_directory, &directory).unwrap();
+    store.append_records(&records[5..], Origin::Own).unwrap();
+    drop(store);
+    let store = open_store(&directory);
+    assert_eq!(store.find_intact_records(collect_ids(&records)).len(), 10);
+    assert_eq!(store.take_damaged_ranges(), []);
+}

@@ -61,6 +61,10 @@ impl File for ReadOnlyFile {
         Ok(())
     }
 
+    fn check_link(&self) -> io::Result<()> {
+        self.0.check_link()
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         Ok(())
     }

@@ -109,7 +109,7 @@ async fn serve_round(
             session.queue_step(step).await?;
         }
     } else if request.is_probe {
-        let selection = answer_probe(replication, &decode_message(&request.message)?);
+        let selection = answer_probe(replication, &decode_message(&request.message)?).await;
         message = Some(encode_message(&selection)?);
     }
     let mut acceptance = Acceptance {

@@ -9,7 +9,9 @@ use lumen_completeness::{
     Action, Answer, Claim, Completeness, Duties, Event, Neighbor, Verdict, Version, Veto, View,
 };
 use lumen_core::ranges::{merge_ranges, subtract_ranges};
-use lumen_core::{Address, AddressRange, Chunk, RING_LENGTH, RingMap, Slice, Timestamp};
+use lumen_core::{
+    Address, AddressRange, Chunk, ChunkState, RING_LENGTH, RingMap, Slice, Timestamp,
+};
 use lumen_store::{Origin, Store, StoreError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
@@ -49,6 +51,8 @@ pub(crate) struct SliceState {
     pub undelivered_ranges: RingMap<()>,
     /// The time of the last restart, epoch or merge at which the store had records.
     reconnected_at: Option<Instant>,
+    /// The latest value of [`Store::has_disk_failed`].
+    has_disk_failed: bool,
     /// What `completeness` was last told, with whether there was a version conflict.
     view: Option<(Arc<Neighborhood>, bool)>,
 }
@@ -98,6 +102,7 @@ impl SliceManager {
             surplus_range: AddressRange::EMPTY,
             undelivered_ranges: RingMap::default(),
             reconnected_at: None,
+            has_disk_failed: false,
             view: None,
         };
         let manager = Self {
@@ -247,6 +252,10 @@ impl SliceManager {
     /// Locks the state, and first brings it up to date with the neighborhood and the store.
     pub fn lock_state(&self) -> MutexGuard<'_, SliceState> {
         let mut state = self.state.lock();
+        if state.has_disk_failed != self.store.has_disk_failed() {
+            state.has_disk_failed = !state.has_disk_failed;
+            self.publish_slice(&state);
+        }
         let neighborhood = self.membership.get_neighborhood();
         let has_conflict = self
             .network
@@ -323,7 +332,15 @@ impl SliceManager {
 
     /// Advertises the slice and its maximum length.
     pub(super) fn publish_slice(&self, state: &SliceState) {
-        let slice = state.completeness.build_slice();
+        // A failed disk may have lost any record that the index lists.
+        let limit_states = |slice: Slice| match state.has_disk_failed {
+            true => Slice::from_chunks(slice.chunks().iter().map(|chunk| Chunk {
+                range: chunk.range,
+                state: chunk.state.min(ChunkState::Partial),
+            })),
+            false => slice,
+        };
+        let slice = limit_states(state.completeness.build_slice());
         let mut advertised_slice = match state.is_sized {
             true => slice.clone(),
             false => state
@@ -335,7 +352,7 @@ impl SliceManager {
             advertised_slice = own_record.slice.clone();
         }
         (self.membership).advertise_slice(advertised_slice, state.max_slice_length);
-        let reported_slice = state.completeness.build_reported_slice();
+        let reported_slice = limit_states(state.completeness.build_reported_slice());
         for (sender, slice) in [(&self.slice, slice), (&self.reported_slice, reported_slice)] {
             sender.send_if_modified(|published| std::mem::replace(published, slice) != *published);
         }

@@ -2,6 +2,7 @@
 
 use lumen_core::{PeerId, RecordId, Timestamp};
 
+use super::leave::MAX_CONFIRMATION_AGE;
 use super::timeline::{Interval, Save, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report, WriteOutcome};
 
@@ -40,7 +41,7 @@ pub(super) fn check_acknowledgements(timeline: &Timeline, report: &mut Report) {
 }
 
 /// A record is fsynced on 4 machines when it is reported as saved, and whenever a peer deletes it.
-/// A disk that was lost or damaged since the submission counts as a copy.
+/// Only an intact copy counts, or a disk that was lost or damaged after it may have confirmed one.
 pub(super) fn check_inspections(timeline: &Timeline, report: &mut Report) {
     for event in &timeline.events {
         let (Observation::SaveInspected {
@@ -62,7 +63,19 @@ pub(super) fn check_inspections(timeline: &Timeline, report: &mut Report) {
         else {
             continue;
         };
-        let interval = Interval::new(record.submitted_at, event.time);
+        let earliest_confirmation = match &event.observation {
+            // A deletion is inspected at the peer's next sample, which may follow a restart.
+            Observation::DeletionInspected { peer_id, .. } => {
+                let recent =
+                    Interval::from_instant(event.time).extend_backward(MAX_CONFIRMATION_AGE);
+                match timeline.get_peer(peer_id).is_online_throughout(recent) {
+                    true => recent.start.max(record.submitted_at),
+                    false => record.submitted_at,
+                }
+            }
+            _ => record.submitted_at,
+        };
+        let interval = Interval::new(earliest_confirmation, event.time);
         let has_copy = |peer_id: &PeerId| {
             durable_peer_ids.contains(peer_id)
                 || timeline.get_peer(peer_id).has_lost_data_during(interval)

@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::timeline::{Interval, Timeline, count_distinct_machines};
 use super::{Observation, Property, REQUIRED_MACHINE_COUNT, Report};
 
-/// A handoff that began this long before the `leave` may supply its confirmations.
-const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
+/// A handoff that began this long before a `leave` or a deletion may supply its confirmations.
+pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
 
-/// A machine counts if it was reachable during the `leave`, and had the record then or at its end.
+/// A machine counts if it was reachable during the `leave`, and had an intact copy then or at its end.
 /// [`check_inspections`](super::durability::check_inspections) judges the replicas that the peer
 /// has deleted.
 pub(super) fn check_departures(timeline: &Timeline, report: &mut Report) {
@@ -27,7 +27,15 @@ pub(super) fn check_departures(timeline: &Timeline, report: &mut Report) {
         let interval = Interval::new(*started_at, event.time).extend_backward(MAX_CONFIRMATION_AGE);
         let underreplicated = copies.iter().find_map(|(id, durable_peer_ids)| {
             let former_copies = (timeline.get_indexed_copies(id).iter())
-                .filter_map(|(other_id, indexed)| indexed.overlaps(interval).then_some(other_id));
+                .filter(|(other_id, indexed)| {
+                    let other = timeline.get_peer(other_id);
+                    // An index entry can outlive its copy. Damage before `interval` excuses nothing.
+                    let earlier = Interval::new(indexed.start.min(interval.start), interval.start);
+                    indexed.overlaps(interval)
+                        && (other.has_lost_data_during(interval)
+                            || !other.has_lost_data_during(earlier))
+                })
+                .map(|(other_id, _)| other_id);
             let others = (durable_peer_ids.iter().chain(former_copies))
                 .map(|other_id| timeline.get_peer(other_id))
                 .filter(|other| {

@@ -179,6 +179,12 @@ impl File for FileHandle {
         Ok(())
     }
 
+    fn check_link(&self) -> io::Result<()> {
+        let state = self.mount.lock_state()?;
+        let is_linked = (state.directory.values()).any(|inode| Arc::ptr_eq(inode, &self.inode));
+        Ok(is_linked.then_some(()).ok_or(io::ErrorKind::NotFound)?)
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let mut state = self.mount.start_mutation()?;
         let result = state.start_sync();

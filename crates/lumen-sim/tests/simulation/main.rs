@@ -4,6 +4,7 @@ mod campaign;
 mod catch_up;
 mod checker;
 mod crash_points;
+mod disk_faults;
 mod full_network;
 mod gossip;
 mod isolation;

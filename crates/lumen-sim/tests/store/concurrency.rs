@@ -48,6 +48,10 @@ impl FileSystem for Instrumented<dyn FileSystem> {
 }
 
 impl File for Instrumented<dyn File> {
+    fn check_link(&self) -> io::Result<()> {
+        self.0.check_link()
+    }
+
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
     }

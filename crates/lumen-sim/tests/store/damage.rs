@@ -97,6 +97,7 @@ fn check_flipped_byte(
     }
 
     store.append_records(records, Origin::Replica).unwrap();
+    store.acknowledge_damage(store.get_reported_damage_count());
     finish_maintenance(&store, &disk, || {});
     let store = open_store(&disk.clone_durable_image(), LOG_FILE_BYTES);
     assert_eq!(scrub_store(&store), (records.len() as u64, 0));
@@ -140,7 +141,7 @@ fn missing_and_truncated_files_under_a_snapshot_are_damage() {
     for name in original
         .read_files()
         .into_keys()
-        .filter(|name| name != SNAPSHOT_NAME)
+        .filter(|name| name != SNAPSHOT_NAME && name != LOG_END_NAME)
     {
         let durable_length = parse_frames(&original, &name).pop().unwrap().offset;
         for length in (0..durable_length).map(Some).chain([None]) {
@@ -166,6 +167,8 @@ fn missing_and_truncated_files_under_a_snapshot_are_damage() {
                 &open_store(&disk.clone_durable_image(), LOG_FILE_BYTES),
                 &records,
             );
+            store.take_damaged_ranges();
+            store.acknowledge_damage(store.get_reported_damage_count());
             finish_maintenance(&store, &disk, || {});
             let store = open_store(&disk, LOG_FILE_BYTES);
             assert_holds_exactly(&store, &records);
@@ -188,10 +191,24 @@ fn bad_sector_costs_only_the_records_in_its_page() {
             subtract_entries(&records, &find_entries(&disk, FIRST_LOG_NAME, 8192..12_288));
         disk.set_unreadable_range(FIRST_LOG_NAME, 8704..9216);
         let store = open_store(&disk, 1 << 20);
-        assert_eq!(read_all_ids(&store), expected_ids);
-        finish_maintenance(&store, &disk, || {});
-        assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
-        assert_eq!(read_all_ids(&store), expected_ids);
+        let is_readable =
+            |record: &&VerifiedRecord| matches!(store.read_record(&record.id()), Ok(Some(_)));
+        let readable_ids = records
+            .iter()
+            .filter(is_readable)
+            .map(|record| record.id().prefix());
+        assert!(BTreeSet::from_iter(readable_ids).is_superset(&expected_ids));
+        run_read_retries(&store);
+        assert!(read_all_ids(&store).is_superset(&expected_ids));
+        assert!(disk.read_files().contains_key(FIRST_LOG_NAME));
+        // Only a snapshot tells which records the sector holds, and so that all of them are back.
+        store.append_records(&records, Origin::Replica).unwrap();
+        run_read_retries(&store);
+        assert_eq!(
+            disk.read_files().contains_key(FIRST_LOG_NAME),
+            !has_snapshot
+        );
+        assert_holds_exactly(&store, &records);
     }
 }
 
@@ -303,6 +320,44 @@ fn state_file_is_repaired_from_two_copies_with_up_to_eight_damaged_bytes() {
             assert!(matches!(result, Err(StoreError::DamagedStateFile { .. })));
         }
     }
+}
+
+#[test]
+fn state_file_of_any_length_is_repaired_from_its_first_copy() {
+    for value_bytes in [32, 4088, 10_000] {
+        let (disk, value) = (SimulatedDisk::new(0), vec![9u8; value_bytes]);
+        let files = StateFiles::new(disk.mount());
+        files.write_value("key", 1, &value).unwrap();
+        let (original_files, length) = (disk.read_files(), disk.get_used_bytes());
+        let first_copy_end = value_bytes as u64 + 8;
+        for length in (first_copy_end..length + 9000)
+            .step_by(499)
+            .chain([length - 1, length + 1])
+        {
+            disk.mount()
+                .open_file("key.state")
+                .unwrap()
+                .set_length(length)
+                .unwrap();
+            assert_eq!(files.read_value("key", 1).unwrap(), Some(value.clone()));
+            assert_eq!(disk.read_files(), original_files);
+        }
+    }
+}
+
+#[test]
+fn state_file_with_a_damaged_and_an_unreadable_copy_is_an_io_error() {
+    let disk = SimulatedDisk::new(0);
+    let files = StateFiles::new(disk.mount());
+    files.write_value("key", 1, &7u8).unwrap();
+    disk.flip_bits("key.state", 0, 1);
+    disk.set_unreadable_range("key.state", 4096..8192);
+    assert!(matches!(
+        files.read_value::<u8>("key", 1),
+        Err(StoreError::Io(_))
+    ));
+    disk.set_unreadable_range("key.state", 0..0);
+    assert_eq!(files.read_value("key", 1).unwrap(), Some(7u8));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use lumen_sim::disk::SimulatedDisk;
 use lumen_store::{LogCursor, Replica, Store, StoreOptions};
 
 pub const FIRST_LOG_NAME: &str = "records-0000000.log";
+pub const LOG_END_NAME: &str = "log.end";
 pub const SNAPSHOT_NAME: &str = "index.snapshot";
 
 pub fn create_options(log_file_bytes: u64) -> StoreOptions {
@@ -92,4 +93,11 @@ pub fn finish_maintenance(store: &Store, disk: &SimulatedDisk, check: impl Fn())
         }
     }
     panic!("maintenance does not terminate");
+}
+
+/// Runs enough maintenance calls to repeat every failed read.
+pub fn run_read_retries(store: &Store) {
+    for _ in 0..100 {
+        store.run_maintenance().unwrap();
+    }
 }

@@ -18,10 +18,21 @@ pub(crate) struct Damage {
     pub record_count: u64,
     /// Increases with every finding. The log does not record findings, so each requires a snapshot.
     pub event_count: u64,
+    /// The number of ranges added.
+    pub finding_count: u64,
+    /// The `finding_count` when `unreported_ranges` was last taken.
+    pub reported_count: u64,
+    /// The highest `reported_count` whose consequences the peer has made durable.
+    pub acknowledged_count: u64,
 }
 
 impl Damage {
+    pub fn is_unacknowledged(&self) -> bool {
+        self.acknowledged_count < self.finding_count
+    }
+
     pub fn add_range(&mut self, range: AddressRange) {
+        self.finding_count += 1;
         self.event_count += 1;
         if range == AddressRange::FULL || self.unreported_ranges.len() == MAX_DAMAGED_RANGE_COUNT {
             self.unreported_ranges = vec![AddressRange::FULL];

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::unreadable::{ReadFailure, UnreadableGaps};
 use crate::location::MAX_FILE_NUMBER;
 
 /// Above every length and counter of a real file, and low enough that no sum of them overflows.
@@ -22,6 +23,11 @@ pub(crate) struct FileState {
     pub is_stale: bool,
     /// The bytes of the required tombstone frames, by the number of the file that they name.
     tombstone_bytes: BTreeMap<u32, u64>,
+    #[serde(skip)]
+    pub read_failure: Option<ReadFailure>,
+    /// A snapshot has these in a separate section.
+    #[serde(skip)]
+    pub unreadable_gaps: Option<UnreadableGaps>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,6 +68,14 @@ impl FileTable {
         self.files.iter().map(|(number, file)| (*number, file))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (u32, &mut FileState)> {
+        self.files.iter_mut().map(|(number, file)| (*number, file))
+    }
+
+    pub fn get_total_length(&self) -> u64 {
+        self.iter().map(|(_, file)| file.length).sum()
+    }
+
     pub fn next_file_number(&self) -> u32 {
         self.next_file_number
     }
@@ -77,7 +91,7 @@ impl FileTable {
         self.next_file_number = self.next_file_number.max(file_number + 1);
     }
 
-    fn update_file(&mut self, file_number: u32, update: impl FnOnce(&mut FileState)) {
+    pub fn update_file(&mut self, file_number: u32, update: impl FnOnce(&mut FileState)) {
         self.files.entry(file_number).and_modify(update);
     }
 
@@ -117,7 +131,9 @@ impl FileTable {
             .range(..=target_file_number)
             .rev()
             .any(|(&number, file)| {
-                number != file_number && (number == target_file_number || file.is_stale)
+                // A file with unreadable gaps may never be compacted, and would retain every tombstone.
+                let is_stale = file.is_stale && file.unreadable_gaps.is_none();
+                number != file_number && (number == target_file_number || is_stale)
             })
     }
 

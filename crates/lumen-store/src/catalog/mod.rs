@@ -2,6 +2,7 @@
 
 mod damage;
 mod file_table;
+mod unreadable;
 
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::damage::Damage;
 pub(crate) use self::file_table::{FileState, FileTable};
+pub(crate) use self::unreadable::UnreadableGaps;
 use crate::Origin;
 use crate::author_tag::compute_author_tag;
 use crate::frame::{ControlEntry, Frame, LogEntry};
@@ -63,6 +65,8 @@ pub(crate) struct Catalog {
     pub totals: RecordTotals,
     /// Not part of a snapshot.
     pub damage: Damage,
+    /// Why the latest commit failed, unless it lacked space. Not part of a snapshot.
+    pub write_error: Option<String>,
     /// The record, tombstone and receipt IDs applied by this process.
     pub applied_id_count: u64,
     /// The frame bytes applied by this process.
@@ -81,6 +85,7 @@ impl Clone for Catalog {
             lost_writes: self.lost_writes.clone(),
             files: self.files.clone(),
             damage: self.damage.clone(),
+            write_error: self.write_error.clone(),
             staged_entries: self.staged_entries.clone(),
             ..*self
         }

@@ -125,6 +125,9 @@ fn decline_records(
 ) -> Bitmap {
     let reserved_bytes = replication.resources.reserved_bytes.load(Ordering::Relaxed);
     let mut room_bytes = (replication.store.get_bulk_room_bytes()).saturating_sub(reserved_bytes);
+    if replication.store.has_disk_failed() {
+        room_bytes = 0;
+    }
     let mut declined = Bitmap::default();
     let mut addresses = Vec::new();
     for (index, (id, byte_count)) in offer.iter().enumerate() {
@@ -163,11 +166,26 @@ fn create_selection(
     }
 }
 
+/// The offered records of which the disk returns no intact copy. The answer to a handoff confirms
+/// the others, and its sender may then delete them.
+async fn find_unverified_ids(replication: &Replication, offer: &Offer) -> BTreeSet<IdPrefix> {
+    let mut ids = BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
+    let is_indexed = |id: &IdPrefix| replication.store.contains_record(id);
+    let indexed_ids = Vec::from_iter(ids.iter().copied().filter(is_indexed));
+    if !indexed_ids.is_empty() {
+        let intact_ids =
+            (replication.run_store_job(|store| store.find_intact_records(indexed_ids))).await;
+        ids.retain(|id| !intact_ids.contains(id));
+    }
+    ids
+}
+
 /// Answers the offer of a handoff's probe.
-pub(in crate::replication) fn answer_probe(replication: &Replication, offer: &Offer) -> Selection {
-    let index = replication.store.get_index();
-    let ids = offer.iter().map(|(id, _)| *id);
-    let mut missing_ids = ids.filter(|id| index.get(id).is_none()).collect();
+pub(in crate::replication) async fn answer_probe(
+    replication: &Replication,
+    offer: &Offer,
+) -> Selection {
+    let mut missing_ids = find_unverified_ids(replication, offer).await;
     let declined = decline_records(
         replication,
         offer,
@@ -189,8 +207,13 @@ pub(super) async fn answer_offers(
     let owner = ClaimOwner::new(claims);
     let mut deferred_ids = BTreeSet::new();
     while let Some(offer) = offers.recv().await {
-        let mut missing_ids = BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
-        remove_stored_ids(session, &mut missing_ids).await;
+        let mut missing_ids = if session.purpose == Purpose::Handoff {
+            find_unverified_ids(&session.replication, &offer).await
+        } else {
+            let mut ids = BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
+            remove_stored_ids(session, &mut ids).await;
+            ids
+        };
         if session.purpose == Purpose::Gossip
             && !missing_ids.is_empty()
             && Instant::now() < grace_end

@@ -139,3 +139,24 @@ fn deletion_needs_a_complete_holder() {
     assert!(is_deletion_wrong(0));
     assert!(!is_deletion_wrong(1));
 }
+
+#[test]
+fn copy_that_was_damaged_before_its_confirmation_does_not_justify_a_deletion() {
+    let is_deletion_wrong = |damage_seconds| {
+        let (history, peer_id) = (History::new(), get_peer_id(3));
+        let deletion = Observation::DeletionInspected {
+            peer_id: get_peer_id(5),
+            id: history.record.id(),
+            durable_peer_ids: Vec::from([0, 1, 2].map(get_peer_id)),
+        };
+        history
+            .add_event(
+                SAVE_SECONDS + damage_seconds,
+                Observation::DiskDamaged { peer_id },
+            )
+            .add_event(SAVE_SECONDS + 100, deletion)
+            .has_violation(Property::Durability)
+    };
+    assert!(is_deletion_wrong(10));
+    assert!(!is_deletion_wrong(90));
+}

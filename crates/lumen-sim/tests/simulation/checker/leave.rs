@@ -43,3 +43,12 @@ fn copy_that_is_destroyed_during_the_departure_counts() {
         .stop_peers(SAVE_SECONDS + 105, &[4]);
     add_departure(history, &[1, 2, 3]).assert_violations(&[]);
 }
+
+#[test]
+fn indexed_copy_that_was_damaged_before_the_departure_does_not_count() {
+    let peer_id = get_peer_id(4);
+    let history = History::new()
+        .add_copies(SAVE_SECONDS, &[4])
+        .add_event(SAVE_SECONDS + 10, Observation::DiskDamaged { peer_id });
+    assert!(add_departure(history, &[1, 2, 3]).has_violation(Property::Leave));
+}

@@ -1,0 +1,141 @@
+//! A failed read destroys nothing, and a record returns once it is readable.
+
+use lumen_core::{AddressRange, Timestamp, VerifiedRecord};
+use lumen_sim::disk::SimulatedDisk;
+use lumen_store::{Origin, Store, WriteState};
+
+use crate::support::*;
+
+const LOG_FILE_BYTES: u64 = 1 << 20;
+
+fn create_pending_writes() -> (SimulatedDisk, Store, Vec<VerifiedRecord>) {
+    let (disk, records) = (SimulatedDisk::new(0), create_records(0..50, 300));
+    let store = open_store(&disk, LOG_FILE_BYTES);
+    store.append_records(&records, Origin::Own).unwrap();
+    (disk, store, records)
+}
+
+/// Ends the read errors, and checks that all `records` are pending, also after a power loss.
+#[track_caller]
+fn assert_records_return(disk: &SimulatedDisk, store: &Store, records: &[VerifiedRecord]) {
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..0);
+    run_read_retries(store);
+    for store in [
+        store,
+        &open_store(&disk.clone_durable_image(), LOG_FILE_BYTES),
+    ] {
+        assert_holds_exactly(store, records);
+        let statistics = store.get_statistics();
+        assert_eq!(statistics.pending_write_count, records.len() as u64);
+        assert_eq!(statistics.unreadable_bytes, 0);
+    }
+}
+
+#[test]
+fn brief_read_error_fails_the_read_and_changes_nothing() {
+    let (disk, store, records) = create_pending_writes();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..usize::MAX);
+    assert!(store.read_record(&records[0].id()).is_err());
+    assert!(
+        store
+            .read_records(&store.list_pending_writes(None, 100))
+            .is_err()
+    );
+    assert_eq!(scrub_store(&store), (50, 50));
+    store.run_maintenance().unwrap();
+    assert_ne!(store.get_statistics().unreadable_bytes, 0);
+    assert_records_return(&disk, &store, &records);
+    assert_eq!(store.take_damaged_ranges(), []);
+}
+
+#[test]
+fn unreadable_receipt_remains_a_receipt() {
+    let (disk, store, records) = create_pending_writes();
+    let ids = collect_ids(&records);
+    store
+        .mark_saved(&[(ids.clone(), create_replicas(1))], Timestamp(1))
+        .unwrap();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..usize::MAX);
+    assert!(store.get_write_state(&ids[0]).is_err());
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..0);
+    assert!(matches!(
+        store.get_write_state(&ids[0]),
+        Ok(Some(WriteState::Saved { .. }))
+    ));
+}
+
+#[test]
+fn lasting_read_error_is_reported_as_damage_until_the_records_return() {
+    for is_restarted in [false, true] {
+        let (disk, mut store, records) = create_pending_writes();
+        disk.set_unreadable_range(FIRST_LOG_NAME, 5000..13_000);
+        scrub_store(&store);
+        run_read_retries(&store);
+        assert!(read_all_ids(&store).len() < records.len());
+        assert_ne!(store.take_damaged_ranges(), []);
+        if is_restarted {
+            disk.lose_power();
+            store = open_store(&disk, LOG_FILE_BYTES);
+            run_read_retries(&store);
+        }
+        assert_records_return(&disk, &store, &records);
+    }
+}
+
+#[test]
+fn records_stay_indexed_while_the_whole_disk_fails() {
+    let (disk, store, records) = create_pending_writes();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..usize::MAX);
+    disk.fail_syncs(0, u64::MAX);
+    scrub_store(&store);
+    (0..100).for_each(|_| drop(store.run_maintenance()));
+    assert!(store.has_disk_failed());
+    disk.fail_syncs(0, 0);
+    assert_records_return(&disk, &store, &records);
+    assert_eq!(store.take_damaged_ranges(), []);
+}
+
+#[test]
+fn read_error_during_replay_is_no_torn_write() {
+    for range in (0..6)
+        .map(|page| page * 4096..page * 4096 + 1)
+        .chain([0..usize::MAX, 9000..usize::MAX])
+    {
+        let (disk, _, mut records) = create_pending_writes();
+        disk.kill_process();
+        let content = disk.read_files()[FIRST_LOG_NAME].clone();
+        disk.set_unreadable_range(FIRST_LOG_NAME, range);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        assert_eq!(store.take_damaged_ranges(), [AddressRange::FULL]);
+        records.push(create_record(100, b"later"));
+        store.append_records(&records[50..], Origin::Own).unwrap();
+        run_read_retries(&store);
+        assert_eq!(disk.read_files()[FIRST_LOG_NAME], content);
+        disk.kill_process();
+        assert_records_return(&disk, &open_store(&disk, LOG_FILE_BYTES), &records);
+    }
+}
+
+#[test]
+fn read_error_during_compaction_keeps_the_file() {
+    let (disk, store, records) = create_pending_writes();
+    let garbage = create_records(100..110, 60_000);
+    store.append_records(&garbage, Origin::Replica).unwrap();
+    store.delete_records(&collect_ids(&garbage)).unwrap();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 5000..5001);
+    assert!(store.run_maintenance().is_err());
+    assert_records_return(&disk, &store, &records);
+    assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
+    assert_eq!(store.take_damaged_ranges(), []);
+}
+
+#[test]
+fn records_return_with_their_file() {
+    let (disk, store, records) = create_pending_writes();
+    disk.mount().rename_file(FIRST_LOG_NAME, "moved").unwrap();
+    assert_eq!(scrub_store(&store), (50, 50));
+    run_read_retries(&store);
+    assert_ne!(store.take_damaged_ranges(), []);
+    disk.mount().rename_file("moved", FIRST_LOG_NAME).unwrap();
+    assert_records_return(&disk, &store, &records);
+}

@@ -1,0 +1,136 @@
+//! Reads the unreadable parts of the log again.
+//!
+//! A failed read changes no entry. A record that is still unreadable later leaves the index, so that
+//! the peer fetches it again. Its file is kept until the record is readable or stored again.
+
+use std::io;
+use std::ops::Range;
+
+use crate::catalog::{FileState, create_index_entry};
+use crate::frame::Frame;
+use crate::location::Location;
+use crate::log_files::CacheMode;
+use crate::log_reader::LogReader;
+use crate::scanner::LogItem;
+use crate::{Origin, Store};
+
+/// A failed read is repeated after this many maintenance calls.
+const FAILURE_RETRY_CALL_COUNT: u64 = 15;
+/// The interval between the reads of an unreadable gap doubles up to this many maintenance calls.
+const MAX_GAP_RETRY_CALL_COUNT: u64 = 64;
+
+impl Store {
+    /// Repeats the failed reads of at most one file, and the unreadable gaps of at most one.
+    /// The caller holds the maintenance lock, which excludes compaction.
+    pub(crate) fn retry_reads(&self) -> io::Result<()> {
+        let file_with_gaps = self.select_overdue_file(|file| {
+            let gaps = file.unreadable_gaps.as_mut()?;
+            gaps.call_count += 1;
+            gaps.call_count.checked_sub(gaps.retry_call_count)
+        });
+        if let Some(file_number) = file_with_gaps {
+            self.retry_gaps(file_number);
+        }
+        let file_with_failure = self.select_overdue_file(|file| {
+            let failure = file.read_failure.as_mut()?;
+            failure.call_count += 1;
+            failure.call_count.checked_sub(FAILURE_RETRY_CALL_COUNT)
+        });
+        file_with_failure.map_or(Ok(()), |file_number| self.retry_failure(file_number))
+    }
+
+    /// The file for which `count_call` returns the longest delay.
+    fn select_overdue_file(&self, count_call: fn(&mut FileState) -> Option<u64>) -> Option<u32> {
+        let mut catalog = self.catalog.write();
+        (catalog.files.iter_mut())
+            .filter_map(|(file_number, file)| Some((count_call(file)?, file_number)))
+            .max()
+            .map(|(_, file_number)| file_number)
+    }
+
+    fn retry_failure(&self, file_number: u32) -> io::Result<()> {
+        let mut failure = None;
+        (self.catalog.write().files)
+            .update_file(file_number, |file| failure = file.read_failure.take());
+        let Some(failure) = failure else {
+            return Ok(());
+        };
+        let gaps = self.find_unreadable_gaps(file_number, failure.range.clone(), drop);
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        // A disk that takes no writes cannot store other copies, and may return as a whole.
+        if let Err(error) = self.probe_disk() {
+            (self.catalog.write()).add_read_failure(file_number, failure.range);
+            return Err(error);
+        }
+        let records = self.find_records(file_number, &gaps);
+        let mut catalog = self.catalog.write();
+        catalog.discard_receipts(file_number, &gaps);
+        catalog.add_unreadable_gaps(file_number, &gaps, Some(&records));
+        Ok(())
+    }
+
+    fn retry_gaps(&self, file_number: u32) {
+        let get_gaps = || (self.catalog.read().files.get(file_number)?.unreadable_gaps).clone();
+        let Some(mut gaps) = get_gaps() else {
+            return;
+        };
+        let restore_record = |frame| self.restore_record(file_number, frame);
+        gaps.ranges = (gaps.ranges.into_iter())
+            .flat_map(|range| self.find_unreadable_gaps(file_number, range, restore_record))
+            .collect();
+        gaps.ids.retain(|id| !self.contains_record(id));
+        gaps.retry_call_count = gaps.call_count + gaps.call_count.min(MAX_GAP_RETRY_CALL_COUNT);
+        let is_required = !gaps.ranges.is_empty() && (gaps.has_unknown_ids || !gaps.ids.is_empty());
+        let mut catalog = self.catalog.write();
+        catalog.files.update_file(file_number, |file| {
+            file.unreadable_gaps = is_required.then_some(gaps);
+        });
+    }
+
+    /// Indexes the record in `frame`, unless the index has a copy with at least its origin.
+    fn restore_record(&self, file_number: u32, frame: Frame) {
+        let Some(entry) = create_index_entry(file_number, &frame) else {
+            return;
+        };
+        let ids = [entry.id];
+        let _id_guard = self.id_locks.lock_ids(&ids);
+        let _writer = self.lock_writer();
+        let mut catalog = self.catalog.write();
+        let is_superseded = |stored: Location| {
+            stored.origin() == Origin::Own || Self::get_origin(&entry) == Origin::Replica
+        };
+        if !catalog.get_location(&ids[0]).is_some_and(is_superseded) {
+            catalog.apply_frame(file_number, &frame);
+            catalog.index_staged_records();
+            catalog.damage.event_count += 1;
+        }
+    }
+
+    /// Reads the items that start in `range` from the disk, and passes the frames to `handle_frame`.
+    fn find_unreadable_gaps(
+        &self,
+        file_number: u32,
+        range: Range<u64>,
+        handle_frame: impl Fn(Frame),
+    ) -> Vec<Range<u64>> {
+        let file_length = self.catalog.read().files.get_length(file_number);
+        let reader = LogReader::open(&self.log_files, file_number, CacheMode::Uncached);
+        let mut gaps = Vec::new();
+        for item in reader.scan_range(range.start..file_length) {
+            let item_range = item.get_range();
+            match item {
+                LogItem::Frame(frame) => handle_frame(frame),
+                LogItem::Gap(gap) if reader.is_unreadable(&gap) => {
+                    gaps.push(gap.start..gap.end.min(range.end))
+                }
+                LogItem::Gap(_) => {}
+            }
+            if item_range.end >= range.end {
+                break;
+            }
+        }
+        gaps
+    }
+}
