@@ -41,7 +41,7 @@ check_rule "all holders after a long outage" 6,3,0,2 evidence.rs 'self.is_recent
 check_rule "at most 2 missing machines" 7,3,0,1 evidence.rs 'lost_count < WRITE_QUORUM' 'true'
 check_rule "missing machines are a minority" 5,1,1,1 evidence.rs '2 * lost_count <' 'lost_count <'
 check_rule "an old store counts as missing" 5,2,1,1:OldImage evidence.rs 'duration_since(returned.stored_through)' 'duration_since(recorded_at)'
-check_rule "one returned holder has the records" 5,1,1,1:LostStore evidence.rs '.any(|holder| self.has_records(holder, claim))' '.any(|_| true)'
+check_rule "one returned holder has the records" 5,1,1,1:LostStore evidence.rs '.any(|it| self.has_records(it.peer_id, claim))' '.any(|_| true)'
 check_rule "a source counts only while complete" 5,2,1,2:Slowness evidence.rs '!is_current(&report.claim)' 'true'
 check_rule "a gap breaks the lineage" 5,3,1,1:FounderImage claim.rs '<= tolerance' '<= Duration::MAX'
 check_rule "a reader compares lineages" 6,3,1,1:FounderImage absence.rs '.all(is_continued)' '.all(|_| true)'
@@ -57,7 +57,7 @@ check_rule "merge rounds" 6,1,1,1:Partition machine/queries.rs 'Some(Veto::Merge
 check_rule "recent round" 6,0,1,1:Slowness machine/queries.rs '!self.list_unreconciled_ranges(now, range).is_empty()' 'false'
 check_rule "rounds from before a reset" 6,0,1,0:DelayedRounds machine/mod.rs 'status.reset_at <= round.version' 'true'
 check_rule "new epoch" 6,0,1,0:DelayedRounds machine/mod.rs 'view.epoch != self.view.epoch' 'false'
-check_rule "damage" 6,0,1,1:Damage machine/mod.rs 'self.reset_range(range, return_to_syncing),' '(),'
+check_rule "damage" 6,0,1,1:Damage machine/mod.rs 'self.apply_damage(range),' '(),'
 check_rule "departed holders stay in the set" 6,3,0,1 holders.rs 'now - time < DEPARTED_HOLDER_RETENTION' 'false'
 
 check_rule "a transfer counts toward no quorum" 6,1,1,0:Slowness evidence.rs '|it| it.checked_at.is_some()' '|_| true'

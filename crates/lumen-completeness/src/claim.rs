@@ -21,6 +21,10 @@ const MAX_EXTENDED_HOLDER_COUNT: usize = 256;
 /// Bounds the work that one remote peer can cause.
 const MAX_REMOTE_HOLDER_COUNT: usize = 4096;
 
+/// The [`Claim::stored_through`] of a store that has lost some records. It is no evidence for any
+/// claim, but its other records still keep it from withdrawing.
+const DAMAGED: Timestamp = Timestamp(Timestamp::MIN.0 + 1);
+
 /// A peer that acknowledged writes in a range.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holder {
@@ -219,6 +223,10 @@ impl Claim {
                 .holders
                 .push(holder.clone());
         }
+    }
+
+    pub(crate) fn mark_as_damaged(&mut self) {
+        self.stored_through = self.stored_through.min(DAMAGED);
     }
 
     pub(crate) fn to_lineage(&self) -> Lineage {

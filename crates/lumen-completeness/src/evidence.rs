@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
-use crate::claim::{MAX_SHORT_OUTAGE, intersect_gaps};
+use crate::claim::{MAX_DEPARTED_COUNT, MAX_SHORT_OUTAGE, intersect_gaps};
 use crate::{
     Claim, Gap, Holder, Lineage, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM,
     intersects_every_quorum,
@@ -259,7 +259,8 @@ impl<'a> Situation<'a> {
     fn find_missing_machines(&self, claim: &Claim) -> Option<BTreeSet<Arc<str>>> {
         let missing = self.select_machines(claim, |holder| !self.has_returned(holder));
         let have_all_returned = missing.is_empty()
-            && (self.iter_last_holders(claim)).any(|holder| self.has_records(holder, claim));
+            && ((self.iter_last_holders(claim)).any(|it| self.has_records(it.peer_id, claim))
+                || self.have_departed_holders_returned(claim));
         // The newest time need not be the newest view: clocks differ, and a departure is detected late.
         let explains_loss = |witness: &Claim| {
             !witness.departed_ids.is_empty()
@@ -278,7 +279,7 @@ impl<'a> Situation<'a> {
     /// holders which had stayed online would have gone on without them.
     fn resembles_churn(&self, claim: &Claim, departed_ids: &[PeerId]) -> bool {
         let is_lost = |holder: &Holder| {
-            !self.has_records(holder, claim) && !departed_ids.contains(&holder.peer_id)
+            !self.has_records(holder.peer_id, claim) && !departed_ids.contains(&holder.peer_id)
         };
         self.is_recent(claim) && {
             let lost_count = self.select_machines(claim, is_lost).len();
@@ -296,10 +297,21 @@ impl<'a> Situation<'a> {
         self.find_claim(holder.peer_id).is_some()
     }
 
-    /// Whether `holder` has returned with the store that it had at the time of `claim`.
-    fn has_records(&self, holder: &Holder, claim: &Claim) -> bool {
+    /// Whether the holders that departed just before `claim` replace last holders that have all lost
+    /// records. Each of them is needed, because the order of their departures is unknown.
+    fn have_departed_holders_returned(&self, claim: &Claim) -> bool {
+        let iter_departed_ids = || claim.departed_ids.iter().copied();
+        // A write quorum of last holders may have saved records after those departures.
+        self.select_machines(claim, |_| true).len() < WRITE_QUORUM
+            && claim.departed_ids.len() < MAX_DEPARTED_COUNT
+            && iter_departed_ids().all(|peer_id| self.find_claim(peer_id).is_some())
+            && iter_departed_ids().any(|peer_id| self.has_records(peer_id, claim))
+    }
+
+    /// Whether `peer_id` has returned with the store that it had at the time of `claim`.
+    fn has_records(&self, peer_id: PeerId, claim: &Claim) -> bool {
         let recorded_at = claim.last_holders.recorded_at;
-        self.find_claim(holder.peer_id).is_some_and(|returned| {
+        self.find_claim(peer_id).is_some_and(|returned| {
             recorded_at.saturating_duration_since(returned.stored_through) <= TIME_RESOLUTION
         })
     }

@@ -85,6 +85,19 @@ impl RecentHolders {
         holders
     }
 
+    /// Adds the parts of `holders` in `range` that the set lacks, as holders until `now`.
+    pub fn add_stored_holders(&mut self, now: Duration, range: AddressRange, holders: &[Holder]) {
+        for holder in holders {
+            for part in holder.range.intersect(range) {
+                let new_entry = || (holder.machine_id.clone(), RingMap::default());
+                let (_, end_times) = self.holders.entry(holder.peer_id).or_insert_with(new_entry);
+                for missing in Vec::from_iter(end_times.iter_gaps(part)) {
+                    end_times.insert(missing, Some(now));
+                }
+            }
+        }
+    }
+
     /// The addresses at which the set has a peer that is no holder any more.
     pub fn iter_ranges_with_former_holders(&self) -> impl Iterator<Item = AddressRange> {
         self.iter_end_times().map(|(range, _)| range)

@@ -155,7 +155,7 @@ impl Completeness {
                     status.is_new = status.state == ChunkState::Syncing;
                 });
             }
-            Event::RecordsDamaged(range) => self.reset_range(range, return_to_syncing),
+            Event::RecordsDamaged(range) => self.apply_damage(range),
             Event::RecordsUnstored(range) => self.reset_range(range, mark_as_lagging),
             Event::RoundFinished(round) => self.apply_round(round),
             Event::TransferFailed(peer_id) => {
@@ -282,6 +282,13 @@ impl Completeness {
         self.actions.insert(Action::PersistClaims);
     }
 
+    /// The store stops being evidence in `range`, also where it has withdrawn.
+    fn apply_damage(&mut self, range: AddressRange) {
+        self.claims.update_range(range, Claim::mark_as_damaged);
+        self.actions.insert(Action::PersistClaims);
+        self.reset_range(range, return_to_syncing);
+    }
+
     fn reset_range(&mut self, range: AddressRange, update: impl Fn(&mut Status, Version)) {
         self.statuses.reset_range(range, update);
         self.evidence.reset_range(range);
@@ -318,6 +325,12 @@ impl Completeness {
 
     /// Advances the claims of the complete ranges, if their holders changed or a refresh is due.
     fn record_holder_set(&mut self, now: Duration) {
+        // After a restart, only the claims name the holders beyond the partition.
+        if self.view.is_partition_suspected {
+            for (range, claim) in self.claims.iter_range(self.statuses.range) {
+                (self.recent_holders).add_stored_holders(now, range, &claim.last_holders.holders);
+            }
+        }
         let own = Neighbor {
             peer_id: self.own_id,
             machine_id: self.machine_id.clone(),

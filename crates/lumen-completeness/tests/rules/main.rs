@@ -4,6 +4,7 @@
 mod answers;
 mod checks;
 mod holder_sets;
+mod lost_evidence;
 mod outages;
 
 use std::sync::Arc;
@@ -25,6 +26,10 @@ fn get_id(number: u8) -> PeerId {
 
 fn get_machine_id(number: u8) -> Arc<str> {
     number.to_string().into()
+}
+
+fn get_time(time: Duration) -> Timestamp {
+    Timestamp(time.as_micros() as i64)
 }
 
 fn create_view(numbers: &[u8], state: ChunkState) -> View {
