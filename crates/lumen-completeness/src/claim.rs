@@ -16,6 +16,10 @@ pub(crate) const MAX_SHORT_OUTAGE: Duration = Duration::from_mins(10);
 const MAX_GAP_COUNT: usize = 32;
 /// Bounds the former holders that a claim names.
 pub(crate) const MAX_DEPARTED_COUNT: usize = 64;
+/// Bounds [`Claim::open_claims`].
+const MAX_OPEN_CLAIM_COUNT: usize = 4;
+/// Bounds [`Claim::lost_holders`]. Two machines already keep a catch-up from omitting any other.
+pub(crate) const MAX_LOST_HOLDER_COUNT: usize = 16;
 /// Bounds the holders of a claim that stays open for weeks.
 const MAX_EXTENDED_HOLDER_COUNT: usize = 256;
 /// Bounds the work that one remote peer can cause.
@@ -39,13 +43,46 @@ pub struct Holder {
 /// The holders that one complete peer knew at one time, itself included.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HolderSet {
-    /// The network time; [`Timestamp::MAX`] in the claim of a peer that is complete now.
+    /// The time of the claim clock; [`Timestamp::MAX`] in the claim of a peer that is complete now.
     pub recorded_at: Timestamp,
     /// One entry per peer and contiguous range.
     pub holders: Vec<Holder>,
+    /// The network time at `recorded_at`. It may be wrong, and orders nothing. `None` in a set from
+    /// a release without the claim clock, whose `recorded_at` is that time.
+    #[serde(default)]
+    pub network_time: Option<Timestamp>,
+    /// The outage that the peer has just skipped. Other holders may have estimated a shorter one,
+    /// so this set is not known to be later than one from within it.
+    #[serde(default)]
+    pub estimated_outage: Option<Gap>,
 }
 
 impl HolderSet {
+    /// A set that is dated by network time alone.
+    pub fn new(recorded_at: Timestamp, holders: Vec<Holder>) -> Self {
+        Self {
+            recorded_at,
+            holders,
+            network_time: None,
+            estimated_outage: None,
+        }
+    }
+
+    pub(crate) fn get_network_time(&self) -> Timestamp {
+        self.network_time.unwrap_or(self.recorded_at)
+    }
+
+    /// Whether this set is known to have been recorded after `time`.
+    pub(crate) fn is_later_than(&self, time: Timestamp, network_time: Timestamp) -> bool {
+        let is_from_future = self.network_time.is_none()
+            && network_time < self.recorded_at
+            && self.recorded_at < Timestamp::MAX;
+        let contains_time = |outage: Gap| outage.start < time && time < outage.end;
+        time < self.recorded_at
+            && !is_from_future
+            && !self.estimated_outage.is_some_and(contains_time)
+    }
+
     pub(crate) fn iter_holders_at(&self, address: Address) -> impl Iterator<Item = &Holder> {
         (self.holders.iter()).filter(move |holder| holder.range.contains(address))
     }
@@ -73,7 +110,7 @@ impl Gap {
         self.start == Timestamp::MIN
     }
 
-    fn duration(self) -> Duration {
+    pub(crate) fn duration(self) -> Duration {
         self.end.saturating_duration_since(self.start)
     }
 }
@@ -100,27 +137,38 @@ impl Lineage {
             let overlaps = other_gaps.iter().map(|it| it.intersect(*gap));
             let shared =
                 (overlaps.map(Gap::duration)).fold(Duration::ZERO, Duration::saturating_add);
-            // No clock is compared with another where there was no ancestor.
-            let tolerance = if gap.is_founding() {
+            // A lineage that began during the gap has another founding, however short it was.
+            let contains_founding =
+                |it: &Gap| it.is_founding() && (gap.start..gap.end).contains(&it.end);
+            let tolerance = if gap.is_founding() || other_gaps.iter().any(contains_founding) {
                 Duration::ZERO
             } else {
                 TIME_RESOLUTION
             };
             gap.duration().saturating_sub(shared) <= tolerance
         };
-        other.end <= self.end && self.gaps.iter().take(MAX_GAP_COUNT).all(is_shared)
+        find_latest_time(other.end, &other.gaps) <= find_latest_time(self.end, &self.gaps)
+            && self.gaps.iter().take(MAX_GAP_COUNT).all(is_shared)
     }
 
     /// The gaps, and the time from `self.end` to `time`.
     fn list_gaps(&self, time: Timestamp) -> Vec<Gap> {
         let mut gaps = Vec::from_iter(self.gaps.iter().copied().take(MAX_GAP_COUNT));
-        let adjacent = gaps.pop_if(|last| last.end >= self.end);
+        let end = find_latest_time(self.end, &self.gaps);
+        let adjacent = gaps.pop_if(|last| last.end >= end);
         gaps.push(Gap {
-            start: adjacent.map_or(self.end, |last| last.start),
+            start: adjacent.map_or(end, |last| last.start),
             end: adjacent.map_or(time, |last| last.end.max(time)),
         });
         gaps
     }
+}
+
+/// In a release without the claim clock, a founder's fast clock can end the founding gap after
+/// `recorded_at`. The store was nevertheless complete after the founding.
+fn find_latest_time(recorded_at: Timestamp, gaps: &[Gap]) -> Timestamp {
+    let founding_gap = (gaps.first()).filter(|gap| gap.is_founding() && gap.end > recorded_at);
+    founding_gap.map_or(recorded_at, |gap| Timestamp(gap.end.0.saturating_add(1)))
 }
 
 /// The gaps of a store that becomes complete at `time` and descends from all of `lineages`.
@@ -141,9 +189,43 @@ pub(crate) fn intersect_gaps(lineages: &[Lineage], time: Timestamp) -> Arc<[Gap]
         let intersect = |&gap: &Gap| other_gaps.iter().map(move |it| it.intersect(gap));
         gaps = gaps.iter().flat_map(intersect).collect();
         gaps.retain(|gap| gap.duration() > TIME_RESOLUTION);
-        gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));
+        if gaps.len() > MAX_GAP_COUNT {
+            // The first gap identifies the founding.
+            gaps.drain(1..=gaps.len() - MAX_GAP_COUNT);
+        }
     }
     gaps.into()
+}
+
+/// Another store's claim, which no known store continues.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OpenClaim {
+    gaps: Arc<[Gap]>,
+    last_holders: Arc<HolderSet>,
+}
+
+impl OpenClaim {
+    /// The form in which a store keeps `claims`, which are sorted newest first. Those beyond the limit
+    /// become one claim with the holders of all, and with the gaps that all have.
+    pub(crate) fn from_claims(claims: &[&Claim]) -> Arc<[Self]> {
+        let (listed, excess) = claims.split_at(claims.len().min(MAX_OPEN_CLAIM_COUNT));
+        let merged = excess.first().map(|newest| {
+            let end = newest.last_holders.recorded_at;
+            let lineages = Vec::from_iter(excess.iter().map(|it| it.to_lineage()));
+            let mut merged = Claim {
+                gaps: intersect_gaps(&lineages, end),
+                ..Claim::clone(newest)
+            };
+            let holders = excess.iter().flat_map(|it| &it.last_holders.holders);
+            holders.for_each(|holder| merged.add_holder(holder));
+            merged
+        });
+        let claims = listed.iter().copied().chain(&merged).map(|claim| Self {
+            gaps: claim.gaps.clone(),
+            last_holders: claim.last_holders.clone(),
+        });
+        claims.collect()
+    }
 }
 
 /// Where the saved records of a range are: apart from `gaps`, those saved until
@@ -160,6 +242,15 @@ pub struct Claim {
     pub last_holders: Arc<HolderSet>,
     /// The holders that were seen to depart in the 10 minutes before `last_holders` was recorded.
     pub departed_ids: Arc<[PeerId]>,
+    /// Whether a handoff deleted the replicas, so that none of them was lost.
+    #[serde(default)]
+    pub is_handed_off: bool,
+    /// The other claims that the range waits for.
+    #[serde(default)]
+    pub open_claims: Arc<[OpenClaim]>,
+    /// In the claim of a complete peer, the holders that it has lost without a handoff in the last 10 minutes.
+    #[serde(default)]
+    pub lost_holders: Arc<[Holder]>,
 }
 
 /// The claim of a store that knows nothing about a range.
@@ -177,38 +268,54 @@ impl Claim {
             gaps,
             last_holders: holder_set,
             departed_ids: Arc::default(),
+            is_handed_off: false,
+            open_claims: Arc::default(),
+            lost_holders: Arc::default(),
         }
     }
 
     pub(crate) fn without_holders(recorded_at: Timestamp, gaps: Arc<[Gap]>) -> Self {
-        let holders = Vec::new();
-        Self::from_holder_set(
-            Arc::new(HolderSet {
-                recorded_at,
-                holders,
-            }),
-            gaps,
-        )
+        Self::from_holder_set(Arc::new(HolderSet::new(recorded_at, Vec::new())), gaps)
     }
 
     /// What a store with `claims` knows about all other addresses: the founder held the whole ring, so
     /// they were complete when the founding gap ended. That exposes a founder's image from before then.
     pub(crate) fn from_founding<'a>(claims: impl Iterator<Item = &'a Self>) -> Self {
         let has_ended = |claim: &&Self| !claim.is_founding();
-        let gaps = claims.filter(has_ended).filter_map(|it| it.gaps.first());
-        let founding_gaps = gaps.filter(|gap| gap.is_founding());
+        let founding_gaps = claims.filter(has_ended).filter_map(Self::find_founding_gap);
         founding_gaps
             .min_by_key(|gap| gap.end)
-            .map_or_else(Self::default, |&gap| Self {
+            .map_or_else(Self::default, |gap| Self {
                 stored_through: Timestamp::MIN,
                 ..Self::without_holders(Timestamp(gap.end.0.saturating_add(1)), Arc::from([gap]))
             })
     }
 
+    /// The gap is empty in a network that release 0.1.0 founded, which recorded none. `None` after a
+    /// recovery without a store, and if release 0.2.0 may have dropped it from a full list.
+    fn find_founding_gap(&self) -> Option<Gap> {
+        let first_gap = self.gaps.first().copied();
+        match first_gap.filter(|gap| gap.start.0 <= Timestamp::MIN.0 + 1) {
+            Some(gap) => gap.is_founding().then_some(gap),
+            None => (self.gaps.len() < MAX_GAP_COUNT).then_some(Gap {
+                start: Timestamp::MIN,
+                end: Timestamp::MIN,
+            }),
+        }
+    }
+
+    /// Whether release 0.1.0 would have left this claim at a founder without a neighbor.
+    pub(crate) fn may_be_unmarked_founding(&self, own_id: PeerId) -> bool {
+        self.last_holders.network_time.is_none()
+            && (self.find_founding_gap()).is_some_and(|gap| gap.end == Timestamp::MIN)
+            && matches!(&self.last_holders.holders[..], [holder] if holder.peer_id == own_id)
+    }
+
     /// Whether neither this store nor an ancestor has been complete with a neighbor.
     pub(crate) fn is_founding(&self) -> bool {
-        self.gaps.first().map_or(*self == Self::default(), |gap| {
-            gap.is_founding() && gap.end >= self.last_holders.recorded_at
+        let is_unknown = self.last_holders.recorded_at == Timestamp::MIN;
+        self.gaps.first().map_or(is_unknown, |gap| {
+            gap.is_founding() && gap.end == self.last_holders.recorded_at
         })
     }
 
@@ -223,6 +330,36 @@ impl Claim {
                 .holders
                 .push(holder.clone());
         }
+    }
+
+    /// Whether the peer is complete now.
+    pub(crate) fn is_current(&self) -> bool {
+        self.last_holders.recorded_at == Timestamp::MAX
+    }
+
+    /// Whether the claim has a time at which a peer recorded it.
+    pub(crate) fn is_dated(&self) -> bool {
+        !self.is_current() && !self.last_holders.holders.is_empty()
+    }
+
+    /// The time from which the claim clock resumes.
+    pub(crate) fn get_latest_time(&self) -> Timestamp {
+        find_latest_time(self.last_holders.recorded_at, &self.gaps)
+    }
+
+    /// The latest value that the claim clock is known to have had.
+    pub(crate) fn find_min_clock_time(&self) -> Option<Timestamp> {
+        let last_gap = self.gaps.last().filter(|gap| gap.end > Timestamp::MIN);
+        match self.is_dated() {
+            true => Some(self.get_latest_time()),
+            false => last_gap.map(|gap| Timestamp(gap.end.0.saturating_add(1))),
+        }
+    }
+
+    pub(crate) fn iter_open_claims(&self) -> impl Iterator<Item = Self> {
+        let claims = self.open_claims.iter();
+        (claims.map(|it| Self::from_holder_set(it.last_holders.clone(), it.gaps.clone())))
+            .filter(|claim| !claim.is_current())
     }
 
     pub(crate) fn mark_as_damaged(&mut self) {
@@ -254,7 +391,13 @@ pub(crate) fn truncate_claims(
     let mut holder_count = 0;
     claims.into_iter().take_while(move |(_, claim)| {
         holder_count += claim.last_holders.holders.len().max(1);
+        let open_claims = claim.open_claims.iter();
+        holder_count += open_claims
+            .map(|it| it.last_holders.holders.len())
+            .sum::<usize>();
         holder_count <= MAX_REMOTE_HOLDER_COUNT
+            && claim.open_claims.len() <= MAX_OPEN_CLAIM_COUNT + 1
+            && claim.lost_holders.len() <= MAX_LOST_HOLDER_COUNT
             && claim.gaps.len() <= MAX_GAP_COUNT
             && claim.departed_ids.len() <= MAX_DEPARTED_COUNT
     })

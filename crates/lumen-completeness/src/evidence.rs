@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
-use crate::claim::{MAX_DEPARTED_COUNT, MAX_SHORT_OUTAGE, intersect_gaps};
+use crate::claim::{MAX_DEPARTED_COUNT, MAX_SHORT_OUTAGE};
 use crate::{
-    Claim, Gap, Holder, Lineage, Neighbor, TIME_RESOLUTION, View, WRITE_QUORUM,
+    Claim, Holder, Lineage, Neighbor, OpenClaim, TIME_RESOLUTION, View, WRITE_QUORUM,
     intersects_every_quorum,
 };
 
@@ -38,7 +38,7 @@ impl Evidence {
         let reports =
             (self.reports.iter()).filter_map(|(peer_id, it)| Some((*peer_id, it.get(address)?)));
         let is_valid = |(peer_id, report): &(PeerId, &Report)| {
-            !is_current(&report.claim)
+            !report.claim.is_current()
                 || view
                     .find_neighbor(*peer_id)
                     .is_some_and(|peer| is_complete(peer, address))
@@ -79,6 +79,8 @@ pub struct Duties {
     pub ranges_without_quorum: Vec<AddressRange>,
     /// Why ranges stay `partial`.
     pub obstacles: Vec<(AddressRange, Obstacle)>,
+    /// The lineages that block a range although it has a complete holder. Checks pass them on.
+    pub open_lineages: Vec<(AddressRange, Lineage)>,
 }
 
 /// The result of [`Situation::judge`].
@@ -87,7 +89,8 @@ pub(crate) enum Progress {
     Checking,
     Blocked(Obstacle),
     Complete {
-        gaps: Arc<[Gap]>,
+        /// The store descends from all of these.
+        ancestors: Vec<Claim>,
         /// The start of the oldest round that this rests on, unless it rests on the operator.
         reconciled_at: Option<Duration>,
     },
@@ -98,6 +101,10 @@ pub(crate) struct Judgment<'a> {
     pub has_quorum: bool,
     /// Another store's claim that is better informed than the own one.
     pub inherited_claim: Option<&'a Claim>,
+    /// The new [`Claim::open_claims`], unless the claims were not compared.
+    pub open_claims: Option<Arc<[OpenClaim]>>,
+    /// See [`Duties::open_lineages`].
+    pub open_lineage: Option<Lineage>,
     /// The peers that the address concerns, and whether each needs a check.
     pub peers: Vec<(PeerId, bool)>,
 }
@@ -110,7 +117,13 @@ pub(crate) struct Situation<'a> {
     pub neighbors: &'a [Neighbor],
     pub reports: Vec<(PeerId, &'a Report)>,
     pub evidence: &'a Evidence,
+    /// The open claims within `own_claim` and `reports`.
+    pub remembered_claims: &'a [Claim],
+    /// The holders that this peer has lost recently.
+    pub lost_holders: &'a [&'a Holder],
+    /// The time of the claim clock.
     pub time: Timestamp,
+    pub network_time: Timestamp,
     /// An operator has declared that the missing holders will not return.
     pub is_loss_accepted: bool,
 }
@@ -129,7 +142,7 @@ impl<'a> Situation<'a> {
 
     /// Whether this store, or one that it has had a round with, is complete.
     pub fn has_source(&self) -> bool {
-        self.iter_claims().any(is_current)
+        self.iter_claims().any(Claim::is_current)
     }
 
     /// The address is complete once the rounds intersect every write quorum among its online
@@ -160,7 +173,7 @@ impl<'a> Situation<'a> {
                 let check = self.find_check(peer.peer_id);
                 let is_due = check.is_none_or(|check| {
                     // The holder has since become complete, or may have stopped lagging.
-                    let is_outdated = !open_claims.is_empty() && !is_current(&check.claim);
+                    let is_outdated = !open_claims.is_empty() && !check.claim.is_current();
                     is_complete(peer, self.address) && (is_outdated || missing_quorum.is_some())
                 });
                 peers.push((peer.peer_id, is_due));
@@ -172,44 +185,95 @@ impl<'a> Situation<'a> {
             .into_iter()
             .filter(|peer_id| self.find_claim(*peer_id).is_none());
         peers.extend(missing_ids.map(|peer_id| (peer_id, true)));
-        let has_quorum = unreconciled.is_empty()
-            || (has_quorum_without(&unreconciled) && lagging_claims.is_empty());
+        let mut has_quorum = unreconciled.is_empty();
+        if !has_quorum && has_quorum_without(&unreconciled) && lagging_claims.is_empty() {
+            let lost_holders = self.list_lost_holders();
+            let machine_ids = (unreconciled.iter().map(|peer| &*peer.machine_id))
+                .chain(lost_holders.iter().map(|holder| &*holder.machine_id));
+            has_quorum = intersects_every_quorum(machine_ids);
+            // A lost holder can be back with its replicas, and a shorter slice.
+            for peer in self.neighbors.iter().filter(|_| !has_quorum) {
+                let is_listed = peers.iter().any(|(peer_id, _)| *peer_id == peer.peer_id);
+                if !is_listed && lost_holders.iter().any(|it| it.peer_id == peer.peer_id) {
+                    peers.push((peer.peer_id, self.find_check(peer.peer_id).is_none()));
+                }
+            }
+        }
+        let mut open_lineage = None;
         let progress = if !self.have_failed(&unreconciled) {
             Progress::Checking
         } else if !has_quorum {
             let machine_ids = unreconciled.iter().map(|peer| peer.machine_id.clone());
             Progress::Blocked(Obstacle::FailingHolders(machine_ids.collect()))
-        } else if let Some(machine_ids) = (open_claims.iter())
-            .find_map(|claim| self.find_missing_machines(claim))
-            .or(missing_quorum)
+        } else if let Some((machine_ids, claim)) = (open_claims.iter())
+            .find_map(|claim| Some((self.find_missing_machines(claim)?, Some(*claim))))
+            .or(missing_quorum.map(|machine_ids| (machine_ids, None)))
             .filter(|_| !self.is_loss_accepted)
         {
+            open_lineage = claim.filter(|_| self.has_source()).map(Claim::to_lineage);
             Progress::Blocked(Obstacle::MissingHolders(machine_ids))
         } else {
-            let lineages = Vec::from_iter(self.iter_claims().map(Claim::to_lineage));
             Progress::Complete {
-                gaps: intersect_gaps(&lineages, self.time),
+                ancestors: self
+                    .iter_claims()
+                    .chain(self.remembered_claims)
+                    .cloned()
+                    .collect(),
                 reconciled_at: (self.reports.iter().filter_map(|(_, it)| it.checked_at))
                     .min()
                     .filter(|_| !self.is_loss_accepted),
             }
         };
+        if open_lineage.is_some() {
+            // A complete holder must learn of the lineage, and may since have come to continue it.
+            let is_source = |peer_id| {
+                self.find_report(peer_id)
+                    .is_some_and(|it| it.claim.is_current())
+            };
+            (peers.iter_mut()).for_each(|(peer_id, is_due)| *is_due |= is_source(*peer_id));
+        }
         // A complete store would pass the inherited gaps off as its own.
-        let may_inherit = !is_current(self.own_claim);
+        let may_inherit = !self.own_claim.is_current();
         let is_own = |claim: &&Claim| claim.to_lineage() == self.own_claim.to_lineage();
+        let inherited_claim = (open_claims.first().copied())
+            .filter(|_| may_inherit && !open_claims.iter().any(is_own));
+        let stored_claim = inherited_claim.unwrap_or(self.own_claim);
+        let others = (open_claims.iter().copied()).filter(|it| !std::ptr::eq(*it, stored_claim));
         Judgment {
             progress,
             has_quorum: has_quorum && open_claims.is_empty() && lagging_claims.is_empty(),
-            inherited_claim: (open_claims.first().copied())
-                .filter(|_| may_inherit && !open_claims.iter().any(is_own)),
+            inherited_claim,
+            open_claims: (!is_early).then(|| OpenClaim::from_claims(&Vec::from_iter(others))),
+            open_lineage,
             peers,
         }
     }
 
+    /// The holders that were lost recently, and are not known to be back with their stores. They
+    /// count as omitted. That includes this peer.
+    fn list_lost_holders(&self) -> Vec<&'a Holder> {
+        let is_recent = |time| self.time.saturating_duration_since(time) <= TIME_RESOLUTION;
+        let own_holders = self.iter_last_holders(self.own_claim).filter(|holder| {
+            holder.peer_id == self.own_id && is_recent(self.own_claim.last_holders.recorded_at)
+        });
+        // A holder that crashes just after it has become complete has stored no claim yet.
+        let is_intact = |claim: &Claim| {
+            !claim.is_dated() || claim.is_handed_off || is_recent(claim.stored_through)
+        };
+        (self.iter_claims().flat_map(|it| it.lost_holders.iter()))
+            .chain(self.lost_holders.iter().copied())
+            .chain(own_holders)
+            .filter(|holder| holder.range.contains(self.address))
+            .filter(|holder| !self.find_claim(holder.peer_id).is_some_and(is_intact))
+            .collect()
+    }
+
     /// The claims of incomplete stores that no other store continues, newest first.
     fn list_open_claims(&self) -> Vec<&'a Claim> {
-        let mut claims = Vec::from_iter(self.iter_claims());
-        claims.sort_by_key(|claim| std::cmp::Reverse(claim.last_holders.recorded_at));
+        let mut claims = Vec::from_iter(self.iter_claims().chain(self.remembered_claims));
+        claims.sort_by_key(|it| {
+            std::cmp::Reverse((it.is_current(), it.is_dated(), it.last_holders.recorded_at))
+        });
         let mut latest: Vec<(&Claim, Lineage)> = Vec::new();
         for claim in claims {
             let lineage = claim.to_lineage();
@@ -224,20 +288,25 @@ impl<'a> Situation<'a> {
                                     .iter_last_holders(claim)
                                     .eq(self.iter_last_holders(other_claim))
                         }
-                        false => other.descends_from(&lineage),
+                        false => {
+                            let holder_set = &other_claim.last_holders;
+                            (!claim.is_dated()
+                                || holder_set.is_later_than(lineage.end, self.network_time))
+                                && other.descends_from(&lineage)
+                        }
                     });
             if !is_continued {
                 latest.push((claim, lineage));
             }
         }
         let claims = latest.into_iter().map(|(claim, _)| claim);
-        claims.filter(|claim| !is_current(claim)).collect()
+        claims.filter(|claim| !claim.is_current()).collect()
     }
 
     /// A record that the complete holders had no room or no time to fetch may be left on a single
     /// holder, or on former ones. Empty if one of them does not lag.
     fn list_claims_if_all_sources_lag(&self) -> Vec<&'a Claim> {
-        let sources = Vec::from_iter(self.iter_claims().filter(|claim| is_current(claim)));
+        let sources = Vec::from_iter(self.iter_claims().filter(|claim| claim.is_current()));
         let is_lagging = |claim: &&Claim| claim.stored_through < Timestamp::MAX;
         match sources.iter().all(is_lagging) {
             true => sources,
@@ -270,9 +339,7 @@ impl<'a> Situation<'a> {
         let is_closed = have_all_returned
             || self.resembles_churn(claim, &[])
             || self.iter_claims().any(explains_loss);
-        // Only the end of the founding gap exposes a founder's image, so a slow clock must not set it.
-        let is_clock_slow = claim.is_founding() && self.time < claim.last_holders.recorded_at;
-        (!is_closed || is_clock_slow).then_some(missing)
+        (!is_closed).then_some(missing)
     }
 
     /// Whether the outage is so short, and so few holders besides `departed_ids` are lost, that
@@ -289,8 +356,10 @@ impl<'a> Situation<'a> {
     }
 
     fn is_recent(&self, claim: &Claim) -> bool {
-        let recorded_at = claim.last_holders.recorded_at;
-        Duration::from_micros(self.time.0.abs_diff(recorded_at.0)) <= MAX_SHORT_OUTAGE
+        let holder_set = &claim.last_holders;
+        let age_us = (self.network_time.0).abs_diff(holder_set.get_network_time().0);
+        Duration::from_micros(age_us) <= MAX_SHORT_OUTAGE
+            && self.time.saturating_duration_since(claim.get_latest_time()) <= TIME_RESOLUTION
     }
 
     fn has_returned(&self, holder: &Holder) -> bool {
@@ -362,8 +431,4 @@ fn has_quorum_without(peers: &[&Neighbor]) -> bool {
 
 fn is_complete(peer: &Neighbor, address: Address) -> bool {
     peer.slice.get_state_at(address) == Some(ChunkState::Complete)
-}
-
-fn is_current(claim: &Claim) -> bool {
-    claim.last_holders.recorded_at == Timestamp::MAX
 }

@@ -8,9 +8,11 @@
 mod absence;
 mod announcements;
 mod claim;
+mod clock;
 mod evidence;
 mod exception;
 mod holders;
+mod lost_holders;
 mod machine;
 mod merge;
 mod quorum;
@@ -19,7 +21,7 @@ mod view;
 
 pub use absence::{Answer, Tally, Verdict, Veto};
 pub use announcements::{ANNOUNCEMENT_LIFETIME, Announcement};
-pub use claim::{Claim, Gap, Holder, HolderSet, Lineage, TIME_RESOLUTION};
+pub use claim::{Claim, Gap, Holder, HolderSet, Lineage, OpenClaim, TIME_RESOLUTION};
 pub use evidence::{Duties, Obstacle};
 pub use exception::{MassLoss, Miss, Outage};
 pub use machine::{Action, Completeness, Event, Round};

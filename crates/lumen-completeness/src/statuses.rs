@@ -19,6 +19,8 @@ pub(crate) struct Status {
     /// Since the store became complete or was last checked, it has refused a record, or has lost a
     /// holder while it had no recent round.
     pub is_lagging: bool,
+    /// The store is complete, and has met a lineage that it does not continue.
+    pub has_open_claim: bool,
     /// The store had no replica when the address joined the slice, and has acknowledged no write since.
     pub is_new: bool,
 }
@@ -26,7 +28,7 @@ pub(crate) struct Status {
 impl Status {
     /// Whether the address needs rounds with a quorum of its holders.
     pub fn is_pending(&self) -> bool {
-        self.state < ChunkState::Complete || self.is_lagging
+        self.state < ChunkState::Complete || self.is_lagging || self.has_open_claim
     }
 }
 
@@ -72,6 +74,7 @@ impl Statuses {
                 covered_since: version,
                 reset_at: version,
                 is_lagging: false,
+                has_open_claim: false,
                 is_new: false,
             };
             self.by_address.insert(added, status);
@@ -91,6 +94,7 @@ impl Statuses {
     pub fn promote_chunk(&mut self, chunk: Chunk, version: Version) {
         self.by_address.update_range(chunk.range, |status| {
             status.is_lagging &= chunk.state < ChunkState::Complete;
+            status.has_open_claim &= chunk.state < ChunkState::Complete;
             status.is_new = false;
             if status.state < chunk.state {
                 (status.state, status.state_since) = (chunk.state, version);

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use lumen_core::{AddressRange, PeerId, Slice};
 
+use crate::Holder;
+
 /// An online peer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Neighbor {
@@ -16,6 +18,16 @@ pub struct Neighbor {
     pub slice: Slice,
     /// It has failed a probe. It still counts as a holder, but delays no step short of `complete`.
     pub is_suspected: bool,
+}
+
+impl Neighbor {
+    pub(crate) fn to_holder(&self, range: AddressRange) -> Holder {
+        Holder {
+            peer_id: self.peer_id,
+            machine_id: self.machine_id.clone(),
+            range,
+        }
+    }
 }
 
 /// A snapshot of the neighborhood.

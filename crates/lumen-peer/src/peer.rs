@@ -92,7 +92,7 @@ impl Peer {
         // At a first start, a stored slice is that of a network whose founding was interrupted.
         let persisted = match is_first_start {
             true => PersistedState::default(),
-            false => PersistedState::load(&environment).await,
+            false => PersistedState::load(&environment).await?,
         };
         let membership_config = MembershipConfig {
             peer_key: identity.peer_key.clone(),

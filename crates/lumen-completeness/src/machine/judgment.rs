@@ -1,12 +1,14 @@
 //! Applies the rule of [`evidence`](crate::evidence) to every pending range.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::ranges::split_at_boundaries;
 use lumen_core::{AddressRange, Chunk, ChunkState, RingMap};
 
 use super::{Action, Completeness};
+use crate::claim::intersect_gaps;
 use crate::evidence::{Evidence, Progress, Situation};
 use crate::statuses::Status;
 use crate::{Claim, Duties, Version};
@@ -36,8 +38,18 @@ impl Completeness {
             .map(|(range, report)| (range, &report.claim));
         for (range, claim) in claims.iter_range(AddressRange::FULL).chain(reports) {
             boundaries.push(range);
-            boundaries.extend(claim.last_holders.holders.iter().map(|holder| holder.range));
+            let holders = claim
+                .last_holders
+                .holders
+                .iter()
+                .chain(&*claim.lost_holders);
+            boundaries.extend(holders.map(|holder| holder.range));
+            for open_claim in claim.iter_open_claims() {
+                boundaries.extend(open_claim.last_holders.holders.iter().map(|it| it.range));
+            }
         }
+        let lost_holders = Vec::from_iter(self.lost_holders.iter_holders(now, self.statuses.range));
+        boundaries.extend(lost_holders.iter().map(|holder| holder.range));
         boundaries.extend(
             self.statuses
                 .list_ranges(AddressRange::FULL, |it| it.is_new),
@@ -46,8 +58,10 @@ impl Completeness {
         boundaries.dedup();
 
         let mut duties = Duties::default();
+        let mut open_lineages = RingMap::default();
         let mut due_ids = BTreeSet::new();
         let (mut promotions, mut new_claims) = (Vec::new(), Vec::new());
+        let mut completions = Vec::new();
         let is_resuming = |status: &Status| status.state == ChunkState::Syncing && !status.is_new;
         let is_resuming = !(self
             .statuses
@@ -63,14 +77,22 @@ impl Completeness {
             let Some(own_claim) = claims.get(address) else {
                 continue;
             };
+            let reports = self.evidence.list_reports(address, &self.view);
+            let known_claims = [own_claim]
+                .into_iter()
+                .chain(reports.iter().map(|(_, it)| &it.claim));
+            let remembered_claims = Vec::from_iter(known_claims.flat_map(Claim::iter_open_claims));
             let situation = Situation {
                 address,
                 own_id: self.own_id,
                 own_claim,
                 neighbors: &self.view.neighbors,
-                reports: self.evidence.list_reports(address, &self.view),
+                reports,
                 evidence: &self.evidence,
-                time: self.time_origin.saturating_add(now),
+                remembered_claims: &remembered_claims,
+                lost_holders: &lost_holders,
+                time: self.get_time(now),
+                network_time: self.get_network_time(now),
                 is_loss_accepted,
             };
             if situation.needs_transfer() {
@@ -88,16 +110,10 @@ impl Completeness {
             let stored = self.claims.get(address).unwrap_or(own_claim);
             match judgment.progress {
                 Progress::Complete {
-                    gaps,
+                    ancestors,
                     reconciled_at,
                 } => {
-                    new_claims.push((
-                        range,
-                        Claim {
-                            gaps,
-                            ..stored.clone()
-                        },
-                    ));
+                    completions.push((range, stored.clone(), ancestors));
                     promotions.push((range, ChunkState::Complete, reconciled_at.or(Some(now))));
                     continue;
                 }
@@ -107,15 +123,19 @@ impl Completeness {
                 }
                 Progress::Checking => {}
             }
-            if let Some(claim) = judgment.inherited_claim {
-                let stored_through = stored.stored_through;
-                new_claims.push((
-                    range,
-                    Claim {
-                        stored_through,
-                        ..claim.clone()
-                    },
-                ));
+            let claim = Claim {
+                stored_through: stored.stored_through,
+                is_handed_off: stored.is_handed_off,
+                open_claims: (judgment.open_claims).unwrap_or_else(|| stored.open_claims.clone()),
+                ..judgment.inherited_claim.unwrap_or(stored).clone()
+            };
+            // A claim that is derived from the other ranges would change when those become complete.
+            let is_derived = self.claims.get(address).is_none();
+            if claim != *stored || (is_derived && judgment.open_lineage.is_some()) {
+                new_claims.push((range, claim));
+            }
+            if let Some(lineage) = judgment.open_lineage {
+                open_lineages.insert(range, lineage);
             }
             append_range(&mut duties.checked_ranges, range);
             if !judgment.has_quorum {
@@ -127,6 +147,10 @@ impl Completeness {
             }
         }
         duties.checks.retain(|peer_id, _| due_ids.contains(peer_id));
+        let open_lineages = open_lineages.iter_range(self.statuses.range);
+        duties.open_lineages = open_lineages
+            .map(|(range, it)| (range, it.clone()))
+            .collect();
         if duties != self.duties {
             self.duties = duties;
             self.actions.insert(Action::RunRounds);
@@ -135,11 +159,36 @@ impl Completeness {
             self.claims.insert(range, claim);
             self.actions.insert(Action::PersistClaims);
         }
+        self.inherit_lineages(now, completions);
         let version = self.statuses.version;
         self.promote_ranges(now, promotions);
         if has_deferred_range && self.statuses.version != version {
             self.judge_pending_ranges(now, is_loss_accepted);
         }
+    }
+
+    /// Gives each range that becomes complete, with its stored claim, the gaps of its ancestors.
+    fn inherit_lineages(
+        &mut self,
+        now: Duration,
+        completions: Vec<(AddressRange, Claim, Vec<Claim>)>,
+    ) {
+        if completions.is_empty() {
+            return;
+        }
+        let ancestors = completions.iter().flat_map(|(_, _, ancestors)| ancestors);
+        self.resume_clock(now, &Vec::from_iter(ancestors));
+        let time = self.get_time(now);
+        for (range, mut claim, ancestors) in completions {
+            let lineages = Vec::from_iter(ancestors.iter().map(Claim::to_lineage));
+            claim.gaps = intersect_gaps(&lineages, time);
+            claim.open_claims = Arc::default();
+            if ancestors.iter().all(Claim::is_founding) {
+                Arc::make_mut(&mut claim.last_holders).recorded_at = time;
+            }
+            self.claims.insert(range, claim);
+        }
+        self.actions.insert(Action::PersistClaims);
     }
 
     fn promote_ranges(

@@ -2,6 +2,7 @@
 
 mod judgment;
 mod queries;
+mod time;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,13 +13,14 @@ use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::announcements::Announcements;
 use crate::claim::{intersect_gaps, truncate_claims};
+use crate::clock::ClaimClock;
 use crate::evidence::{Evidence, Report};
 use crate::holders::RecentHolders;
+use crate::lost_holders::LostHolders;
 use crate::merge::MergeProgress;
-use crate::quorum::has_quorum;
 use crate::statuses::{Status, Statuses};
 use crate::{
-    Announcement, Claim, Duties, Gap, Holder, HolderSet, MergeLevel, Neighbor, Version, View,
+    Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, Version, View,
 };
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
@@ -56,6 +58,10 @@ pub enum Event {
     ViewChanged(View),
     /// A reading of network time.
     TimeRead(Timestamp),
+    /// Another peer's [`Completeness::get_claim_time`].
+    ClaimTimeReceived(Timestamp),
+    /// Another holder's [`Duties::open_lineages`].
+    OpenLineagesReceived(Vec<(AddressRange, Lineage)>),
     /// The holder set is due: soon after each change of the view, and at least once a minute.
     Tick,
     /// The slice now covers this range.
@@ -102,6 +108,7 @@ pub struct Completeness {
     view: View,
     /// Network time at the monotonic time 0.
     time_origin: Timestamp,
+    clock: ClaimClock,
     /// When the view last had a reason to lack holders.
     disrupted_at: Version,
     statuses: Statuses,
@@ -109,6 +116,7 @@ pub struct Completeness {
     evidence: Evidence,
     duties: Duties,
     recent_holders: RecentHolders,
+    lost_holders: LostHolders,
     merge_progress: MergeProgress,
     announcements: Announcements,
     actions: BTreeSet<Action>,
@@ -122,12 +130,14 @@ impl Completeness {
             machine_id,
             view: View::default(),
             time_origin: Timestamp::default(),
+            clock: ClaimClock::default(),
             disrupted_at: Version::default(),
             statuses: Statuses::default(),
             claims,
             evidence: Evidence::default(),
             duties: Duties::default(),
             recent_holders: RecentHolders::default(),
+            lost_holders: LostHolders::default(),
             merge_progress: MergeProgress::default(),
             announcements: Announcements::default(),
             actions: Default::default(),
@@ -139,8 +149,14 @@ impl Completeness {
         let is_loss_accepted = matches!(event, Event::LossAccepted);
         match event {
             Event::NetworkFounded => self.found_network(now),
-            Event::ViewChanged(view) => self.apply_view(view),
+            Event::ViewChanged(view) => self.apply_view(now, view),
             Event::TimeRead(time) => return self.apply_time(now, time),
+            Event::ClaimTimeReceived(time) => return self.advance_clock(now, time),
+            Event::OpenLineagesReceived(lineages) => {
+                for (range, lineage) in lineages {
+                    self.compare_lineage(range, &lineage);
+                }
+            }
             Event::Tick => {
                 let version = self.statuses.version;
                 self.record_holder_set(now);
@@ -157,7 +173,7 @@ impl Completeness {
             }
             Event::RecordsDamaged(range) => self.apply_damage(range),
             Event::RecordsUnstored(range) => self.reset_range(range, mark_as_lagging),
-            Event::RoundFinished(round) => self.apply_round(round),
+            Event::RoundFinished(round) => self.apply_round(now, round),
             Event::TransferFailed(peer_id) => {
                 self.evidence.failed_source_ids.insert(peer_id);
             }
@@ -186,7 +202,8 @@ impl Completeness {
     /// If the store has claims of an earlier network, its other ranges get a gap that ends now.
     fn found_network(&mut self, now: Duration) {
         let (range, state) = (self.statuses.range, ChunkState::Complete);
-        let time = self.time_origin.saturating_add(now);
+        self.resume_clock(now, &[]);
+        let time = self.get_time(now);
         for (part, claim) in Vec::from_iter(self.iter_stored_claims(range)) {
             if self.claims.get(part.start()).is_none() && !claim.is_founding() {
                 let gaps = intersect_gaps(&[claim.to_lineage()], time);
@@ -200,7 +217,7 @@ impl Completeness {
         self.record_holder_set(now);
     }
 
-    fn apply_view(&mut self, mut view: View) {
+    fn apply_view(&mut self, now: Duration, mut view: View) {
         view.neighbors.sort_unstable_by_key(|peer| peer.peer_id);
         let is_new_epoch = view.epoch != self.view.epoch;
         if is_new_epoch {
@@ -211,6 +228,7 @@ impl Completeness {
         }
         let was_disrupted = self.find_view_veto().is_some();
         let previous_view = std::mem::replace(&mut self.view, view);
+        (self.lost_holders).record_view_change(now, &previous_view, &self.view);
         if was_disrupted || is_new_epoch || previous_view.merge_count != self.view.merge_count {
             self.disrupted_at = self.statuses.advance_version();
         }
@@ -233,26 +251,12 @@ impl Completeness {
     /// claim, so that claim's holders no longer suffice without it.
     fn await_departed_source(&mut self, peer: &Neighbor) {
         for range in iter_complete_ranges(peer.slice.chunks()) {
-            let holder = Holder {
-                peer_id: peer.peer_id,
-                machine_id: peer.machine_id.clone(),
-                range,
-            };
+            let holder = peer.to_holder(range);
             let is_incomplete = |status: &Status| status.state < ChunkState::Complete;
             for part in self.statuses.list_ranges(range, is_incomplete) {
                 (self.claims).update_range(part, |claim| claim.add_holder(&holder));
                 self.actions.insert(Action::PersistClaims);
             }
-        }
-    }
-
-    /// With few neighbors, one wrong clock can determine network time. A complete peer then counts
-    /// on from its last good reading, so that the last holder of a range records the latest time.
-    fn apply_time(&mut self, now: Duration, time: Timestamp) {
-        let mut statuses = self.statuses.by_address.iter_range(AddressRange::FULL);
-        let is_reliable = has_quorum(self.view.neighbors.iter().map(|peer| &*peer.machine_id));
-        if is_reliable || statuses.all(|(_, status)| status.state < ChunkState::Complete) {
-            self.time_origin = time.saturating_sub(now);
         }
     }
 
@@ -277,7 +281,10 @@ impl Completeness {
     /// Other withdrawn ranges keep their claims: this store may be their last source.
     fn forget_withdrawn_records(&mut self, range: AddressRange) {
         for outside in range.subtract(self.statuses.range) {
-            (self.claims).update_range(outside, |claim| claim.stored_through = Timestamp::MIN);
+            (self.claims).update_range(outside, |claim| {
+                claim.stored_through = Timestamp::MIN;
+                claim.is_handed_off = true;
+            });
         }
         self.actions.insert(Action::PersistClaims);
     }
@@ -295,7 +302,21 @@ impl Completeness {
         self.actions.insert(Action::PublishSlice);
     }
 
-    fn apply_round(&mut self, round: Round) {
+    /// Where this store is complete and does not continue `lineage`, it checks the holders again.
+    /// It thereby learns the claim, and keeps it after its sender has left.
+    fn compare_lineage(&mut self, range: AddressRange, lineage: &Lineage) {
+        for settled_range in self.statuses.list_ranges(range, |it| !it.is_pending()) {
+            for (part, claim) in self.claims.iter_range(settled_range) {
+                let (end, gaps) = (Timestamp::MAX, claim.gaps.clone());
+                if !lineage.is_current() && !(Lineage { end, gaps }).descends_from(lineage) {
+                    (self.statuses.by_address).update_range(part, |it| it.has_open_claim = true);
+                    self.actions.insert(Action::PublishSlice);
+                }
+            }
+        }
+    }
+
+    fn apply_round(&mut self, now: Duration, round: Round) {
         if let Some(level) = round.level {
             (self.merge_progress).record_round(
                 &self.view,
@@ -312,6 +333,10 @@ impl Completeness {
         }
         let is_valid = |status: &Status| status.is_pending() && status.reset_at <= round.version;
         for (range, claim) in truncate_claims(round.remote_claims) {
+            if let Some(time) = claim.find_min_clock_time() {
+                self.advance_clock(now, time);
+            }
+            self.compare_lineage(range, &claim.to_lineage());
             let report = Report {
                 checked_at: round.level.is_none().then_some(round.started_at),
                 claim,
@@ -348,8 +373,11 @@ impl Completeness {
         );
         let mut lagging = list_complete_ranges(AddressRange::FULL, true);
         lagging.extend(&unreconciled);
+        let recorded_at = self.get_time(now);
         let holder_set = Arc::new(HolderSet {
-            recorded_at: self.time_origin.saturating_add(now),
+            recorded_at,
+            network_time: Some(self.get_network_time(now)),
+            estimated_outage: self.clock.get_recent_outage(recorded_at),
             holders: (self.recent_holders).update_holders(now, &own, &self.view, &lagging),
         });
         // A round with a remaining holder would not fetch what only the former ones have.
@@ -361,7 +389,10 @@ impl Completeness {
         }
         let is_recorded = |claim: &Claim| {
             let age = holder_set.recorded_at.0.abs_diff(claim.stored_through.0);
-            Duration::from_micros(age) < REFRESH_INTERVAL
+            let [network_time, stored_time] =
+                [&holder_set, &claim.last_holders].map(|it| it.get_network_time().0);
+            Duration::from_micros(age.max(network_time.abs_diff(stored_time))) < REFRESH_INTERVAL
+                && claim.last_holders.network_time.is_some()
                 && claim.stored_through == claim.last_holders.recorded_at
                 && claim.last_holders.holders == holder_set.holders
         };
@@ -370,7 +401,8 @@ impl Completeness {
         if !claims.iter().all(|(_, claim)| is_recorded(claim)) {
             let departed_ids = self.recent_holders.list_departed_ids();
             for (range, claim) in claims {
-                let is_founding = self.view.neighbors.is_empty() && claim.is_founding();
+                let is_founding = self.view.neighbors.is_empty()
+                    && (claim.is_founding() || claim.may_be_unmarked_founding(self.own_id));
                 let founding_gap = Gap {
                     start: Timestamp::MIN,
                     end: holder_set.recorded_at,
@@ -382,6 +414,7 @@ impl Completeness {
                 };
                 let claim = Claim {
                     departed_ids: departed_ids.clone(),
+                    open_claims: claim.open_claims,
                     ..Claim::from_holder_set(holder_set.clone(), gaps)
                 };
                 self.claims.insert(range, claim);

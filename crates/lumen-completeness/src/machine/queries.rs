@@ -9,6 +9,7 @@ use lumen_core::ranges::{
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Slice, Timestamp};
 
 use super::{Completeness, REFRESH_INTERVAL};
+use crate::claim::MAX_LOST_HOLDER_COUNT;
 use crate::quorum::count_machines;
 use crate::statuses::Status;
 use crate::{Announcement, Answer, Claim, Duties, MergeLevel, Verdict, Version, Veto};
@@ -74,7 +75,14 @@ impl Completeness {
         version: Version,
     ) -> Vec<(AddressRange, Claim)> {
         let claims = RingMap::from_iter(self.iter_claims_since(now, range, version));
-        let restrict = |(part, claim): (_, &Claim)| (part, claim.restrict_holders(part));
+        let restrict = |(part, claim): (_, &Claim)| {
+            let mut claim = claim.restrict_holders(part);
+            if claim.is_current() {
+                let holders = self.lost_holders.iter_holders(now, part);
+                claim.lost_holders = holders.take(MAX_LOST_HOLDER_COUNT).cloned().collect();
+            }
+            (part, claim)
+        };
         claims.iter_range(range).map(restrict).collect()
     }
 
@@ -106,9 +114,11 @@ impl Completeness {
         for (_, claim) in
             (self.iter_claims_since(now, range, self.statuses.version)).filter(is_known)
         {
-            let lineage = claim.to_lineage();
-            if !lineages.contains(&lineage) {
-                lineages.push(lineage);
+            let open_lineages = claim.iter_open_claims().map(|it| it.to_lineage());
+            for lineage in [claim.to_lineage()].into_iter().chain(open_lineages) {
+                if !lineages.contains(&lineage) {
+                    lineages.push(lineage);
+                }
             }
         }
         let machine_count = |(part, claim): (AddressRange, &Claim)| {
@@ -132,6 +142,14 @@ impl Completeness {
             },
         };
         Answer { verdict, lineages }
+    }
+
+    /// The machines of the holders of `range` that left the view without a handoff in the last
+    /// 10 minutes, and have not returned.
+    pub fn count_lost_machines(&self, now: Duration, range: AddressRange) -> usize {
+        let holders = self.lost_holders.iter_holders(now, range);
+        let absent = holders.filter(|it| self.view.find_neighbor(it.peer_id).is_none());
+        count_machines(absent.map(|holder| &*holder.machine_id))
     }
 
     /// Revokes a confirmation from `version` if the store may have lost records of `range` since.
@@ -281,6 +299,7 @@ impl Completeness {
         let others = subtract_ranges(vec![range], complete.iter().copied());
         let to_current = move |(part, stored): (AddressRange, Claim)| {
             let mut claim = Claim::without_holders(Timestamp::MAX, stored.gaps);
+            claim.open_claims = stored.open_claims;
             let mut statuses = self.statuses.by_address.iter_range(part);
             if statuses.any(|(_, status)| status.is_lagging)
                 || !self.list_unreconciled_ranges(now, part).is_empty()

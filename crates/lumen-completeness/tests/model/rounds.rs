@@ -16,11 +16,19 @@ pub struct Snapshot {
     started_at: Duration,
     chunks: Vec<Chunk>,
     claims: Vec<(AddressRange, Claim)>,
+    claim_time: Option<Timestamp>,
     has_record: bool,
 }
 
 impl World {
-    pub fn begin_round(&self, initiator: usize, responder: usize) -> Snapshot {
+    pub fn begin_round(&mut self, initiator: usize, responder: usize) -> Snapshot {
+        if let Some(time) = self.get_process(initiator).get_claim_time(self.now) {
+            self.send_event(responder, Event::ClaimTimeReceived(time));
+        }
+        let lineages = self.get_process(initiator).duties().open_lineages.clone();
+        if !lineages.is_empty() {
+            self.send_event(responder, Event::OpenLineagesReceived(lineages));
+        }
         let remote = self.get_process(responder);
         Snapshot {
             initiator,
@@ -29,14 +37,23 @@ impl World {
             started_at: self.now,
             chunks: remote.list_chunks_since(remote.get_version()),
             claims: remote.list_claims_since(self.now, RANGE, remote.get_version()),
+            claim_time: remote.get_claim_time(self.now),
             has_record: self.peers[responder].disk.has_record
                 && remote.find_compared_range(RANGE, |_| true) == RANGE,
         }
     }
 
+    fn run_round(&mut self, initiator: usize, responder: usize, level: Option<MergeLevel>) -> bool {
+        let snapshot = self.begin_round(initiator, responder);
+        self.finish_round(snapshot, level)
+    }
+
     /// Returns whether the round succeeded.
     pub fn finish_round(&mut self, snapshot: Snapshot, level: Option<MergeLevel>) -> bool {
         let index = snapshot.initiator;
+        if let Some(time) = snapshot.claim_time {
+            self.send_event(index, Event::ClaimTimeReceived(time));
+        }
         if snapshot.has_record && !self.store_record(index) {
             return false;
         }
@@ -136,7 +153,7 @@ impl World {
                     Event::CheckFailed(get_peer_id(holder), process.get_version()),
                 );
                 self.peers[index].silent = self.peers[index].silent.with(holder);
-            } else if !self.finish_round(self.begin_round(index, holder), None) {
+            } else if !self.run_round(index, holder, None) {
                 return;
             }
         }
@@ -197,10 +214,7 @@ impl World {
             if let Some(holder) = self.get_responsive_peers(index).iter().find(is_complete)
                 && is_complete(&index)
             {
-                self.finish_round(
-                    self.begin_round(index, holder),
-                    Some(MergeLevel::Reconciled),
-                );
+                self.run_round(index, holder, Some(MergeLevel::Reconciled));
             }
             let has_copy =
                 |it: usize| self.peers[it].disk.has_record && self.peers[it].was_complete;

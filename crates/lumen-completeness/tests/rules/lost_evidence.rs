@@ -49,3 +49,77 @@ fn restart_during_a_suspected_partition_keeps_the_lost_holders() {
     peer.send_event(Event::Tick);
     assert_eq!(peer.list_holders(0), [0, 1]);
 }
+
+/// A complete holder that has resumed from an old image, and a claim from within its gap.
+fn resume_old_image() -> (Peer, Claim) {
+    let claims = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0, 9]))]);
+    let mut peer = Peer::start(claims, 5 * HOUR, create_view(&[], ChunkState::Syncing));
+    peer.send_event(Event::LossAccepted);
+    assert!(is_proven(&[peer.get_answer()]));
+    (peer, create_claim(get_time(3 * HOUR), &[1, 2, 3]))
+}
+
+#[test]
+fn open_claim_outlasts_its_peer_and_a_restart_until_its_holders_return() {
+    let (mut peer, claim) = resume_old_image();
+    let view = create_view(&[], ChunkState::Partial);
+    peer.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
+    peer.finish_round(1, claim.clone(), None);
+    peer.send_event(Event::ViewChanged(view.clone()));
+    peer.now += HOUR;
+    peer.send_event(Event::Tick);
+    let restarted = Peer::start(peer.machine.claims().clone(), peer.now, view);
+    for mut peer in [peer, restarted] {
+        for number in [1, 2, 3] {
+            assert!(!is_proven(&[peer.get_answer()]));
+            assert!(!peer.machine.duties().obstacles.is_empty());
+            peer.finish_round(number, claim.clone(), None);
+        }
+        assert!(is_proven(&[peer.get_answer()]));
+    }
+}
+
+#[test]
+fn blocked_peer_makes_its_source_check_again_and_completes_after_a_recovery_there() {
+    let (mut source, claim) = resume_old_image();
+    let claims = RingMap::from_iter([(FULL, claim.clone())]);
+    let view = create_view(&[4], ChunkState::Complete);
+    let mut witness = Peer::start(claims, 5 * HOUR, view.clone());
+    witness.finish_round(4, source.get_remote_claim(), None);
+    let lineages = witness.machine.duties().open_lineages.clone();
+    source.send_event(Event::ViewChanged(create_view(&[1], ChunkState::Partial)));
+    source.send_event(Event::OpenLineagesReceived(lineages));
+    assert!(source.machine.duties().checks.contains_key(&get_id(1)));
+    source.finish_round(1, claim, None);
+    let mut newcomer = Peer::start(RingMap::default(), 5 * HOUR, view);
+    newcomer.finish_round(4, source.get_remote_claim(), None);
+    source.send_event(Event::LossAccepted);
+    for mut peer in [witness, newcomer] {
+        assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+        assert!(peer.machine.duties().checks.contains_key(&get_id(4)));
+        peer.finish_round(4, source.get_remote_claim(), None);
+        assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+    }
+}
+
+#[test]
+fn open_claims_beyond_the_limit_keep_their_holders() {
+    let (mut peer, _) = resume_old_image();
+    for number in 1..=8 {
+        peer.finish_round(
+            number,
+            create_claim(get_time(3 * HOUR), &[10 + number]),
+            None,
+        );
+    }
+    let view = create_view(&[], ChunkState::Syncing);
+    let peer = Peer::start(peer.machine.claims().clone(), 6 * HOUR, view);
+    assert!(
+        peer.machine
+            .duties()
+            .checks
+            .keys()
+            .copied()
+            .eq((11..=18).map(get_id))
+    );
+}

@@ -3,15 +3,17 @@
 
 mod answers;
 mod checks;
+mod clocks;
 mod holder_sets;
 mod lost_evidence;
+mod lost_replicas;
 mod outages;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_completeness::{
-    Announcement, Answer, Claim, Completeness, Event, Holder, HolderSet, MergeLevel, Neighbor,
+    Announcement, Answer, Claim, Completeness, Event, Gap, Holder, HolderSet, MergeLevel, Neighbor,
     Obstacle, Round, Tally, Verdict, Veto, View,
 };
 use lumen_core::{AddressRange, ChunkState, PeerId, RingMap, Slice, Timestamp};
@@ -53,10 +55,7 @@ fn create_claim(recorded_at: Timestamp, numbers: &[u8]) -> Claim {
         range: FULL,
     });
     Claim::from_holder_set(
-        Arc::new(HolderSet {
-            recorded_at,
-            holders: holders.collect(),
-        }),
+        Arc::new(HolderSet::new(recorded_at, holders.collect())),
         Arc::default(),
     )
 }

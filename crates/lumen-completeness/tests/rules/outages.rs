@@ -135,15 +135,3 @@ fn concurrent_recoveries_without_a_store_continue_each_other() {
     let restarted = Peer::start(first.machine.claims().clone(), 2 * HOUR, View::default());
     assert!(is_proven(&[second.get_answer(), restarted.get_answer()]));
 }
-
-#[test]
-fn founder_without_a_neighbor_does_not_resume_before_its_stored_time() {
-    let image = Peer::found_network().machine.claims().clone();
-    for (now, expected) in [
-        (HOUR / 2, ChunkState::Partial),
-        (2 * HOUR, ChunkState::Complete),
-    ] {
-        let founder = Peer::start(image.clone(), now, create_view(&[], ChunkState::Complete));
-        assert_eq!(founder.get_state(0), Some(expected));
-    }
-}

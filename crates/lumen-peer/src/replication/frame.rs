@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lumen_completeness::Claim;
-use lumen_core::{AddressRange, Chunk, IdPrefix};
+use lumen_completeness::{Claim, Lineage};
+use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub use super::known_holders::KnownHolders;
 
 /// The size limit of a [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
+
+/// The limit of [`Request::open_lineages`].
+pub(super) const MAX_OPEN_LINEAGE_COUNT: usize = 8;
 
 /// The initiator's first frame.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +32,12 @@ pub struct Request {
     pub is_low_on_space: bool,
     /// The holders that the response need not list. Only in a cross-check.
     pub known_holders: KnownHolders,
+    /// The initiator's claim clock.
+    #[serde(default)]
+    pub claim_time: Option<Timestamp>,
+    /// The lineages that keep the initiator from becoming complete. Only in a cross-check.
+    #[serde(default)]
+    pub open_lineages: Vec<(AddressRange, Lineage)>,
 }
 
 /// Why the initiator runs the round.
@@ -85,6 +94,9 @@ pub struct Acceptance {
     pub message: Bytes,
     /// Replaces [`Request::is_low_on_space`] for the rest of the round.
     pub is_low_on_space: bool,
+    /// The responder's claim clock.
+    #[serde(default)]
+    pub claim_time: Option<Timestamp>,
 }
 
 /// Why a responder declines a round.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lumen_completeness::Claim;
+use lumen_completeness::{Claim, Event, Lineage};
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, Timestamp};
 use lumen_net::{
     MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, decode_message,
@@ -11,8 +11,11 @@ use lumen_net::{
 };
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
-use super::frame::{Acceptance, Frame, KnownHolders, Purpose, Request, Response, Selection};
+use super::frame::{
+    Acceptance, Frame, KnownHolders, MAX_OPEN_LINEAGE_COUNT, Purpose, Request, Response, Selection,
+};
 use super::monitor::RoundMonitor;
 use super::session::{Entries, Role, Session, create_offer, create_round_input, is_low_on_space};
 use super::timing::Activity;
@@ -208,7 +211,7 @@ impl Initiator<'_> {
         request: &Request,
         response: Response,
     ) -> Result<Comparison, SyncError> {
-        let acceptance = restore_holders(request, response?)?;
+        let acceptance = self.receive_acceptance(request, response?)?;
         let session = self.create_session(request, Some(round));
         session.handle_message(acceptance.message).await?;
         let create_outcome = |round: &Round| RoundOutcome {
@@ -371,7 +374,51 @@ impl Initiator<'_> {
             message,
             is_low_on_space: is_low_on_space(self.replication),
             known_holders: self.list_known_holders(),
+            claim_time: self.replication.slice.get_claim_time(),
+            open_lineages: self.list_open_lineages(),
         }
+    }
+
+    /// Checks repeat while a lineage is open, so a random sample delivers all of them.
+    fn list_open_lineages(&self) -> Vec<(AddressRange, Lineage)> {
+        if !matches!(self.purpose, Purpose::CrossCheck { .. }) {
+            return Vec::new();
+        }
+        let slice = &self.replication.slice;
+        let lineages = slice
+            .lock_state()
+            .completeness
+            .duties()
+            .open_lineages
+            .clone();
+        let lineages = lineages
+            .into_iter()
+            .filter(|(range, _)| range.overlaps(self.range));
+        (slice.environment).with_rng(|rng| lineages.sample(rng, MAX_OPEN_LINEAGE_COUNT))
+    }
+
+    /// Restores the holders that `acceptance` omits, and applies its claim clock.
+    fn receive_acceptance(
+        &self,
+        request: &Request,
+        mut acceptance: Acceptance,
+    ) -> Result<Acceptance, SyncError> {
+        (request.known_holders)
+            .restore_holders(&mut acceptance.claims, &acceptance.holder_indices)?;
+        // A complete peer without a claim clock dates its claims by network time, which a check has awaited.
+        let uses_network_time = matches!(self.purpose, Purpose::CrossCheck { .. })
+            && acceptance
+                .chunks
+                .iter()
+                .any(|it| it.state == ChunkState::Complete);
+        let network_time =
+            uses_network_time.then(|| self.replication.membership.get_network_time());
+        if let Some(time) = acceptance.claim_time.or(network_time) {
+            self.replication
+                .slice
+                .handle_event(Event::ClaimTimeReceived(time));
+        }
+        Ok(acceptance)
     }
 
     /// Empty unless the response is expected to have a holder set.
@@ -414,7 +461,7 @@ impl Initiator<'_> {
         stream.sender.send_message(&request).await?;
         let response: Response = stream.receiver.receive_message(MAX_FRAME_BYTES).await?;
         self.monitor.stop_waiting();
-        let acceptance = restore_holders(&request, response?)?;
+        let acceptance = self.receive_acceptance(&request, response?)?;
         request.is_low_on_space = acceptance.is_low_on_space;
         Ok((request, acceptance))
     }
@@ -497,11 +544,6 @@ impl Initiator<'_> {
             end.own.declined_ids,
         ))
     }
-}
-
-fn restore_holders(request: &Request, mut acceptance: Acceptance) -> Result<Acceptance, SyncError> {
-    (request.known_holders).restore_holders(&mut acceptance.claims, &acceptance.holder_indices)?;
-    Ok(acceptance)
 }
 
 /// Adds the round trip of a probe, and the `traffic` that the report lacks.

@@ -109,10 +109,7 @@ mod tests {
             machine_id: "machine".into(),
             range: AddressRange::new(0, length),
         });
-        let holder_set = HolderSet {
-            recorded_at: Timestamp(0),
-            holders: holders.collect(),
-        };
+        let holder_set = HolderSet::new(Timestamp(0), holders.collect());
         let claim = Claim::from_holder_set(holder_set.into(), Arc::default());
         vec![(AddressRange::FULL, claim); 2]
     }

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use lumen_completeness::Event;
 use lumen_core::{ChunkState, Slice, Timestamp};
 use lumen_net::{FairQuota, NetError, Stream, decode_message, encode_message};
 use lumen_sync::Round;
 use tokio::time::timeout;
 
 use super::SyncError;
-use super::frame::{Acceptance, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response};
+use super::frame::{
+    Acceptance, MAX_OPEN_LINEAGE_COUNT, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response,
+};
 use super::monitor::RoundMonitor;
 use super::session::{Role, Session, answer_probe, create_round_input, is_low_on_space};
 use crate::replication::Replication;
@@ -76,6 +79,17 @@ async fn serve_round(
     mut request: Request,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<(), SyncError> {
+    if let Some(time) = request.claim_time {
+        replication
+            .slice
+            .handle_event(Event::ClaimTimeReceived(time));
+    }
+    if (1..=MAX_OPEN_LINEAGE_COUNT).contains(&request.open_lineages.len()) {
+        let lineages = std::mem::take(&mut request.open_lineages);
+        replication
+            .slice
+            .handle_event(Event::OpenLineagesReceived(lineages));
+    }
     let version = replication.slice.get_version();
     let slice_range = replication.slice.get_slice().range();
     request.is_low_on_space |= is_low_on_space(replication);
@@ -112,6 +126,7 @@ async fn serve_round(
         let selection = answer_probe(replication, &decode_message(&request.message)?).await;
         message = Some(encode_message(&selection)?);
     }
+    let claim_time = replication.slice.get_claim_time();
     let mut acceptance = Acceptance {
         holder_indices: Vec::new(),
         chunks: session.get_chunks_since(version),
@@ -127,6 +142,7 @@ async fn serve_round(
         },
         message: message.unwrap_or_default().into(),
         is_low_on_space: request.is_low_on_space,
+        claim_time,
     };
     acceptance.holder_indices = request.known_holders.remove_holders(&mut acceptance.claims);
     stream

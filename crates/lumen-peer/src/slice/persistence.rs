@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use lumen_completeness::{Claim, HolderSet};
-use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, RingMap, Slice};
+use lumen_completeness::{Claim, Gap, Holder, HolderSet};
+use lumen_core::{AddressRange, ChunkState, PeerId, RING_LENGTH, RingMap, Slice, Timestamp};
 use lumen_store::{StateFiles, StoreError};
 use serde::{Deserialize, Serialize};
 
+use super::SliceManager;
 use crate::Environment;
 use crate::placement::{Sizer, round_outward};
 
 const STATE_FILE: &str = "slice";
-const FORMAT_VERSION: u16 = 3;
+const FORMAT_VERSION: u16 = 4;
 
 /// What placement keeps across a restart.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,13 +42,20 @@ pub(crate) struct PersistedState {
 }
 
 impl PersistedState {
-    /// An unreadable file gives the state of a new peer, which claims nothing.
-    pub async fn load(environment: &Environment) -> Self {
-        (environment.run_state_file_job(read_file).await)
-            .inspect_err(|error| tracing::warn!(%error, "the stored slice is unreadable and is computed anew"))
-            .unwrap_or_default()
-            .filter(|state| state.sizing.length <= RING_LENGTH && state.sizing.sizer.is_within_limits())
-            .unwrap_or_default()
+    /// A damaged file gives the state of a new peer, which claims nothing. A read error may be
+    /// transient, so it is returned.
+    pub async fn load(environment: &Environment) -> Result<Self, StoreError> {
+        let state = match environment.run_state_file_job(read_file).await {
+            Ok(state) => state,
+            Err(error @ StoreError::Io(_)) => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "the stored slice is unreadable and is computed anew");
+                None
+            }
+        };
+        let is_valid =
+            |it: &Self| it.sizing.length <= RING_LENGTH && it.sizing.sizer.is_within_limits();
+        Ok(state.filter(is_valid).unwrap_or_default())
     }
 
     pub async fn store(self, environment: &Environment) -> Result<(), StoreError> {
@@ -66,21 +74,56 @@ impl PersistedState {
     }
 }
 
+impl SliceManager {
+    /// The time of the clock that dates the stored claims.
+    pub fn get_claim_time(&self) -> Option<Timestamp> {
+        (self.lock_state().completeness).get_claim_time(self.get_monotonic_time())
+    }
+}
+
 fn read_file(files: StateFiles) -> Result<Option<PersistedState>, StoreError> {
     match files.read_value(STATE_FILE, FORMAT_VERSION) {
         Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
             Ok(files.read_value(STATE_FILE, 2)?.map(migrate_version_2))
         }
+        Err(StoreError::UnsupportedVersion { version: 3, .. }) => {
+            Ok(files.read_value(STATE_FILE, 3)?.map(migrate_version_3))
+        }
         result => result,
     }
 }
 
+/// The network time and the holders, in versions 2 and 3.
+type HolderSetV2 = (Timestamp, Vec<Holder>);
+/// The first 4 fields of [`Claim`].
+type ClaimV3 = (Timestamp, Arc<[Gap]>, HolderSetV2, Arc<[PeerId]>);
+
+fn create_claim((recorded_at, holders): HolderSetV2, gaps: Arc<[Gap]>) -> Claim {
+    Claim::from_holder_set(HolderSet::new(recorded_at, holders).into(), gaps)
+}
+
 /// Version 2 has a holder set in place of each claim, and then timers that no longer exist.
 fn migrate_version_2(
-    (sizing, holder_sets, _): (Sizing, RingMap<Arc<HolderSet>>, RingMap<u32>),
+    (sizing, holder_sets, _): (Sizing, RingMap<HolderSetV2>, RingMap<u32>),
 ) -> PersistedState {
     let claims = (holder_sets.iter_range(AddressRange::FULL))
-        .map(|(range, set)| (range, Claim::from_holder_set(set.clone(), Arc::default())));
+        .map(|(range, set)| (range, create_claim(set.clone(), Arc::default())));
+    PersistedState {
+        sizing,
+        claims: claims.collect(),
+    }
+}
+
+fn migrate_version_3((sizing, claims): (Sizing, RingMap<ClaimV3>)) -> PersistedState {
+    let claims = claims.iter_range(AddressRange::FULL).map(|(range, claim)| {
+        let (stored_through, gaps, holder_set, departed_ids) = claim.clone();
+        let claim = Claim {
+            stored_through,
+            departed_ids,
+            ..create_claim(holder_set, gaps)
+        };
+        (range, claim)
+    });
     PersistedState {
         sizing,
         claims: claims.collect(),

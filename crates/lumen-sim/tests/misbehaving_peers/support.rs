@@ -30,6 +30,7 @@ pub async fn accept_round(
         claims: Vec::new(),
         is_low_on_space: false,
         holder_indices: Vec::new(),
+        claim_time: None,
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),
     };
@@ -57,6 +58,8 @@ pub async fn start_round(
         is_probe: false,
         is_low_on_space: false,
         known_holders: Default::default(),
+        claim_time: None,
+        open_lineages: Vec::new(),
         range,
         message: message.into(),
     };

@@ -49,6 +49,8 @@ impl MockInitiator {
             is_probe: false,
             is_low_on_space: false,
             known_holders: Default::default(),
+            claim_time: None,
+            open_lineages: Vec::new(),
             range,
             message: Bytes::new(),
         };

@@ -1,0 +1,68 @@
+//! A catch-up omits fewer holders when replicas are known to be gone.
+
+use super::*;
+
+/// The state after a check with holder 6, which has `claim`, and failed ones with 4 and 5.
+fn omit_two_holders(peer: &mut Peer, claim: Claim) -> Option<ChunkState> {
+    peer.finish_round(6, claim, None);
+    for number in [4, 5] {
+        peer.send_event(Event::CheckFailed(
+            get_id(number),
+            peer.machine.get_version(),
+        ));
+    }
+    peer.get_state(0)
+}
+
+fn create_remaining_view() -> View {
+    create_view(&[4, 5, 6], ChunkState::Complete)
+}
+
+#[test]
+fn emptied_own_store_counts_as_omitted() {
+    for (stored_through, expected) in [
+        (get_time(HOUR), ChunkState::Complete),
+        (Timestamp::MIN, ChunkState::Partial),
+    ] {
+        let claim = Claim {
+            stored_through,
+            ..create_claim(get_time(HOUR), &[0, 4, 5, 6])
+        };
+        let mut peer = Peer::start(
+            RingMap::from_iter([(FULL, claim)]),
+            HOUR,
+            create_remaining_view(),
+        );
+        assert_eq!(
+            omit_two_holders(&mut peer, create_claim(Timestamp::MAX, &[])),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn holder_that_left_the_view_counts_as_omitted_for_ten_minutes() {
+    let view = create_view(&[3, 4, 5, 6], ChunkState::Complete);
+    let mut peer = Peer::start(RingMap::default(), HOUR, view);
+    peer.send_event(Event::ViewChanged(create_remaining_view()));
+    for (expected, lost_count) in [(ChunkState::Partial, 1), (ChunkState::Complete, 0)] {
+        assert_eq!(peer.machine.count_lost_machines(peer.now, FULL), lost_count);
+        assert_eq!(
+            omit_two_holders(&mut peer, create_claim(Timestamp::MAX, &[])),
+            Some(expected)
+        );
+        peer.now += Duration::from_mins(10);
+    }
+}
+
+#[test]
+fn holders_that_the_source_has_lost_count_as_omitted() {
+    let claim = lose_three_holders(|_| {}).get_remote_claim();
+    let mut peer = Peer::start(RingMap::default(), HOUR, create_remaining_view());
+    omit_two_holders(&mut peer, claim.clone());
+    for number in [4, 5] {
+        assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+        peer.finish_round(number, claim.clone(), None);
+    }
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
