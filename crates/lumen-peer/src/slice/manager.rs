@@ -136,14 +136,18 @@ impl SliceManager {
     /// Makes the current sizing and claims durable.
     pub async fn persist_state(&self) -> Result<(), StoreError> {
         let _write_guard = self.persistence_lock.lock().await;
-        let persisted = {
+        let (persisted, damage_count) = {
             let state = self.state.lock();
-            PersistedState {
+            let persisted = PersistedState {
                 sizing: state.sizing.clone(),
                 claims: state.completeness.claims().clone(),
-            }
+            };
+            (persisted, self.store.get_reported_damage_count())
         };
-        persisted.store(&self.environment).await
+        persisted.store(&self.environment).await?;
+        // Until the claims record the damage, the store reports it again at each start.
+        self.store.acknowledge_damage(damage_count);
+        Ok(())
     }
 
     /// The current slice; empty until the neighborhood is first known. A replica acknowledges a
