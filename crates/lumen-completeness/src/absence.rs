@@ -141,3 +141,29 @@ impl Tally {
             .filter_map(|(machine_id, answer)| Some((&**machine_id, answer.as_ref()?)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lumen_core::Timestamp;
+
+    use super::*;
+    use crate::Claim;
+
+    #[test]
+    fn answer_with_too_many_lineages_prevents_the_proof() {
+        for (lineage_count, expected) in [(MAX_LINEAGE_COUNT, true), (MAX_LINEAGE_COUNT + 1, false)]
+        {
+            let lineage = Claim::without_holders(Timestamp::MAX, Arc::default()).to_lineage();
+            let answer = Answer {
+                verdict: Verdict::Confirmed {
+                    recorded_machine_count: 1,
+                },
+                lineages: vec![lineage; lineage_count],
+            };
+            let (mut tally, peer_id) = (Tally::default(), PeerId([0; 32]));
+            tally.add_holder(peer_id, &"machine".into());
+            tally.set_answer(peer_id, answer);
+            assert_eq!(tally.is_proven(), expected);
+        }
+    }
+}

@@ -218,7 +218,7 @@ async fn scan_complete_holder(
             return Some((reads.identity.peer_key.peer_id(), page));
         }
     }
-    holders.sort_by_cached_key(|holder| reads.slow_holders.get_insertion_time(holder.peer_id()));
+    holders.sort_by_cached_key(|holder| reads.slow_holders.contains(holder.peer_id()));
     let get_delay =
         |holder: &PeerRecord| get_hedge_delay(reads, holder.peer_id()) + TRANSFER_HEDGE_DELAY;
     let (peer_id, page) = ask_hedged(group, &holders, get_delay, |holder| {

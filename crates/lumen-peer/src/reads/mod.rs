@@ -175,7 +175,7 @@ fn create_tally(reads: &Reads, holders: &[Arc<PeerRecord>], address: Address) ->
     for holder in holders {
         tally.add_holder(holder.peer_id(), &holder.machine_id);
         if holder.slice.get_state_at(address) == Some(ChunkState::Partial)
-            || (reads.leading_holders.get_insertion_time(holder.peer_id())).is_some()
+            || reads.leading_holders.contains(holder.peer_id())
         {
             tally.require_answer(holder.peer_id());
         }

@@ -21,7 +21,7 @@ impl RecentPeers {
         times.insert(peer_id, Instant::now());
     }
 
-    pub fn get_insertion_time(&self, peer_id: PeerId) -> Option<Instant> {
-        (self.0.lock().get(&peer_id).copied()).filter(|time| time.elapsed() < LIFETIME)
+    pub fn contains(&self, peer_id: PeerId) -> bool {
+        (self.0.lock().get(&peer_id)).is_some_and(|time| time.elapsed() < LIFETIME)
     }
 }
