@@ -1,5 +1,7 @@
 //! Filters, columns, Parquet and incremental exports, through the command line and the HTTP API.
 
+mod export_resumption;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 
