@@ -34,6 +34,8 @@ use crate::membership::{Freshness, Holders, PeerRecord};
 const MAX_PERMIT_WAIT: Duration = Duration::from_secs(10);
 /// The comparison ends after this long without progress, unless a holder has reported records.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(4);
+/// The addresses that a scan's limit on index entries covers in an archive of 8 billion records.
+const MIN_EMPTY_PAGE_LENGTH: Address = 1 << 16;
 
 /// The verified, unknown records from a query's `first_id` to `last_id`, distinct and in ID order.
 pub(super) struct Scan {
@@ -300,10 +302,7 @@ impl Comparison<'_> {
                     group.add_report(peer_id)
                 }
                 Some(Ok(page)) => {
-                    if self.has_complete_holder
-                        && !page.records.is_empty()
-                        && page.last_id < scan.last_id
-                    {
+                    if self.has_complete_holder && page.last_id < scan.last_id {
                         reads.leading_holders.insert(peer_id);
                     }
                     tally.set_answer(peer_id, page.answer);
@@ -368,6 +367,7 @@ impl Comparison<'_> {
             && matches!(source, Source::Holder(_))
             && page.records.is_empty()
             && reached < first.midpoint(last)
+            && page.last_id.address() - scope.first_id.address() < MIN_EMPTY_PAGE_LENGTH
             && covered_scope.select_ids(self.query.known_ids).len() + added_ids.count()
                 < self.query.get_max_listed_id_count()
     }

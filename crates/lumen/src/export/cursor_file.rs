@@ -85,7 +85,8 @@ impl CursorFile {
         new_ids: impl Iterator<Item = io::Result<IdPrefix>>,
     ) -> anyhow::Result<()> {
         self.update_file.set_len(0)?;
-        let output = HashingWriter(&self.update_file, blake3::Hasher::new());
+        let mut hasher = blake3::Hasher::new();
+        let output = HashingWriter(&self.update_file, &mut hasher);
         let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
         let selection = serde_json::to_string(&self.selection)?;
         writeln!(output, "{FORMAT_NAME}{FORMAT_VERSION}\n{selection}")?;
@@ -117,7 +118,7 @@ impl Drop for CursorFile {
     }
 }
 
-struct HashingWriter<'a>(&'a File, blake3::Hasher);
+pub(super) struct HashingWriter<'a>(pub &'a File, pub &'a mut blake3::Hasher);
 
 impl Write for HashingWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {

@@ -11,7 +11,7 @@ use lumen_core::IdPrefix;
 use serde::{Deserialize, Serialize};
 use tempfile::TempPath;
 
-use super::cursor_file::CursorFile;
+use super::cursor_file::{CursorFile, HashingWriter};
 use super::resumed_output::ResumedOutput;
 use super::table::Table;
 use super::{ExportQuery, read_from_start};
@@ -27,12 +27,16 @@ struct Checkpoint {
     /// Absent in version 1.
     network_id: Option<String>,
     byte_count: u64,
+    /// The BLAKE3 hash of those bytes. Absent in version 1.
+    hash: Option<String>,
 }
 
 pub(super) struct PartialFile {
     pub file: File,
     /// Until the walk has passed the records in `file`: those, and the file that then replaces it.
     resumption: Option<(ResumedOutput, File)>,
+    /// Of the bytes that this run has written.
+    hasher: blake3::Hasher,
     query: ExportQuery,
     network_id: String,
     output_path: PathBuf,
@@ -68,17 +72,41 @@ impl PartialFile {
                         checkpoint_path.display()
                     )
                 })?;
-        file.set_len(checkpoint.map_or(0, |checkpoint| checkpoint.byte_count))?;
-        Ok(Self {
+        file.set_len(
+            checkpoint
+                .as_ref()
+                .map_or(0, |checkpoint| checkpoint.byte_count),
+        )?;
+        let partial_file = Self {
             file,
             resumption: None,
+            hasher: blake3::Hasher::new(),
             query: query.clone(),
             network_id,
             output_path,
             partial_path,
             checkpoint_path,
             next_checkpoint_at: Instant::now(),
-        })
+        };
+        if let Some(checkpoint) = checkpoint {
+            partial_file.discard_unverified_content(checkpoint.hash)?;
+        }
+        Ok(partial_file)
+    }
+
+    /// Restarts the export unless the file has `expected_hash`.
+    fn discard_unverified_content(&self, expected_hash: Option<String>) -> io::Result<()> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(read_from_start(&self.file)?)?;
+        if expected_hash == Some(hasher.finalize().to_string()) {
+            return Ok(());
+        }
+        tracing::warn!(
+            "{} is damaged or from an earlier release, so the export starts over",
+            self.partial_path.display()
+        );
+        self.remove_checkpoint()?;
+        self.file.set_len(0)
     }
 
     /// Returns the ascending IDs that an interrupted export has written, if any. Pages must omit them.
@@ -119,9 +147,11 @@ impl PartialFile {
 
     fn write_page(&mut self, content: &[u8], next_id: Option<IdPrefix>) -> io::Result<u64> {
         let Some((resumed, merged_file)) = &mut self.resumption else {
-            return self.file.write_all(content).map(|()| 0);
+            return HashingWriter(&self.file, &mut self.hasher)
+                .write_all(content)
+                .map(|()| 0);
         };
-        let mut output = BufWriter::new(merged_file);
+        let mut output = BufWriter::new(HashingWriter(merged_file, &mut self.hasher));
         let resumed_count = resumed.merge_page(content, next_id, &mut output)?;
         output.into_inner()?;
         if let Some((_, merged_file)) = self
@@ -145,6 +175,7 @@ impl PartialFile {
             query: self.query.clone(),
             network_id: Some(self.network_id.clone()),
             byte_count: self.file.metadata()?.len(),
+            hash: Some(self.hasher.finalize().to_string()),
         };
         let temporary_path = write_temporary_file(&self.checkpoint_path, |file| {
             Ok(file.write_all(&serde_json::to_vec(&checkpoint)?)?)
@@ -296,6 +327,23 @@ mod tests {
     }
 
     #[test]
+    fn each_interrupted_run_keeps_the_records_of_the_earlier_ones() -> anyhow::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let query = serde_json::from_str(r#"{"format":"records"}"#)?;
+        for run_index in 0..3 {
+            let mut file =
+                PartialFile::open(&directory.path().join("output"), &query, String::new())?;
+            assert_eq!(
+                file.start_resumption(None)?.into_iter().flatten().count(),
+                run_index
+            );
+            let resumed_count = file.append_page(&[0, 0, 0, 1, run_index as u8], None)?;
+            assert_eq!(resumed_count, run_index as u64);
+        }
+        Ok(())
+    }
+
+    #[test]
     fn file_that_was_renamed_before_the_lock_is_not_locked() -> anyhow::Result<()> {
         let directory = tempfile::tempdir()?;
         let path = directory.path().join("output.partial");
@@ -306,7 +354,7 @@ mod tests {
     }
 
     #[test]
-    fn checkpoint_of_the_first_release_is_resumed() -> anyhow::Result<()> {
+    fn checkpoint_of_the_first_release_is_parsed() -> anyhow::Result<()> {
         let checkpoint: Checkpoint = serde_json::from_str(
             r#"{"version":1,"query":{"since_us":5,"until_us":null,"author":null,"format":"csv"},
             "cursor":"00000000000000000000000000000001","byte_count":2,"record_count":3}"#,
