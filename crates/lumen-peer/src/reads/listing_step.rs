@@ -302,7 +302,10 @@ impl Comparison<'_> {
                     group.add_report(peer_id)
                 }
                 Some(Ok(page)) => {
-                    if self.has_complete_holder && page.last_id < scan.last_id {
+                    if self.has_complete_holder
+                        && page.last_id < scan.last_id
+                        && (!page.records.is_empty() || query.filter.is_some())
+                    {
                         reads.leading_holders.insert(peer_id);
                     }
                     tally.set_answer(peer_id, page.answer);

@@ -12,6 +12,9 @@ use subtle::ConstantTimeEq;
 use super::SharedState;
 use super::error::ApiError;
 
+/// These use POST only because their parameters need a body.
+const QUERY_PATHS: [&str; 2] = ["/v1/new-records", "/v1/write-lookup"];
+
 /// Passes on a request that has the API token.
 pub(super) async fn admit_request(
     state: SharedState,
@@ -50,7 +53,7 @@ async fn run_request(
         .try_acquire()
         .map_err(|_| ApiError::Overloaded)?;
     // The result of a request that has changed something must reach its client.
-    let has_effect = !request.method().is_safe();
+    let has_effect = !request.method().is_safe() && !QUERY_PATHS.contains(&request.uri().path());
     let response = next.run(request).await;
     (state.body_budgets.responses)
         .charge_response(response, has_effect)

@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::RawQuery;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use lumen_core::{Address, IdPrefix, Timestamp};
+use lumen_core::{Address, AddressRange, IdPrefix, Timestamp};
 use lumen_peer::reads::{self, ListQuery, MAX_KNOWN_ID_COUNT};
 use lumen_query::{Columns, FilterOptions};
 use serde_json::value::RawValue;
@@ -20,6 +20,8 @@ use super::{
 use crate::export::{self, write_json_line};
 
 const DEFAULT_PAGE_RECORDS: usize = 1000;
+/// A page ends once its chosen columns have this size.
+const TARGET_COLUMN_BYTES: usize = 4 << 20;
 
 /// The parameters that affect only the encoding of a page.
 struct PageLayout {
@@ -135,9 +137,31 @@ async fn read_page(
         let message = "columns do not apply to a record stream, because a signature covers the whole payload; accept JSON or Parquet";
         return Err(ApiError::InvalidRequest(message.into()));
     };
-    let page = state.peer.list_records(query).await?;
-    let job = move || encode_page(page, layout);
+    let mut page = state.peer.list_records(query).await?;
+    let job = move || {
+        if let Some(columns) = &layout.columns {
+            truncate_page(&mut page, columns);
+        }
+        encode_page(page, layout)
+    };
     Ok(state.executor.run_compute_job(job).await)
+}
+
+/// Many `columns` can repeat one large field, so their size is not bounded by that of the records.
+fn truncate_page(page: &mut reads::RecordPage, columns: &Columns) {
+    let mut column_bytes = 0;
+    for (index, record) in page.records.iter().enumerate() {
+        if column_bytes >= TARGET_COLUMN_BYTES {
+            let passed_range = AddressRange::new(0, u64::from(record.address()) + 1);
+            let ranges = page.uncovered_ranges.iter();
+            page.uncovered_ranges = ranges
+                .flat_map(|range| range.intersect(passed_range))
+                .collect();
+            page.next_cursor = Some(record.id().prefix());
+            return page.records.truncate(index);
+        }
+        column_bytes += columns.project_payload(record.payload()).len();
+    }
 }
 
 fn encode_json_page(page: reads::RecordPage, PageLayout { columns, .. }: PageLayout) -> Response {

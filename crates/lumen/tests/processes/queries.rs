@@ -340,3 +340,27 @@ async fn partial_and_killed_exports_leave_the_remainder_to_the_next_run() -> Res
     assert_eq!(report["record_count"] == 0, is_advanced);
     Ok(())
 }
+
+#[tokio::test]
+async fn page_ends_early_if_its_columns_repeat_a_large_field() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    let client = cluster.get_client(0);
+    let payload = json!({"track": "x".repeat(60_000)}).to_string();
+    let records = Vec::from_iter((0..5).map(|index| sign_record(1, index, payload.as_bytes())));
+    client
+        .write_records(&records, std::time::Duration::ZERO)
+        .await?;
+    let columns = Vec::from_iter((0..64).map(|index| format!("c{index}%7Ctrack"))).join(",");
+    let (mut ids, mut cursor) = (Vec::new(), json!("0".repeat(32)));
+    while let Some(first_id) = cursor.as_str() {
+        let body = client
+            .get_bytes(&format!("/v1/records?cursor={first_id}&columns={columns}"))
+            .await?;
+        assert!(body.len() < 8 << 20, "{}", body.len());
+        let page: Value = serde_json::from_slice(&body)?;
+        ids.extend((page["records"].as_array().unwrap().iter()).map(|row| row["id"].clone()));
+        cursor = page["next_cursor"].clone();
+    }
+    assert_eq!(json!(ids), json!(compute_sorted_ids(&records)));
+    Ok(())
+}
