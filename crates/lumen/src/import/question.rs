@@ -100,6 +100,19 @@ impl Question {
         self.with_action(label, option, ChoiceAction::Set(value.into()))
     }
 
+    /// Offers to remove `value` from `values`, the list of `option`, and to keep the others.
+    pub(super) fn with_value_removal<T>(self, option: &str, values: &[T], value: &T) -> Self
+    where
+        T: Clone + PartialEq + fmt::Debug + Into<Value>,
+    {
+        let others = Vec::from_iter(values.iter().filter(|other| *other != value).cloned());
+        let action = match others.is_empty() {
+            true => ChoiceAction::Remove,
+            false => ChoiceAction::Set(others.into()),
+        };
+        self.with_action(&format!("Remove {value:?} from the option"), option, action)
+    }
+
     pub(super) fn with_action(mut self, label: &str, option: &str, action: ChoiceAction) -> Self {
         self.choices.push(Choice {
             label: label.into(),

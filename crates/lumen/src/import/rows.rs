@@ -11,7 +11,7 @@ use lumen_query::{Members, encode_object};
 use super::columns::{Column, check_column_count, check_column_names};
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
-use super::privacy::{PrivacyFilter, RowFindings, has_private_mark, has_row_mark};
+use super::privacy::{PrivacyFilter, RowFindings, has_annotation_mark, has_row_mark};
 use super::row_errors::RowErrors;
 use super::selection::Selection;
 use super::timestamps::TimestampCollector;
@@ -84,15 +84,13 @@ impl<'a> RowCollector<'a> {
 
     pub fn start_table(&mut self, name: &str) {
         self.locations.start_table(name);
-        self.table_mark = Column::from_name(name)
-            .role
-            .is_private()
-            .then(|| format!("its table is named {name:?}"));
+        let is_marked = Column::from_name(name).role.is_private() || has_annotation_mark(name);
+        self.table_mark = is_marked.then(|| format!("its table is named {name:?}"));
     }
 
     /// Makes all rows of the table private if `title`, a text above its header, has a mark.
     pub fn check_title(&mut self, title: &str) {
-        if has_private_mark(title.trim()) {
+        if has_annotation_mark(title) {
             self.table_mark = Some(format!("a title is {:?}", title.trim()));
         }
     }

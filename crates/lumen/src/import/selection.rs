@@ -96,23 +96,25 @@ impl<'a> Selection<'a> {
                     format_names(table_names)
                 ),
             };
-            return Err(Question::for_inapplicable_option("table", message));
+            return Err(Question::new(QuestionKind::InapplicableOption, message)
+                .with_value_removal("table", &options.table, name));
         }
         if let Some(line_number) = self
             .unmatched_lines
             .first()
             .filter(|&&line_number| !self.is_past_end(line_number))
         {
-            let option = if options.skip_lines.contains(line_number) {
-                "skip_lines"
+            let (option, values) = if options.skip_lines.contains(line_number) {
+                ("skip_lines", &options.skip_lines)
             } else {
-                "keep_lines"
+                ("keep_lines", &options.keep_lines)
             };
             let message = format!(
                 "--{} names line {line_number}, but no row starts there",
                 option.replace('_', "-")
             );
-            return Err(Question::for_inapplicable_option(option, message));
+            return Err(Question::new(QuestionKind::InapplicableOption, message)
+                .with_value_removal(option, values, line_number));
         }
         let skipped_rows = format_count(self.skipped_row_count, "row");
         let notes = [

@@ -13,10 +13,10 @@ use super::lines::LineReader;
 use super::row::Row;
 use super::zip_content::{get_file_name, list_entries};
 use super::{InputFile, check_file_size};
-use crate::import::Quotes;
 use crate::import::privacy::has_row_mark;
 use crate::import::row_errors::SuspiciousRow;
 use crate::import::rows::{RowCollector, RowLink};
+use crate::import::{PrivateRows, Question, QuestionKind, Quotes};
 
 struct Archive<'a> {
     zip: ZipArchive<&'a File>,
@@ -150,18 +150,25 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     // A mark in any extension, published or not, concerns the location in its core row.
     let mut row_counts = vec![None; tables.len()];
     let mut has_links = selected_tables.iter().any(|table| !table.is_core);
+    let mut scan_failure = None;
     for (table, row_count) in tables.iter().zip(&mut row_counts).skip(1) {
         let result = archive.scan_table(table, |row| {
-            if has_row_mark(&name_cells(&table.fields, row))
-                && let Some(id) = hash_id(table, row)
-            {
+            if has_row_mark(&name_cells(&table.fields, row)) {
+                let id = hash_id(table, row).context("a marked row has no <coreid>")?;
                 collector.mark_core_row(id);
                 has_links = true;
             }
             Ok(())
         });
-        // The errors of a selected table are reported when it is read.
-        *row_count = result.ok();
+        let is_present = |location: &String| archive.resolve_location(location).is_ok();
+        match result {
+            Ok(count) => *row_count = Some(count),
+            Err(error) if table.locations.iter().any(is_present) => {
+                scan_failure = Some((&table.locations[0], error));
+            }
+            // An absent table has no marks.
+            Err(_) => {}
+        }
     }
     let get_link = |table: &Table, row: &Row| {
         let id = hash_id(table, row).filter(|_| has_links)?;
@@ -198,6 +205,21 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
             };
             collector.omit_table(name, row_count, cause);
         }
+    }
+    // Reading a selected table has reported its own errors.
+    if let Some((name, error)) = scan_failure
+        && collector.options.private_rows != Some(PrivateRows::Include)
+    {
+        let message = format!(
+            "{name:?} in the archive cannot be searched for private marks on the core rows: {error:#}"
+        );
+        bail!(
+            Question::new(QuestionKind::PrivateData, message).with_choice(
+                "Publish every row, private or not",
+                "private_rows",
+                "include"
+            )
+        );
     }
     Ok(())
 }

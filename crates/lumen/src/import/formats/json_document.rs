@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 
 use super::lines::MAX_ROW_BYTES;
 use crate::import::columns::{Column, MAX_COLUMN_COUNT};
+use crate::import::privacy::has_private_mark;
 use crate::import::vocabulary::{is_listed, is_observation_column, split_words};
 
 const BUFFER_BYTES: usize = 16 << 10;
@@ -104,6 +105,12 @@ impl DocumentOutline {
         match event {
             Event::Item { path, json } => {
                 self.has_other_list |= json.starts_with('[');
+                if json.starts_with('"')
+                    && let Ok(text) = serde_json::from_str::<String>(json)
+                    && has_private_mark(&text)
+                {
+                    self.private_mark = Some(format!("the member {path:?} around it has {text:?}"));
+                }
                 let paths = &mut self.array_paths;
                 if json.starts_with('{')
                     && paths.len() < MAX_COLUMN_COUNT

@@ -117,11 +117,13 @@ impl Layout {
         if options.skip_lines.contains(&line_number) {
             let message = format!("--skip-lines names {location}, which is the header");
             bail!(
-                Question::for_inapplicable_option("skip_lines", message).with_action(
-                    "Name the real header",
-                    "header_line",
-                    ChoiceAction::Enter("LINE".into())
-                )
+                Question::new(QuestionKind::InapplicableOption, message)
+                    .with_value_removal("skip_lines", &options.skip_lines, &line_number)
+                    .with_action(
+                        "Name the real header",
+                        "header_line",
+                        ChoiceAction::Enter("LINE".into())
+                    )
             );
         }
         let names = format_names(self.header.iter_values().take(NOTED_NAME_COUNT));

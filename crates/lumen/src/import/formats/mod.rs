@@ -1,5 +1,6 @@
 //! Recognizes the format of a file by its content, and passes its rows to a [`RowCollector`].
 
+mod annotations;
 mod archive;
 mod backup;
 mod comments;

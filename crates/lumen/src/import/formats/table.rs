@@ -3,6 +3,7 @@
 use anyhow::{Context, bail};
 
 use super::InputFile;
+use super::annotations::{BodyScanner, TitleScanner};
 use super::delimited::{Dialect, read_row};
 use super::dialect::infer_dialect;
 use super::layout::Layout;
@@ -10,7 +11,6 @@ use super::row::Row;
 use super::row_classifier::RowClassifier;
 use super::text_kind::check_for_plain_text;
 use crate::import::columns::{check_column_count, check_column_names};
-use crate::import::privacy::has_private_mark;
 use crate::import::row_errors::SuspiciousRow;
 use crate::import::rows::RowCollector;
 
@@ -20,11 +20,18 @@ pub const ROW_LABEL_COLUMN: &str = "column_1";
 pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (dialect, layout) = infer_dialect(input, collector.options)?;
     let mut lines = input.read_lines_from(1)?;
+    let mut titles = TitleScanner::default();
     for _ in 1..layout.header.line_number {
-        let (_, line) = lines.read_line()?.context("the file has changed")?;
-        line.split(dialect.separator)
-            .for_each(|title| collector.check_title(title));
+        let (line_number, line) = lines.read_line()?.context("the file has changed")?;
+        // A title need not have valid quotes.
+        let mut row = Row::with_capacity(line_number, line.len());
+        for text in line.split(dialect.separator) {
+            row.text.push_str(text.trim().trim_matches('"'));
+            row.end_cell(false);
+        }
+        titles.add_row(row, collector);
     }
+    titles.mark_column_groups(&layout.header, collector);
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
     read_table(&layout, Some(dialect), rows, |_| None, collector)
@@ -52,31 +59,21 @@ pub fn read_table(
         })?;
     collector.selection.match_lines(0, header.line_number);
     let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
-    // A skipped second line of the header can mark columns.
-    let subheader = layout
-        .sample
-        .first()
-        .filter(|row| collector.options.skip_lines.contains(&row.line_number));
-    for (name, (text, _)) in names
-        .iter()
-        .zip(subheader.into_iter().flat_map(Row::iter_cells))
-    {
-        collector
-            .privacy
-            .hidden_columns
-            .extend(has_private_mark(text).then(|| name.to_string()));
-    }
+    let mut annotations = BodyScanner::new(header);
     let mut classifier = RowClassifier::new(layout, dialect.map(|dialect| dialect.separator));
     let mut rows = rows.peekable();
-    while let Some(row) = rows
-        .next()
-        .transpose()?
-        .filter(|row| !collector.selection.is_past_end(row.line_number))
-    {
+    let mut is_at_end = false;
+    // What follows the last line need not be valid.
+    while let Some(row) = rows.next_if(|row| row.is_ok() || !is_at_end).transpose()? {
         let line_number = row.line_number;
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
         let is_kept = collector.options.keep_lines.contains(&line_number);
         let suspicion = classifier.describe_suspicious_row(&row, next_row, is_kept);
+        annotations.add_row(&row, suspicion.is_some(), collector);
+        is_at_end = collector.selection.is_past_end(line_number + 1);
+        if collector.selection.is_past_end(line_number) {
+            continue;
+        }
         collector.check_row(line_number, row.blank_line_count, |collector| {
             if let Some(description) = suspicion {
                 bail!(SuspiciousRow(description));
@@ -84,11 +81,8 @@ pub fn read_table(
             collector.row_mark = get_row_mark(line_number);
             collector.add_table_row(line_number, name_cells(&names, &row)?)
         })?;
-        // What follows the last line need not be valid.
-        if collector.selection.is_past_end(line_number + 1) {
-            break;
-        }
     }
+    annotations.finish_table(collector);
     Ok(())
 }
 

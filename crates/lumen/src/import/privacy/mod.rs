@@ -1,6 +1,7 @@
 //! Withholds private columns, private rows and contact details until the user chooses.
 
 mod contacts;
+mod drop_list;
 mod marks;
 mod phrases;
 
@@ -16,6 +17,7 @@ use super::{
 };
 pub use contacts::has_telephone_label;
 use contacts::is_labeled_number;
+use drop_list::DropList;
 pub use marks::ColumnRole;
 pub use phrases::has_private_mark;
 
@@ -59,6 +61,21 @@ pub fn has_row_mark(cells: &[(&str, &str)]) -> bool {
         .any(|(name, text)| !text.is_empty() && Column::from_name(name).role.marks_row(text))
 }
 
+/// Whether `text`, such as a title, a footer or a comment, makes what it annotates private.
+pub fn has_annotation_mark(text: &str) -> bool {
+    // A line can be a pair such as `public: no`, and a phrase can span lines.
+    has_private_mark(text.trim())
+        || text
+            .lines()
+            .any(|line| ColumnRole::Ordinary.marks_row(line))
+}
+
+/// Whether `name`, of a table or a group of columns, has a private mark.
+pub fn is_marked_name(name: &str) -> bool {
+    let role = Column::from_name(name).role;
+    role.is_private() && role != ColumnRole::Contact || has_private_mark(name)
+}
+
 /// What the cells of one row have shown.
 #[derive(Default)]
 pub struct RowFindings {
@@ -82,8 +99,9 @@ impl RowFindings {
 /// Applies `--private-columns`, `--private-rows` and `--drop-columns`.
 pub struct PrivacyFilter<'a> {
     options: &'a ImportOptions,
-    /// The key of each of `--drop-columns`, and whether the file has that column.
-    excluded_columns: Vec<(u64, bool)>,
+    drop_list: DropList,
+    /// Why all rows of a table are private, as found after they were collected.
+    pub footer_mark: Option<String>,
     /// The names of the columns that the current table hides, or marks outside their names.
     pub hidden_columns: Vec<String>,
     pub dropped_columns: indexmap::IndexSet<String, foldhash::fast::RandomState>,
@@ -99,10 +117,10 @@ pub struct PrivacyFilter<'a> {
 
 impl<'a> PrivacyFilter<'a> {
     pub fn new(options: &'a ImportOptions) -> Self {
-        let get_key = |name: &String| (Column::from_name(name).key, false);
         Self {
             options,
-            excluded_columns: options.drop_columns.iter().map(get_key).collect(),
+            drop_list: DropList::from_values(&options.drop_columns),
+            footer_mark: None,
             hidden_columns: Vec::new(),
             dropped_columns: Default::default(),
             private_columns: IndexMap::new(),
@@ -141,7 +159,7 @@ impl<'a> PrivacyFilter<'a> {
         value: Value,
         is_hidden: bool,
     ) -> bool {
-        let Column { key, role, .. } = Column::from_name(name);
+        let role = Column::from_name(name).role;
         if let Value::Text(text) = value
             && findings.mark.is_none()
             && role.marks_row(text)
@@ -151,14 +169,7 @@ impl<'a> PrivacyFilter<'a> {
                 format!("{:.60}", text.trim())
             ));
         }
-        let mut is_dropped = false;
-        for (_, is_found) in self
-            .excluded_columns
-            .iter_mut()
-            .filter(|column| column.0 == key)
-        {
-            (*is_found, is_dropped) = (true, true);
-        }
+        let mut is_dropped = self.drop_list.match_column(name);
         let is_private_column = is_hidden || role.is_private();
         let is_private = !is_dropped
             && match value {
@@ -208,11 +219,7 @@ impl<'a> PrivacyFilter<'a> {
 
     /// Asks about the private data that no option covers. Otherwise returns the notes for the preview.
     pub fn check_choices(&self) -> Result<Vec<String>, Question> {
-        let names = std::iter::zip(&self.options.drop_columns, &self.excluded_columns);
-        if let Some((name, _)) = names.into_iter().find(|(_, (_, is_found))| !is_found) {
-            let message = format!("--drop-columns names {name:?}, but the file has no such column");
-            return Err(Question::for_inapplicable_option("drop_columns", message));
-        }
+        self.drop_list.check_matches()?;
         let mut question = Question::new(QuestionKind::PrivateData, "");
         let (mut causes, mut notes) = (Vec::new(), Vec::new());
         if !self.dropped_columns.is_empty() {
@@ -242,6 +249,23 @@ impl<'a> PrivacyFilter<'a> {
                         "private_rows",
                         "include",
                     );
+            }
+        }
+        match (&self.footer_mark, self.options.private_rows) {
+            (None, _) => {}
+            (Some(mark), Some(PrivateRows::Include)) => notes.push(format!(
+                "Included, and public for good: all rows, although {mark}."
+            )),
+            (Some(mark), _) => {
+                causes.push(format!(
+                    "{mark}, which makes every row of its table private. Delete the note if it does not apply to them"
+                ));
+                question.choices.clear();
+                question = question.with_choice(
+                    "Publish all private rows, with their locations",
+                    "private_rows",
+                    "include",
+                );
             }
         }
         let columns = &self.private_columns;

@@ -5,6 +5,7 @@ mod content;
 mod json;
 mod options;
 mod privacy;
+mod private_annotations;
 mod tables;
 mod timestamps;
 mod workbooks;
