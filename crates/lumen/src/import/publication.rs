@@ -172,6 +172,17 @@ async fn import_rows(
         .await
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
     }
+    if summary.future_record_count > 0 {
+        let note = format!(
+            "Records that are more than 5 minutes in the future are omitted (such records: {}). Check \
+             the clock, or import the file again after their time.",
+            summary.future_record_count
+        );
+        if !options.dry_run {
+            bail!("{row_count} records are published, but not all. {note}");
+        }
+        summary.notes.push(note);
+    }
     Ok((summary, report))
 }
 

@@ -26,6 +26,9 @@ pub struct FileSummary {
     pub header_line: Option<u64>,
     /// The number of rows, or of records in a backup.
     pub row_count: usize,
+    /// The further records of a backup, which are over 5 minutes in the future and are not restored.
+    #[serde(default)]
+    pub future_record_count: usize,
     /// The sheets of a workbook or the tables of an archive, including omitted ones.
     pub tables: Vec<TableSummary>,
     /// The columns that are not published.

@@ -5,7 +5,9 @@ use std::path::Path;
 use anyhow::Result;
 use lumen_core::append_to_record_stream;
 
-use crate::support::{TestCluster, assert_failure, create_records_of_size, get_stdout};
+use crate::support::{
+    TestCluster, assert_failure, create_records_of_size, get_stdout, save_records, sign_record,
+};
 
 /// Peer 0 has a quota of 8 MB.
 async fn start_cluster() -> Result<TestCluster> {
@@ -78,4 +80,39 @@ async fn skipped_similar_rows_are_reported_as_pending() -> Result<()> {
     }
     assert_eq!(count_own_records(&cluster).await?, 2);
     Ok(())
+}
+
+#[tokio::test]
+async fn future_record_does_not_prevent_the_restore_of_the_others() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    let path = directory.path().join("backup.records");
+    write_backup(&path, 3)?;
+    let mut stream = Vec::new();
+    append_to_record_stream(&mut stream, &sign_record(0, 10_i64.pow(17), b"heron"));
+    std::fs::write(&path, [stream, std::fs::read(&path)?].concat())?;
+    let build_import = || cluster.build_command(0, &["import", path.to_str().unwrap()]);
+    assert!(get_stdout(build_import().arg("--dry-run")).contains("such records: 1"));
+    assert_failure(&mut build_import(), 1, "such records: 1");
+    assert_eq!(count_own_records(&cluster).await?, 3);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "Unexpected success")]
+async fn known_issue_backup_that_is_cut_between_records_is_refused() {
+    let (cluster, directory) = (
+        TestCluster::start(4).await.unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    let records = create_records_of_size(0..2, 100);
+    save_records(cluster.get_client(0), &records).await.unwrap();
+    let path = directory.path().join("backup.records");
+    let path = path.to_str().unwrap();
+    get_stdout(&mut cluster.build_command(0, &["export", "--output", path]));
+    let backup = std::fs::read(path).unwrap();
+    std::fs::write(path, &backup[..backup.len() / 2]).unwrap();
+    cluster
+        .build_command(0, &["import", path])
+        .assert()
+        .failure();
 }

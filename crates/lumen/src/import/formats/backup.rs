@@ -2,7 +2,7 @@
 
 use std::io::BufRead;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lumen_core::{Timestamp, verify_batch};
 use rayon::prelude::*;
 
@@ -16,6 +16,7 @@ pub fn read_backup(
     timestamp_limit: Timestamp,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
+    let mut record_number = 1;
     loop {
         let mut batch = Vec::new();
         let read_result = read_batch(&mut reader, &mut batch);
@@ -24,14 +25,19 @@ pub fn read_backup(
             .flat_map_iter(|records| verify_batch(records.to_vec()))
             .collect();
         for result in results {
-            let result =
-                result.and_then(|record| record.check_timestamp(timestamp_limit).map(|()| record));
-            let record =
-                result.with_context(|| format!("record {}", collector.summary.row_count + 1))?;
-            collector.add_entry(record.bytes())?;
+            let record = result.with_context(|| format!("record {record_number}"))?;
+            record_number += 1;
+            match record.check_timestamp(timestamp_limit) {
+                Ok(()) => collector.add_entry(record.bytes())?,
+                Err(_) => collector.summary.future_record_count += 1,
+            }
         }
-        read_result.with_context(|| format!("record {}", collector.summary.row_count + 1))?;
+        read_result.with_context(|| format!("record {record_number}"))?;
         if batch.is_empty() {
+            ensure!(
+                collector.summary.row_count > 0 || record_number == 1,
+                "every record is more than 5 minutes in the future. Check the clock"
+            );
             return Ok(());
         }
     }
