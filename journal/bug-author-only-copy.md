@@ -7,8 +7,10 @@
 
 **Cause.** The [audit](author-audit.md) ran only after a reconnection, started late, covered one day and 4,096 older saves, and paused 4 s per 768 IDs.
 
-**Fix.** One audit task covers every save. It starts a second after a reconnection, repeats every 4 minutes, runs 8 jobs at once, and pauses only after a failure.
+**Fix.** One audit task covers every save. It starts a second after a reconnection, repeats every 4 minutes, runs 3 to 8 jobs at once, and pauses only after a failure.
 The queue can delay a range by 1.5 intervals, so an interval of 400 s would use up the 10 minutes. The checkpoint and the second task, which gave recent saves priority, are deleted.
+Eight full probes exceed their timeout at 10 kB/s, so the number grows only while jobs are fast. That gained less than expected: 298 s instead of 346 s for 34,000 saves
+with about 25 missing ones (simulated, one seed). The likely reason is that a job that finds a loss offers all its IDs to 4 holders.
 The load controller still limits the rate of its rounds.
 
 The time until the next audit remains. Until the author's next message, reader and holders are in the same state as in a run without that save.

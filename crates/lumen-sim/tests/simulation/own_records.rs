@@ -35,6 +35,22 @@ fn add_saves(
     store.mark_saved(&[(ids, Vec::new())], saved_at).unwrap();
 }
 
+/// Adds saves of two days ago that their holders have.
+fn add_held_saves(
+    simulation: &Simulation,
+    author: &SimulatedPeer,
+    peers: &[SimulatedPeer],
+    candidate_count: usize,
+) {
+    let records = create_records_outside_slice(simulation, author, candidate_count);
+    for peer in peers {
+        let (slice, mut held) = (peer.peer().get_status().slice, records.clone());
+        held.retain(|record| slice.contains(record.address()));
+        append_records(std::slice::from_ref(peer), &held);
+    }
+    add_saves(simulation, author, &records, Duration::from_hours(48));
+}
+
 fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
     (peers.iter().filter(|peer| peer.has_record(record.id()))).count()
 }
@@ -127,18 +143,7 @@ fn returning_author_delivers_its_only_copies_within_seconds() {
 fn online_author_restores_old_saves_behind_thousands_of_later_ones() {
     run_simulation(2, async |simulation| {
         let (author, peers) = start_ring(&simulation).await;
-        let later_records = create_records_outside_slice(&simulation, &author, 12_000);
-        for peer in &peers {
-            let (slice, mut held) = (peer.peer().get_status().slice, later_records.clone());
-            held.retain(|record| slice.contains(record.address()));
-            append_records(std::slice::from_ref(peer), &held);
-        }
-        add_saves(
-            &simulation,
-            &author,
-            &later_records,
-            Duration::from_hours(48),
-        );
+        add_held_saves(&simulation, &author, &peers, 12_000);
         for _ in 0..2 {
             let records = create_records_outside_slice(&simulation, &author, 30);
             add_saves(&simulation, &author, &records, Duration::from_hours(1000));
@@ -230,4 +235,28 @@ fn destroyed_pending_writes_are_reported_until_they_are_dismissed() {
             assert_eq!(status, Some(WriteStatus::Saved));
         });
     }
+}
+
+#[test]
+fn audit_finishes_under_the_lowest_upload_limit() {
+    run_simulation(2, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        add_held_saves(&simulation, &author, &peers, 40_000);
+        let records = create_records_outside_slice(&simulation, &author, 30);
+        add_saves(&simulation, &author, &records, Duration::ZERO);
+        author.configure(|config| config.limits.upload_bytes_per_second = Some(10_000));
+        let peer = author.start().await;
+        let is_finished = || {
+            !peer.get_status().repair.is_auditing
+                && records
+                    .iter()
+                    .all(|record| count_copies(&peers, record) > 0)
+        };
+        let duration = simulation
+            .wait_until("the audit has delivered each", TIMEOUT, is_finished)
+            .await;
+        let (sent_bytes, save_count) =
+            (peer.get_status().bytes_sent, peer.get_status().record_count);
+        println!("{sent_bytes} bytes for {save_count} saves in {duration:?}");
+    });
 }

@@ -28,6 +28,8 @@ const MIN_FAILED_AUDIT_PAUSE: Duration = Duration::from_millis(5);
 /// The parts of the ring that are handed off, and that are audited, side by side. A peer can have the
 /// only copies of records in the whole ring, which nobody else can read until they are delivered.
 const MAX_HANDOFF_JOB_COUNT: usize = 8;
+/// This many full probes pass the lowest upload limit within their timeout.
+const MIN_AUDIT_SLOT_COUNT: usize = 3;
 
 /// A kind of repair, in order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,13 +92,12 @@ impl Task {
 
     /// Whether a job of this task may start beside `running_jobs`. Gossip would repeat the rounds of
     /// a merge.
-    fn has_free_slot(self, running_jobs: &[Job]) -> bool {
+    fn has_free_slot(self, running_jobs: &[Job], audit_slot_count: usize) -> bool {
         let mut tasks = running_jobs.iter().map(|job| job.task);
         match self {
             Self::Merge | Self::Gossip => tasks.all(|task| task > self),
-            Self::Handoff | Self::FullAudit => {
-                tasks.filter(|task| *task == self).count() < MAX_HANDOFF_JOB_COUNT
-            }
+            Self::FullAudit => tasks.filter(|task| *task == self).count() < audit_slot_count,
+            Self::Handoff => tasks.filter(|task| *task == self).count() < MAX_HANDOFF_JOB_COUNT,
             Self::Recheck => tasks.all(|task| task != self),
         }
     }
@@ -151,6 +152,8 @@ pub(super) struct RepairQueue {
     waiting_ranges: [RingMap<Entry>; Task::ALL.len()],
     paused_until: [Instant; Task::ALL.len()],
     running_jobs: Vec<Job>,
+    /// Grows while audit jobs are fast, and returns to the minimum after a slow one.
+    audit_slot_count: usize,
     next_id: u64,
     started_at: Instant,
     /// Shifts this peer's due times, and is the address at which its passes start. Otherwise all
@@ -165,6 +168,7 @@ impl RepairQueue {
             waiting_ranges: Default::default(),
             paused_until: [now; Task::ALL.len()],
             running_jobs: Vec::new(),
+            audit_slot_count: MIN_AUDIT_SLOT_COUNT,
             next_id: 0,
             started_at: now,
             random_offset,
@@ -213,6 +217,12 @@ impl RepairQueue {
             started_at,
             ..
         } = self.running_jobs.remove(index);
+        if task == Task::FullAudit && progress.offered_count > 0 {
+            self.audit_slot_count = match now - started_at < MIN_INTERVAL / 2 {
+                true => (self.audit_slot_count + 1).min(MAX_HANDOFF_JOB_COUNT),
+                false => MIN_AUDIT_SLOT_COUNT,
+            };
+        }
         let passed_length = range.length() - progress.remaining_length;
         let passed_range = AddressRange::new(range.start(), passed_length);
         for remaining_range in range.subtract(passed_range) {
@@ -304,19 +314,20 @@ impl RepairQueue {
     /// For each task with a free slot, its range that has been due longest, outside its running jobs.
     fn iter_candidates(&self) -> impl Iterator<Item = (Task, AddressRange, Entry)> {
         let tasks = Task::ALL.into_iter();
-        (tasks.filter(|task| task.has_free_slot(&self.running_jobs))).filter_map(|task| {
-            let start: Address = self.random_offset;
-            let first_half = AddressRange::new(start, RING_LENGTH - u64::from(start));
-            let running = self.running_jobs.iter().filter(|job| job.task == task);
-            let idle_ranges = subtract_ranges(
-                vec![first_half, first_half.complement()],
-                running.map(|job| job.range),
-            );
-            (idle_ranges.into_iter())
-                .flat_map(|range| self.waiting_ranges[task as usize].iter_range(range))
-                .min_by_key(|(_, entry)| entry.due_at)
-                .map(|(range, entry)| (task, range, *entry))
-        })
+        (tasks.filter(|task| task.has_free_slot(&self.running_jobs, self.audit_slot_count)))
+            .filter_map(|task| {
+                let start: Address = self.random_offset;
+                let first_half = AddressRange::new(start, RING_LENGTH - u64::from(start));
+                let running = self.running_jobs.iter().filter(|job| job.task == task);
+                let idle_ranges = subtract_ranges(
+                    vec![first_half, first_half.complement()],
+                    running.map(|job| job.range),
+                );
+                (idle_ranges.into_iter())
+                    .flat_map(|range| self.waiting_ranges[task as usize].iter_range(range))
+                    .min_by_key(|(_, entry)| entry.due_at)
+                    .map(|(range, entry)| (task, range, *entry))
+            })
     }
 
     fn get_start_time(&self, task: Task, entry: &Entry) -> Instant {

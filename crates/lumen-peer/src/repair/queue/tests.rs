@@ -158,7 +158,7 @@ fn jobs_start_by_priority_within_their_limits() {
     let mut expected = vec![Task::Handoff; MAX_HANDOFF_JOB_COUNT];
     expected.insert(0, Task::Merge);
     expected.push(Task::Recheck);
-    expected.extend([Task::FullAudit; MAX_HANDOFF_JOB_COUNT]);
+    expected.extend([Task::FullAudit; MIN_AUDIT_SLOT_COUNT]);
     assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.task)), expected);
     assert_eq!(jobs[0].range, SLICE);
     assert_eq!(harness.queue.poll_timeout(), None);
