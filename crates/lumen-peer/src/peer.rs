@@ -214,6 +214,11 @@ impl Peer {
         writes::get_write_result(&self.writes, id).await
     }
 
+    /// Network time, which differs from that of every other call and of every signed payload.
+    pub fn allocate_timestamp(&self) -> Timestamp {
+        self.writes.allocate_timestamp()
+    }
+
     /// Changes whenever damage destroys a pending write, no later than that write leaves the outbox.
     pub fn get_write_loss_count(&self) -> u64 {
         self.writes.losses.get_total_count()

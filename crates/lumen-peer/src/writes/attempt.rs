@@ -1,7 +1,7 @@
 //! One attempt of the author to collect acknowledgements for a batch.
 //!
 //! Acknowledgements count only within their attempt, which has its own nonce and ends after
-//! [`ATTEMPT_TIMEOUT`] or with the epoch. A quorum therefore never includes an old one.
+//! its timeout or with the epoch. A quorum therefore never includes an old one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
-use super::timing::ATTEMPT_TIMEOUT;
+use super::timing::{ATTEMPT_TIMEOUT, SEQUENTIAL_ATTEMPT_TIMEOUT};
 use super::{MAX_ATTEMPT_COUNT, TARGET_MACHINE_COUNT, Writes};
 use crate::holder_selection::rank_holders;
 use crate::membership::{Holders, PeerRecord};
@@ -33,8 +33,19 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    /// Starts sending `batch`, whose records lie in `holders.range`.
-    pub fn start(writes: &Arc<Writes>, holders: &Holders, batch: Batch) -> Self {
+    /// Starts sending `batch`, whose records lie in `holders.range`. `follows_timeout` says that the
+    /// previous attempt ran out of time.
+    pub fn start(
+        writes: &Arc<Writes>,
+        holders: &Holders,
+        batch: Batch,
+        follows_timeout: bool,
+    ) -> Self {
+        let is_sequential = follows_timeout && !batch.is_short();
+        let attempt_timeout = match is_sequential {
+            true => SEQUENTIAL_ATTEMPT_TIMEOUT,
+            false => ATTEMPT_TIMEOUT,
+        };
         let tally = Arc::new(Mutex::new(Tally::new(
             writes.config.machine_id.clone(),
             batch.ids.clone(),
@@ -46,7 +57,7 @@ impl Attempt {
             batch,
             nonce: writes.environment.with_rng(|rng| rng.random()),
             epoch: writes.membership.get_neighborhood().epoch,
-            deadline: Instant::now() + ATTEMPT_TIMEOUT,
+            deadline: Instant::now() + attempt_timeout,
             tally: tally.clone(),
             updates: update_sender,
         };
@@ -56,6 +67,8 @@ impl Attempt {
                 MAX_ATTEMPT_COUNT - sender.writes.attempt_permits.available_permits();
             let sending = if sender.batch.is_short() && attempt_count <= MAX_DIRECT_ATTEMPT_COUNT {
                 sender.send_directly().boxed()
+            } else if is_sequential {
+                sender.send_sequentially().boxed()
             } else {
                 sender.rank_coordinators();
                 sender.send_through_coordinators().boxed()

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use lumen_core::IdPrefix;
 use lumen_store::{Store, StoreError};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Writes;
 use super::attempt::Attempt;
@@ -17,7 +17,8 @@ use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
 use super::timing::{
-    HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY,
+    ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY,
+    TARGET_SAVE_LATENCY,
 };
 use super::{MAX_ATTEMPT_COUNT, QUORUM_MACHINE_COUNT};
 use crate::holder_selection::get_saturation_margin;
@@ -49,11 +50,13 @@ pub(super) async fn run_dispatch_loop(writes: Arc<Writes>) {
 }
 
 async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
+    let started_at = Instant::now();
     for freshness in [Freshness::Cached, Freshness::Fresh] {
+        let follows_timeout = started_at.elapsed() >= ATTEMPT_TIMEOUT;
         unsaved = group_by_holders(writes, unsaved, freshness)
             .map(async |group| {
                 let holders = group.holders.clone();
-                let unsaved = save_group(writes, group).await;
+                let unsaved = save_group(writes, group, follows_timeout).await;
                 if let Some(&OutgoingRecord { id, .. }) = unsaved.first() {
                     let obstacle = (holders
                         .and_then(|holders| find_obstacle(writes, &holders, &id)))
@@ -83,7 +86,11 @@ async fn save_page(writes: &Arc<Writes>, mut unsaved: Vec<OutgoingRecord>) {
 }
 
 /// Returns the records that remain unsaved.
-async fn save_group(writes: &Arc<Writes>, group: Group) -> Vec<OutgoingRecord> {
+async fn save_group(
+    writes: &Arc<Writes>,
+    group: Group,
+    follows_timeout: bool,
+) -> Vec<OutgoingRecord> {
     let Group {
         holders: Some(holders),
         mut records,
@@ -102,7 +109,7 @@ async fn save_group(writes: &Arc<Writes>, group: Group) -> Vec<OutgoingRecord> {
         return records;
     }
     let (sent_count, mut saved_ids) = (ids.len(), BTreeSet::new());
-    if let Err(error) = run_attempt(writes, holders, ids, &mut saved_ids).await {
+    if let Err(error) = run_attempt(writes, holders, ids, follows_timeout, &mut saved_ids).await {
         tracing::warn!(%error, "writes stay pending because the store failed");
     }
     let byte_count: usize = records.iter().map(|record| record.byte_count).sum();
@@ -125,6 +132,7 @@ async fn run_attempt(
     writes: &Arc<Writes>,
     holders: Arc<Holders>,
     ids: Vec<IdPrefix>,
+    follows_timeout: bool,
     saved_ids: &mut BTreeSet<IdPrefix>,
 ) -> Result<(), StoreError> {
     let _permit = writes.attempt_permits.acquire().await;
@@ -133,7 +141,7 @@ async fn run_attempt(
     // A large body may be late because it is still being transmitted.
     let watched_id = batch.ids.first().copied().filter(|_| batch.is_short());
     let mut new_holder = Box::pin(wait_for_new_holder(writes, holders.clone(), watched_id));
-    let mut attempt = Attempt::start(writes, &holders, batch);
+    let mut attempt = Attempt::start(writes, &holders, batch, follows_timeout);
     while saved_ids.len() < record_count {
         let receipts = tokio::select! {
             biased;

@@ -1,9 +1,9 @@
 //! Writes: the outbox, replication to 3 other machines, and push.
 //!
 //! At the author, a record passes through `submission`, `queue`, `dispatch`, `grouping`
-//! and `attempt`, which sends it to all holders (`direct`) or to one (`coordinated`). There `replica`
-//! stores it, passes it to `forwarding`, and returns the signed acknowledgements, which
-//! `tally` counts.
+//! and `attempt`, which sends it to all holders (`direct`), to one (`coordinated`) or to one after
+//! another (`sequential`). There `replica` stores it, passes it to `forwarding`, and returns the signed
+//! acknowledgements, which `tally` counts.
 
 mod allowances;
 mod attempt;
@@ -24,6 +24,8 @@ mod push_buffer;
 mod queue;
 mod refetch;
 mod replica;
+mod sequential;
+mod signing_clock;
 mod submission;
 mod tally;
 mod timing;
@@ -32,7 +34,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::{Problem, RecordError, RecordId};
+use lumen_core::{Problem, RecordError, RecordId, Timestamp};
 use lumen_store::{Replica, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -46,6 +48,7 @@ use self::push_buffer::PushBuffer;
 use self::queue::SendQueue;
 pub(crate) use self::refetch::run_refetch_loop;
 pub(crate) use self::replica::handle_stream;
+use self::signing_clock::SigningClock;
 pub(crate) use self::submission::{get_write_result, write_payload, write_records};
 use crate::byte_budget::ByteBudget;
 use crate::ingest::Ingest;
@@ -127,6 +130,7 @@ pub(crate) struct Writes {
     attempt_permits: Semaphore,
     late_coordinators: Mutex<LateCoordinators>,
     obstacles: Mutex<Obstacles>,
+    signing_clock: Mutex<SigningClock>,
     queue: Mutex<SendQueue>,
     queue_changed: Notify,
     /// Signals that the outbox may hold records that are neither queued nor in flight.
@@ -159,6 +163,7 @@ impl Writes {
             attempt_permits: Semaphore::new(MAX_ATTEMPT_COUNT),
             late_coordinators: Mutex::default(),
             obstacles: Mutex::default(),
+            signing_clock: Mutex::default(),
             queue: Mutex::default(),
             queue_changed: Notify::new(),
             retry_needed: Notify::new(),
@@ -182,6 +187,12 @@ impl Writes {
         self.obstacles
             .lock()
             .find_problems(&self.store, network_time)
+    }
+
+    /// Network time, which differs for each call.
+    pub fn allocate_timestamp(&self) -> Timestamp {
+        let mut clock = self.signing_clock.lock();
+        clock.allocate_timestamp(self.membership.get_network_time())
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut SendQueue)) {

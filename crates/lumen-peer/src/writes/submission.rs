@@ -32,7 +32,7 @@ pub(crate) async fn write_payload(
 ) -> Result<WriteResult, WriteError> {
     writes.wait_for_first_neighborhood().await;
     writes.membership.wait_for_network_time().await;
-    let timestamp = timestamp.unwrap_or_else(|| writes.membership.get_network_time());
+    let timestamp = timestamp.unwrap_or_else(|| writes.allocate_timestamp());
     match VerifiedRecord::sign(&writes.identity.author_key, timestamp, &payload) {
         Ok(record) => Ok(write_records(writes, vec![record.bytes().clone()], timeout)
             .await?

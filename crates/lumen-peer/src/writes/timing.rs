@@ -12,6 +12,8 @@ pub(super) const TARGET_SAVE_LATENCY: Duration = Duration::from_millis(1500);
 pub(super) const SLOW_SAVE_LATENCY: Duration = TARGET_SAVE_LATENCY.saturating_mul(2);
 /// Leaves a large body's second coordinator as much time as its first.
 pub(super) const ATTEMPT_TIMEOUT: Duration = SLOW_SAVE_LATENCY.saturating_mul(4);
+/// Leaves each holder of a quorum, and one that fails, the time for which a holder serves a request.
+pub(super) const SEQUENTIAL_ATTEMPT_TIMEOUT: Duration = ATTEMPT_TIMEOUT.saturating_mul(4);
 /// Within the time for which a holder recognizes a retransmission, so that it stores a body once.
 pub(super) const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// Longer than membership needs to remove a failed peer.

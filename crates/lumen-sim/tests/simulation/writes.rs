@@ -395,3 +395,52 @@ fn large_outbox_is_saved_over_a_slow_uplink() {
         save_large_outbox(&simulation, &peers[4]).await;
     });
 }
+
+#[test]
+fn large_records_are_saved_when_every_peer_has_an_upload_limit() {
+    for (bytes_per_second, record_count) in [(10_000, 1), (20_000, 1), (50_000, 10), (10_000, 6)] {
+        run_simulation(12, async |simulation| {
+            let peers = simulation
+                .add_configured_peers(12, |config| {
+                    config.limits.upload_bytes_per_second = Some(bytes_per_second)
+                })
+                .await;
+            let records = encode_records(&simulation.create_records(record_count, 64_000));
+            write_records(&peers[11], records).await.unwrap();
+            let is_saved = || is_outbox_empty(&peers[11]);
+            let duration = simulation
+                .wait_until("all are saved", Duration::from_secs(600), is_saved)
+                .await;
+            println!(
+                "{record_count} records at {bytes_per_second} B/s: {duration:?} after the response"
+            );
+        });
+    }
+}
+
+#[test]
+fn batch_is_saved_in_time_beside_holders_with_slow_uplinks() {
+    for seed in 0..6 {
+        run_simulation(seed, async |simulation| {
+            let profile = LinkProfile {
+                upload_bytes_per_second: Some(20_000),
+                ..LinkProfile::HOME
+            };
+            (0..8).for_each(|machine| simulation.network().set_link_profile(machine, profile));
+            let peers = simulation.add_peers(12).await;
+            peers[11]
+                .save_records(&simulation.create_records(2, 60_000))
+                .await;
+        });
+    }
+}
+
+#[test]
+fn equal_payloads_in_one_microsecond_become_distinct_records() {
+    run_simulation(1, async |simulation| {
+        let peer = simulation.add_peers(4).await[0].peer();
+        let write_payload = || peer.write_payload("heron".into(), None, WRITE_TIMEOUT);
+        let (first, second) = tokio::join!(write_payload(), write_payload());
+        assert_ne!(first.unwrap().id, second.unwrap().id);
+    });
+}

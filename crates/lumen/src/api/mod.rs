@@ -67,6 +67,8 @@ impl ApiState {
     /// The peer's status, with a problem for each unfinished import.
     fn get_status(&self) -> PeerStatus {
         let mut status = self.peer.get_status();
+        // `lumen put` signs with this time.
+        status.network_time_us = self.peer.allocate_timestamp().0;
         status.problems.extend(self.imports.list_problems());
         status
     }
