@@ -51,6 +51,9 @@ pub(super) struct Initiator<'a> {
     pub peer: &'a PeerRecord,
     pub range: AddressRange,
     pub purpose: Purpose,
+    /// Records up to this time are compared also beyond the own timestamp limit. Receiving one of those
+    /// fails the round.
+    pub time_bound: Option<Timestamp>,
     pub monitor: &'a Arc<RoundMonitor>,
 }
 
@@ -345,6 +348,8 @@ impl Initiator<'_> {
         initiate: impl FnOnce(RoundInput, RoundOptions) -> (Round, Vec<u8>) + Send + 'static,
     ) -> (Round, Bytes) {
         let mut input = create_round_input(self.replication, self.range, self.purpose);
+        input.timestamp_limit =
+            (input.timestamp_limit).max(self.time_bound.unwrap_or(Timestamp::MIN));
         // A peer has few records outside its slice. Letting it offer them all costs less than
         // discovering the many that it lacks.
         if matches!(self.purpose, Purpose::CrossCheck { .. })

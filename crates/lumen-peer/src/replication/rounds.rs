@@ -74,6 +74,7 @@ async fn run_monitored_round(
         peer,
         range,
         purpose,
+        time_bound: None,
         monitor,
     };
     let has_path = replication.network.has_datagram_path(&peer.address);

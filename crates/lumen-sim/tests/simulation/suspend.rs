@@ -148,3 +148,29 @@ fn pause_of_both_clocks_causes_no_refusal_and_starts_an_epoch() {
         assert_eq!(result.unwrap().status, WriteStatus::Saved);
     });
 }
+
+/// The median steps back by 70 s, which leaves the saved records beyond the joiner's timestamp limit.
+#[test]
+fn joiner_is_not_complete_without_saved_records_beyond_its_timestamp_limit() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_secs(295));
+        let author = peers[0].peer();
+        let write = author.write_payload("ahead".into(), Some(timestamp), Duration::from_secs(30));
+        let result = write.await.unwrap();
+        assert_eq!(result.status, WriteStatus::Saved);
+        advance_wall_clocks(&simulation, -70_000_000);
+        sleep(Duration::from_secs(15)).await;
+
+        let joiner = simulation.create_peer(simulation.allocate_machine());
+        joiner.start().await;
+        let is_complete = || joiner.peer().get_status().state == ChunkState::Complete;
+        (simulation.wait_until(
+            "the joiner is complete",
+            Duration::from_mins(2),
+            is_complete,
+        ))
+        .await;
+        assert!(joiner.has_record(result.id));
+    });
+}

@@ -11,11 +11,12 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use lumen_completeness::{Duties, Event};
+use lumen_completeness::{Duties, Event, Version};
 use lumen_core::ranges::{get_incomplete_ranges, merge_ranges};
-use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
+use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId, Timestamp};
 use lumen_net::{NetError, Priority};
 use lumen_store::StoreError;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -37,9 +38,17 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// would otherwise offer the same missing records at once.
 const MAX_LARGE_ROUND_COUNT: usize = 4;
 
-/// The failures of consecutive passes.
+/// What consecutive passes share.
 #[derive(Default)]
-pub(super) struct Checks(BTreeMap<PeerId, Backoff>);
+pub(super) struct Checks {
+    backoffs: BTreeMap<PeerId, Backoff>,
+    time_bound: TimeBound,
+}
+
+/// The latest timestamp of a record that was saved before a slice version. A holder of such a record
+/// fails its check until the own timestamp limit admits it. Retries keep the bound, so that further
+/// writes cannot prolong the wait.
+type TimeBound = Mutex<Option<(Version, Timestamp)>>;
 
 /// What the checks of one pass share.
 struct Pass<'a> {
@@ -47,6 +56,7 @@ struct Pass<'a> {
     units: &'a [FinishedUnit],
     /// From before the transfer.
     version: SliceVersion,
+    time_bound: &'a TimeBound,
     round_trip_time: Duration,
     ranges_without_quorum: watch::Sender<Vec<AddressRange>>,
     large_round_permits: Semaphore,
@@ -55,7 +65,10 @@ struct Pass<'a> {
 impl Checks {
     /// When the next outstanding check may start.
     pub fn get_retry_time(&self) -> Option<Instant> {
-        self.0.values().filter_map(|backoff| backoff.retry_at).min()
+        self.backoffs
+            .values()
+            .filter_map(|backoff| backoff.retry_at)
+            .min()
     }
 
     /// Tries each outstanding check once, also those that become due meanwhile.
@@ -68,7 +81,7 @@ impl Checks {
         let slice = &replication.slice;
         let mut duty_changes = slice.watch_duties();
         let duties = slice.get_duties();
-        self.0
+        self.backoffs
             .retain(|peer_id, _| duties.checks.contains_key(peer_id));
         if duties.checks.is_empty() {
             return Ok(());
@@ -79,12 +92,12 @@ impl Checks {
         {
             return Err(StoreError::Full);
         }
-        // Records beyond the own timestamp limit are left out of every round.
         replication.membership.wait_for_network_time().await;
         let pass = Pass {
             replication,
             units,
             version,
+            time_bound: &self.time_bound,
             round_trip_time: get_median_round_trip_time(replication, &duties),
             ranges_without_quorum: watch::Sender::default(),
             large_round_permits: Semaphore::new(MAX_LARGE_ROUND_COUNT),
@@ -102,7 +115,7 @@ impl Checks {
                 std::mem::replace(ranges, duties.ranges_without_quorum) != *ranges
             });
             for (&peer_id, due) in &duties.checks {
-                let backoff = self.0.entry(peer_id).or_default();
+                let backoff = self.backoffs.entry(peer_id).or_default();
                 if !backoff.is_running()
                     && running.len() < MAX_SOURCE_COUNT
                     && tried_ids.insert(peer_id)
@@ -124,7 +137,7 @@ impl Checks {
             {
                 return Ok(());
             }
-            let retry_time = (self.0.iter())
+            let retry_time = (self.backoffs.iter())
                 .filter(|(peer_id, backoff)| backoff.is_running() && !tried_ids.contains(peer_id))
                 .filter_map(|(_, backoff)| backoff.retry_at)
                 .min();
@@ -136,7 +149,7 @@ impl Checks {
                     };
                     first_attempt_ids.remove(&peer_id);
                     // Also after a success, the state machine can ask for the holder again.
-                    self.0.entry(peer_id).or_default().record_failure();
+                    self.backoffs.entry(peer_id).or_default().record_failure();
                 }
                 Ok(()) = duty_changes.changed() => {}
                 Some(()) = OptionFuture::from(retry_time.map(sleep_until)) => {}
@@ -223,6 +236,7 @@ impl Pass<'_> {
             purpose: Purpose::CrossCheck {
                 max_arrival_age: replication.slice.get_monotonic_time() - cutoff.time,
             },
+            time_bound: Some(self.get_time_bound(range)),
             monitor,
         };
         // A probe without these records avoids discovering them again with every holder.
@@ -315,6 +329,21 @@ impl Pass<'_> {
             () = silence => {}
             () = lack_of_records => {}
         }
+    }
+
+    fn get_time_bound(&self, range: AddressRange) -> Timestamp {
+        let slice = &self.replication.slice;
+        let version = slice.get_version().sequence_number;
+        let max_timestamp = self.replication.membership.get_max_saved_timestamp();
+        let mut bound = self.time_bound.lock();
+        bound.take_if(|(version, _)| {
+            (slice.lock_state().completeness).has_reset_since(range, *version)
+        });
+        let (_, timestamp) = bound.get_or_insert((version, max_timestamp));
+        if *timestamp == Timestamp::MAX {
+            *timestamp = max_timestamp;
+        }
+        *timestamp
     }
 
     fn get_late_delay(&self) -> Duration {

@@ -193,6 +193,7 @@ impl Transfer<'_> {
                     peer: &peer,
                     range,
                     purpose: Purpose::CatchUp,
+                    time_bound: None,
                     monitor: &monitor,
                 };
                 let result = Abortable::new(initiator.run_round(None), registration).await;
