@@ -1,19 +1,21 @@
 //! Detects a disk that neither completes nor fails writes, and keeps it from taking every disk thread.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::Problem;
 use lumen_store::{Store, StoreError};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::services::Services;
 
 /// The disk is stalled once writes are in progress and none has ended for this long.
 const STALL_DURATION: Duration = Duration::from_secs(5);
-/// On a stalled disk, further writes wait without a thread.
-const MAX_STALLED_WRITE_COUNT: usize = 4;
+/// The most durable writes that occupy a disk thread at once; further ones wait without a thread.
+/// An executor needs more disk threads than this, so that reads end while writes are stalled.
+pub const MAX_DISK_WRITE_COUNT: usize = 64;
 
 #[derive(Default)]
 struct WritesInProgress {
@@ -30,8 +32,19 @@ impl WritesInProgress {
 }
 
 /// The durable writes to the store that are in progress.
-#[derive(Default)]
-pub(crate) struct DiskMonitor(watch::Sender<WritesInProgress>);
+pub(crate) struct DiskMonitor {
+    writes: watch::Sender<WritesInProgress>,
+    write_permits: Arc<Semaphore>,
+}
+
+impl Default for DiskMonitor {
+    fn default() -> Self {
+        Self {
+            writes: watch::Sender::default(),
+            write_permits: Arc::new(Semaphore::new(MAX_DISK_WRITE_COUNT)),
+        }
+    }
+}
 
 /// Moves into the disk job, which runs to its end even if its caller is canceled.
 struct WriteGuard(watch::Sender<WritesInProgress>, u64);
@@ -52,19 +65,16 @@ impl DiskMonitor {
         services: &Services,
         job: impl FnOnce(&Store) -> T + Send + 'static,
     ) -> T {
-        let may_start = |writes: &WritesInProgress| {
-            writes.numbers.len() < MAX_STALLED_WRITE_COUNT || writes.get_stall_duration().is_none()
-        };
-        drop(self.0.subscribe().wait_for(may_start).await);
-        let mut guard = WriteGuard(self.0.clone(), 0);
-        self.0.send_modify(|writes| {
+        let permit = self.write_permits.clone().acquire_owned().await;
+        let mut guard = WriteGuard(self.writes.clone(), 0);
+        self.writes.send_modify(|writes| {
             guard.1 = writes.next_number;
             writes.next_number += 1;
             writes.numbers.insert(guard.1);
             writes.progress_time.get_or_insert_with(Instant::now);
         });
         let guarded_job = move |store: &Store| {
-            let _guard = guard;
+            let _guards = (guard, permit);
             job(store)
         };
         services.run_store_job(guarded_job).await
@@ -78,7 +88,7 @@ impl DiskMonitor {
     ) -> Result<T, E> {
         let stall = async {
             sleep(timeout).await;
-            let mut changes = self.0.subscribe();
+            let mut changes = self.writes.subscribe();
             loop {
                 let progress_time = changes.borrow_and_update().progress_time;
                 match progress_time {
@@ -101,14 +111,14 @@ impl DiskMonitor {
 
     /// Waits until every write that has started has ended.
     pub async fn wait_for_earlier_writes(&self) {
-        let end_number = self.0.borrow().next_number;
+        let end_number = self.writes.borrow().next_number;
         let has_ended =
             |writes: &WritesInProgress| writes.numbers.range(..end_number).next().is_none();
-        drop(self.0.subscribe().wait_for(has_ended).await);
+        drop(self.writes.subscribe().wait_for(has_ended).await);
     }
 
     pub fn find_problem(&self) -> Option<Problem> {
-        let seconds = self.0.borrow().get_stall_duration()?.as_secs();
+        let seconds = self.writes.borrow().get_stall_duration()?.as_secs();
         let message = format!(
             "The disk of the data directory has completed no write for {seconds} s, so this peer \
             stores no records. Check the disk, its cable and its mount."

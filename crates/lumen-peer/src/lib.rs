@@ -23,6 +23,7 @@ mod store_maintenance;
 pub mod writes;
 
 pub use config::{NetworkChoice, PeerConfig};
+pub use disk_monitor::MAX_DISK_WRITE_COUNT;
 pub use identity::Identity;
 pub use lumen_core::Problem;
 pub use lumen_membership::{self as membership, Clock, Environment};

@@ -8,13 +8,13 @@ use anyhow::{anyhow, ensure};
 use futures::future::BoxFuture;
 use lumen_core::Timestamp;
 use lumen_net::{Executor, Job};
-use lumen_peer::Clock;
+use lumen_peer::{Clock, MAX_DISK_WRITE_COUNT};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Tasks only move bytes; verification, compression and disk access run on other threads.
 const MAX_TASK_THREADS: usize = 4;
-/// The most disk jobs that run at once. Further jobs wait in a queue.
+/// The disk threads beyond those that durable writes can occupy. Further jobs wait in a queue.
 const MAX_DISK_THREADS: usize = 64;
 const MAX_DISK_THREADS_PER_CORE: usize = 16;
 /// Idle threads take jobs in turn, so a longer timeout lets rare periodic jobs keep several alive.
@@ -42,7 +42,9 @@ pub fn limit_allocator_arenas() {
 pub fn build_runtime(core_count: usize) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_TASK_THREADS))
-        .max_blocking_threads(MAX_DISK_THREADS.min(core_count * MAX_DISK_THREADS_PER_CORE))
+        .max_blocking_threads(
+            MAX_DISK_WRITE_COUNT + MAX_DISK_THREADS.min(core_count * MAX_DISK_THREADS_PER_CORE),
+        )
         .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()
