@@ -96,6 +96,16 @@ fn peer_with_a_failed_disk_is_partial_and_confirms_nothing() {
 }
 
 #[test]
+fn holder_confirms_although_its_verification_outlasts_a_probe() {
+    run_simulation(1, async |simulation| {
+        let (peers, _) = save_record(&simulation).await;
+        (peers[4].process()).set_disk_latency(Duration::from_secs(20));
+        let progress = peers[0].peer().leave_network(Duration::from_secs(75)).await;
+        assert_eq!(progress, LeaveProgress::default());
+    });
+}
+
+#[test]
 fn record_in_a_bad_sector_is_fetched_again() {
     run_simulation(1, async |simulation| {
         let (peers, record) = save_record(&simulation).await;

@@ -198,8 +198,9 @@ fn bad_sector_costs_only_the_records_in_its_page() {
             .filter(is_readable)
             .map(|record| record.id().prefix());
         assert!(BTreeSet::from_iter(readable_ids).is_superset(&expected_ids));
+        scrub_store(&store);
         run_read_retries(&store);
-        assert!(read_all_ids(&store).is_superset(&expected_ids));
+        assert_eq!(read_all_ids(&store), expected_ids);
         assert!(disk.read_files().contains_key(FIRST_LOG_NAME));
         // Only a snapshot tells which records the sector holds, and so that all of them are back.
         store.append_records(&records, Origin::Replica).unwrap();

@@ -4,11 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use lumen_core::{AddressRange, IdPrefix};
 use lumen_store::{REPLICA_OVERHEAD_BYTES, StoreError};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
 use crate::ingest::MAX_ARRIVAL_AGE;
@@ -19,6 +20,8 @@ use crate::replication::{Replication, SyncError};
 const MAX_CLAIM_COUNT: usize = 1 << 16;
 /// Pruning visits every claim, so it runs at most once per this many offered IDs.
 const PRUNING_INTERVAL_ID_COUNT: usize = MAX_CLAIM_COUNT / 8;
+/// Half of the time for which the sender of a probe waits.
+const PROBE_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The records that some session has requested, each with that session's number.
 #[derive(Default)]
@@ -185,7 +188,15 @@ pub(in crate::replication) async fn answer_probe(
     replication: &Replication,
     offer: &Offer,
 ) -> Selection {
-    let mut missing_ids = find_unverified_ids(replication, offer).await;
+    let verification = timeout(
+        PROBE_VERIFICATION_TIMEOUT,
+        find_unverified_ids(replication, offer),
+    );
+    let Ok(mut missing_ids) = verification.await else {
+        // A requested record makes the sender repeat the offer in a round, which waits longer.
+        let ids = offer.iter().map(|(id, _)| *id).collect();
+        return create_selection(offer, &ids, Bitmap::default());
+    };
     let declined = decline_records(
         replication,
         offer,
