@@ -32,9 +32,15 @@ impl Store {
         let is_append_failing = self.append_failure.lock().is_some();
         let catalog = self.catalog.read();
         let capacity_bytes = self.get_capacity_bytes();
+        let directory_bytes = self.get_directory_bytes(&catalog);
+        // Once this reaches the capacity, offers are declined although no append fails.
+        let bulk_limit_bytes =
+            directory_bytes + self.get_metadata_growth_bytes(&catalog) + self.get_headroom_bytes();
         let is_space_low = is_append_failing
             || capacity_bytes < self.options.quota_bytes
-                && self.get_directory_bytes(&catalog) > capacity_bytes / 4 * 3
+                && (directory_bytes > capacity_bytes / 4 * 3
+                    || bulk_limit_bytes + capacity_bytes / LOW_SPACE_GARBAGE_DIVISOR
+                        > capacity_bytes)
             || self.get_available_bytes(&catalog)
                 < self.options.quota_bytes / LOW_SPACE_GARBAGE_DIVISOR
                     + self.get_author_share_bytes()

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use crate::catalog::Catalog;
+use crate::error::is_space_error;
 use crate::file_system::open_or_create_file;
 use crate::{FileSystem, Store, StoreError};
 
@@ -81,7 +82,7 @@ impl Store {
     /// Sizes the reserve for `record_bytes` of new records; with 0, it also returns any excess.
     /// Returns false if the reserve does not fit the disk.
     pub(crate) fn update_reserve(&self, record_bytes: u64) -> bool {
-        // Other errors mean that the file system cannot preallocate, or fail the append too.
+        // Other errors fail the append too.
         let is_allocated = self.reserve.borrower_count.load(Ordering::SeqCst) == 0
             && !matches!(self.resize_reserve(record_bytes), Err(StoreError::Full));
         if !is_allocated {
@@ -90,17 +91,19 @@ impl Store {
         is_allocated
     }
 
-    /// The unused quota, less the space to compact a log file that a higher quota let grow.
-    fn get_max_reserve_bytes(&self, catalog: &Catalog) -> u64 {
+    /// The quota that `record_bytes` leave unused, less the space to compact a log file that a higher
+    /// quota let grow. The space for the small files of a start comes out of the reserved log files.
+    fn get_max_reserve_bytes(&self, catalog: &Catalog, record_bytes: u64) -> u64 {
         let excess_file_bytes =
             (catalog.files.get_max_length()).saturating_sub(self.options.log_file_bytes);
         self.get_available_bytes(catalog)
-            .saturating_sub(excess_file_bytes)
+            .saturating_sub(excess_file_bytes + record_bytes)
+            .max(MIN_STATE_FILE_BYTES.min(self.options.log_file_bytes / 2))
     }
 
     /// Shortens a reserve that was allocated under a higher quota.
     pub(crate) fn trim_reserve(&self) -> io::Result<()> {
-        let max_bytes = self.get_max_reserve_bytes(&self.catalog.read());
+        let max_bytes = self.get_max_reserve_bytes(&self.catalog.read(), 0);
         if let Ok(reserve) = self.log_files.file_system.open_file(RESERVE_NAME)
             && reserve.get_length()? > max_bytes
         {
@@ -116,9 +119,7 @@ impl Store {
             .min(log_file_bytes / 2);
         let catalog = self.catalog.read();
         // Near the quota, free space replaces the file.
-        let max_bytes = self
-            .get_max_reserve_bytes(&catalog)
-            .saturating_sub(record_bytes);
+        let mut max_bytes = self.get_max_reserve_bytes(&catalog, record_bytes);
         // Tombstones need no space of their own, because they shorten the next snapshot by more.
         let required_bytes = self.get_metadata_growth_bytes(&catalog)
             + catalog.files.get_max_length()
@@ -130,7 +131,11 @@ impl Store {
         let reserve = open_or_create_file(file_system, RESERVE_NAME)?;
         let length = reserve.get_length()?;
         if length < required_bytes.min(max_bytes) {
-            reserve.allocate_space(target_bytes)?;
+            match reserve.allocate_space(target_bytes) {
+                // The file system cannot preallocate, so free space replaces the file here too.
+                Err(error) if !is_space_error(&error) => max_bytes = length,
+                result => result?,
+            }
         } else if length > max_bytes || record_bytes == 0 && length > target_bytes {
             reserve.set_length(target_bytes)?;
         }

@@ -50,6 +50,7 @@ struct DiskState {
     durable_directory: Directory,
     unsynced_changes: Vec<DirectoryChange>,
     capacity_bytes: Option<u64>,
+    supports_preallocation: bool,
     operation_count: u64,
     read_bytes: u64,
     sync_count: u64,
@@ -135,6 +136,7 @@ impl SimulatedDisk {
             directory,
             unsynced_changes: Vec::new(),
             capacity_bytes: None,
+            supports_preallocation: true,
             operation_count: 0,
             read_bytes: 0,
             sync_count: 0,
@@ -196,6 +198,11 @@ impl SimulatedDisk {
     /// Limits the total length of the files. A write past the limit applies a prefix and fails.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes `allocate_space` fail, as on a file system without `fallocate`.
+    pub fn disable_preallocation(&self) {
+        self.0.lock().supports_preallocation = false;
     }
 
     /// XORs the byte at `offset` of the file `name` with `mask`, in the cache and on disk.

@@ -171,6 +171,9 @@ impl File for FileHandle {
 
     fn allocate_space(&self, length: u64) -> io::Result<()> {
         let state = self.mount.start_mutation()?;
+        if !state.supports_preallocation {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         if length > state.get_max_length(&self.inode) {
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -294,3 +294,55 @@ fn lack_of_space_is_reported_only_until_space_is_free() {
         assert_eq!(store.get_statistics().append_error, None);
     }
 }
+
+#[test]
+fn store_without_preallocation_leaves_the_space_to_compact() {
+    let disk = SimulatedDisk::new(0);
+    disk.disable_preallocation();
+    disk.set_capacity(Some(400_000));
+    let store = open_store(&disk, 1 << 20);
+    let mut records = fill_store(&store, 0, Origin::Replica);
+    let deleted_ids = collect_ids(&records.split_off(records.len() * 3 / 4));
+    store.delete_records(&deleted_ids).unwrap();
+    finish_maintenance(&store, &disk, || assert_holds_exactly(&store, &records));
+    assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
+}
+
+#[test]
+fn store_at_its_quota_writes_a_state_file_on_a_full_disk() {
+    let (disk, store) = create_store_with_quota();
+    fill_store(&store, 0, Origin::Own);
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    StateFiles::new(disk.mount())
+        .write_value("value", 1, &vec![1u8; 4000])
+        .unwrap();
+}
+
+#[test]
+fn garbage_is_compacted_when_bulk_room_runs_out_without_a_failed_append() {
+    let disk = SimulatedDisk::new(0);
+    disk.set_capacity(Some(2_000_000));
+    let store = open_store(&disk, 64 << 20);
+    let records = fill_store(&store, 0, Origin::Replica);
+    store.delete_records(&collect_ids(&records)).unwrap();
+    finish_maintenance(&store, &disk, || {});
+    let mut ids = Vec::new();
+    for batch in records
+        .chunks(5)
+        .take_while(|_| store.get_bulk_room_bytes() > 0)
+    {
+        store.append_bulk_replicas(batch).unwrap();
+        ids.extend(collect_ids(batch));
+    }
+    // Each deletion returns its snapshot entry at once, so catch-up takes that room too.
+    store.delete_records(&ids[..ids.len() / 3]).unwrap();
+    for batch in records[ids.len()..]
+        .chunks(5)
+        .take_while(|_| store.get_bulk_room_bytes() > 0)
+    {
+        store.append_bulk_replicas(batch).unwrap();
+    }
+    assert_eq!(store.get_bulk_room_bytes(), 0);
+    finish_maintenance(&store, &disk, || {});
+    assert!(store.get_bulk_room_bytes() > 100 * ids.len() as u64);
+}
