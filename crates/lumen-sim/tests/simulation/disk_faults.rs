@@ -135,7 +135,7 @@ fn scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes() {
 fn read_error_in_a_state_file_fails_the_start_and_keeps_the_file() {
     run_simulation(1, async |simulation| {
         let (peers, _) = save_record(&simulation).await;
-        for (peer, name) in peers.iter().zip(["contacts.state"]) {
+        for (peer, name) in peers.iter().zip(["slice.state", "contacts.state"]) {
             peer.shut_down().await;
             let content = peer.disk().read_files()[name].clone();
             peer.disk().set_unreadable_range(name, 0..usize::MAX);
