@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lumen_core::Problem;
 use lumen_store::{Store, StoreError};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::services::Services;
@@ -59,12 +59,8 @@ impl Drop for WriteGuard {
 }
 
 impl DiskMonitor {
-    /// Runs a store operation that ends with an fsync.
-    pub async fn run_write<T: Send + 'static>(
-        &self,
-        services: &Services,
-        job: impl FnOnce(&Store) -> T + Send + 'static,
-    ) -> T {
+    /// Counts a write as in progress until the result is dropped.
+    async fn start_write(&self) -> (WriteGuard, OwnedSemaphorePermit) {
         let permit = self.write_permits.clone().acquire_owned().await;
         let mut guard = WriteGuard(self.writes.clone(), 0);
         self.writes.send_modify(|writes| {
@@ -73,8 +69,18 @@ impl DiskMonitor {
             writes.numbers.insert(guard.1);
             writes.progress_time.get_or_insert_with(Instant::now);
         });
+        (guard, permit.expect("the semaphore is never closed"))
+    }
+
+    /// Runs a store operation that ends with an fsync.
+    pub async fn run_write<T: Send + 'static>(
+        &self,
+        services: &Services,
+        job: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let guards = self.start_write().await;
         let guarded_job = move |store: &Store| {
-            let _guards = (guard, permit);
+            let _guards = guards;
             job(store)
         };
         services.run_store_job(guarded_job).await
@@ -125,4 +131,16 @@ impl DiskMonitor {
         );
         Some(Problem::new("disk_stalled", message))
     }
+}
+
+#[tokio::test]
+async fn writes_beyond_the_limit_wait_without_a_disk_job() {
+    use futures::FutureExt;
+
+    let monitor = DiskMonitor::default();
+    let try_start_write = || tokio::task::unconstrained(monitor.start_write()).now_or_never();
+    let mut guards = Vec::from_iter((0..1000).map_while(|_| try_start_write()));
+    assert_eq!(guards.len(), MAX_DISK_WRITE_COUNT);
+    guards.pop();
+    assert!(try_start_write().is_some());
 }

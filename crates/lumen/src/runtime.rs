@@ -166,3 +166,17 @@ fn placeholder_machine_ids_are_refused() {
         assert_eq!(hash_machine_id(system_id).unwrap().len(), 16);
     }
 }
+
+#[test]
+fn stalled_writes_leave_a_thread_for_other_disk_jobs() {
+    let runtime = build_runtime(1).unwrap();
+    let stall_write = |_| {
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv());
+        sender
+    };
+    let _senders = Vec::from_iter((0..MAX_DISK_WRITE_COUNT).map(stall_write));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    runtime.spawn_blocking(move || sender.send(()));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+}

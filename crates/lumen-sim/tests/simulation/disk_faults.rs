@@ -12,13 +12,17 @@ use tokio::time::sleep;
 const LOG_NAME: &str = "records-0000000.log";
 const CONVERGENCE_DURATION: Duration = Duration::from_secs(600);
 
-/// Returns 5 peers that all hold one record, which the first has saved.
-async fn save_record(simulation: &Simulation) -> (Vec<SimulatedPeer>, VerifiedRecord) {
+/// Returns 5 peers that all hold one record. It has no author, whose audits would read it.
+async fn replicate_record(simulation: &Simulation) -> (Vec<SimulatedPeer>, VerifiedRecord) {
     simulation.set_replication(5);
     let peers = simulation.add_peers(5).await;
     simulation.wait_until_complete().await;
     let mut records = simulation.create_records(1, 100);
-    peers[0].save_records(&records).await;
+    for peer in &peers {
+        (peer.peer().store())
+            .append_records(&records, Origin::Replica)
+            .unwrap();
+    }
     sleep(Duration::from_secs(5)).await;
     (peers, records.remove(0))
 }
@@ -37,7 +41,7 @@ fn has_intact_copy(peer: &SimulatedPeer, record: &VerifiedRecord) -> bool {
 #[test]
 fn leave_replaces_damaged_copies() {
     run_simulation(1, async |simulation| {
-        let (peers, record) = save_record(&simulation).await;
+        let (peers, record) = replicate_record(&simulation).await;
         for peer in &peers {
             simulation.record_observation(Observation::IndexChanged {
                 peer_id: peer.peer_id(),
@@ -50,15 +54,12 @@ fn leave_replaces_damaged_copies() {
             let peer_id = peer.peer_id();
             simulation.record_observation(Observation::DiskDamaged { peer_id });
         }
-        // A recheck of the save would find the damage too.
-        peers[0].shut_down().await;
-        let extra_peer = simulation.add_peer(simulation.allocate_machine()).await;
         sleep(Duration::from_secs(65)).await;
+        assert!(!peers[3..].iter().any(|peer| has_intact_copy(peer, &record)));
         let started_at = simulation.get_true_time();
         let progress = peers[1].peer().leave_network(CONVERGENCE_DURATION).await;
         assert_eq!(progress, LeaveProgress::default());
-        let holders = peers[2..].iter().chain([&extra_peer]);
-        let intact_holders = holders.filter(|peer| has_intact_copy(peer, &record));
+        let intact_holders = peers.iter().filter(|peer| has_intact_copy(peer, &record));
         simulation.record_observation(Observation::Left {
             peer_id: peers[1].peer_id(),
             started_at,
@@ -76,7 +77,7 @@ fn leave_replaces_damaged_copies() {
 #[test]
 fn peer_with_a_failed_disk_is_partial_and_confirms_nothing() {
     run_simulation(1, async |simulation| {
-        let (peers, _) = save_record(&simulation).await;
+        let (peers, _) = replicate_record(&simulation).await;
         peers[4].disk().fail_syncs(0, u64::MAX);
         let store = peers[4].peer().store().clone();
         let records = simulation.create_records(1, 100);
@@ -98,18 +99,22 @@ fn peer_with_a_failed_disk_is_partial_and_confirms_nothing() {
 #[test]
 fn holder_confirms_although_its_verification_outlasts_a_probe() {
     run_simulation(1, async |simulation| {
-        let (peers, _) = save_record(&simulation).await;
-        (peers[4].process()).set_disk_latency(Duration::from_secs(20));
-        let progress = peers[0].peer().leave_network(Duration::from_secs(75)).await;
+        let (peers, _) = replicate_record(&simulation).await;
+        for peer in &peers[1..] {
+            peer.process().set_disk_latency(Duration::from_secs(10));
+        }
+        let count_failed_rounds = || peers[0].peer().get_status().sync.failed_round_count;
+        let initial_count = count_failed_rounds();
+        let progress = peers[0].peer().leave_network(CONVERGENCE_DURATION).await;
         assert_eq!(progress, LeaveProgress::default());
+        assert_eq!(count_failed_rounds(), initial_count);
     });
 }
 
 #[test]
 fn record_in_a_bad_sector_is_fetched_again() {
     run_simulation(1, async |simulation| {
-        let (peers, record) = save_record(&simulation).await;
-        peers[0].shut_down().await;
+        let (peers, record) = replicate_record(&simulation).await;
         let offset = get_record_offset(&peers[4]);
         (peers[4].disk()).set_unreadable_range(LOG_NAME, offset..offset + 1);
         sleep(CONVERGENCE_DURATION).await;
@@ -134,7 +139,7 @@ fn scrub_finds_damage_at_the_end_of_a_large_log_within_nine_minutes() {
 #[test]
 fn read_error_in_a_state_file_fails_the_start_and_keeps_the_file() {
     run_simulation(1, async |simulation| {
-        let (peers, _) = save_record(&simulation).await;
+        let (peers, _) = replicate_record(&simulation).await;
         for (peer, name) in peers.iter().zip(["slice.state", "contacts.state"]) {
             peer.shut_down().await;
             let content = peer.disk().read_files()[name].clone();
