@@ -67,6 +67,9 @@ pub struct Answer {
     pub verdict: Verdict,
     /// The distinct lineages that it knows in the range.
     pub lineages: Vec<Lineage>,
+    /// The machines of holders that have recently left without a handoff.
+    #[serde(default)]
+    pub lost_machine_count: usize,
 }
 
 /// All online holders of a range, each with its machine ID and its answer so far.
@@ -107,6 +110,15 @@ impl Tally {
     pub fn has_enough_answers(&self) -> bool {
         self.required_ids.is_empty()
             && intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
+    }
+
+    /// Whether the silent holders and the recently lost ones may be all replicas of a write.
+    pub fn may_omit_last_replicas(&self) -> bool {
+        let silent_count = count_machines(self.iter_silent_holders().map(|(_, id)| id));
+        silent_count > 0
+            && (self.iter_answers()).any(|(_, answer)| {
+                answer.lost_machine_count >= WRITE_QUORUM.saturating_sub(silent_count)
+            })
     }
 
     /// Whether the holders that answered together have every saved record of the range.
@@ -159,6 +171,7 @@ mod tests {
                     recorded_machine_count: 1,
                 },
                 lineages: vec![lineage; lineage_count],
+                lost_machine_count: 0,
             };
             let (mut tally, peer_id) = (Tally::default(), PeerId([0; 32]));
             tally.add_holder(peer_id, &"machine".into());

@@ -40,6 +40,7 @@ struct State {
     /// The running waits for a rate limit.
     throttled_count: usize,
     has_response: bool,
+    is_acknowledged: bool,
 }
 
 impl Default for State {
@@ -50,6 +51,7 @@ impl Default for State {
             active_at: Instant::now(),
             throttled_count: 0,
             has_response: false,
+            is_acknowledged: false,
         }
     }
 }
@@ -103,6 +105,11 @@ impl TransferProgress {
         self.lock_state().has_response
     }
 
+    /// Whether the remote side has confirmed that it is working on a request.
+    pub fn is_acknowledged(&self) -> bool {
+        self.lock_state().is_acknowledged
+    }
+
     /// Runs `future`, and fails with `Timeout` once the requests have been silent for `timeout`, or
     /// have fallen behind 1 kB/s by that long. Earlier progress does not count.
     pub async fn run_until_stall<T>(
@@ -126,6 +133,10 @@ impl TransferProgress {
             deadline = (deadline + (state.credit - used_credit)).min(state.active_at + timeout);
             used_credit = state.credit;
         }
+    }
+
+    pub(crate) fn record_acknowledgement(&self) {
+        self.update_states(|state| state.is_acknowledged = true);
     }
 
     pub(crate) fn record_response(&self) {

@@ -141,7 +141,11 @@ impl Completeness {
                 recorded_machine_count,
             },
         };
-        Answer { verdict, lineages }
+        Answer {
+            verdict,
+            lineages,
+            lost_machine_count: self.count_lost_machines(now, range),
+        }
     }
 
     /// The machines of the holders of `range` that left the view without a handoff in the last

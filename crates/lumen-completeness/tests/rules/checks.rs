@@ -85,6 +85,7 @@ fn required_answer_is_never_omitted() {
         recorded_machine_count: 1,
     };
     let answer = Answer {
+        lost_machine_count: 0,
         verdict,
         lineages: Vec::new(),
     };

@@ -171,10 +171,10 @@ impl<'a> Request<'a> {
             };
             self.delivery
                 .update_traffic(|traffic| traffic.bytes_received += byte_count);
-            if let (Some(progress), Reply::Response { .. } | Reply::StreamRequired) =
-                (progress, &reply)
-            {
-                progress.record_response();
+            match (progress, &reply) {
+                (None, _) | (_, Reply::Closed) => {}
+                (Some(progress), Reply::Pending) => progress.record_acknowledgement(),
+                (Some(progress), _) => progress.record_response(),
             }
             let (token, fragment) = match reply {
                 Reply::Response { token, fragment } => (token, fragment),

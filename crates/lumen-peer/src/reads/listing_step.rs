@@ -161,7 +161,10 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
     }
     let proof = if !reads.slice.is_view_intact_since(version) {
         Proof::Vetoed
-    } else if last_address.is_none() || group.has_open_report() || !tally.has_enough_answers() {
+    } else if last_address.is_none()
+        || group.awaits_live_holder(&tally)
+        || !tally.has_enough_answers()
+    {
         Proof::Unanswered
     } else if tally.is_proven() {
         Proof::Proven
@@ -274,9 +277,9 @@ impl Comparison<'_> {
             }
             let duration = if !mismatches.is_empty() {
                 TRANSFER_HEDGE_DELAY
-            } else if group.has_open_report() {
+            } else if group.awaits_live_holder(tally) {
                 REQUEST_TIMEOUT
-            } else if tally.is_proven() && transfers.is_empty() {
+            } else if tally.is_proven() && transfers.is_empty() && !tally.may_omit_last_replicas() {
                 LAST_ANSWERS_TIMEOUT
             } else {
                 COMPARISON_TIMEOUT
@@ -290,7 +293,7 @@ impl Comparison<'_> {
                     max_transfer_count = transfer_count + 1;
                     continue;
                 }
-                Err(_) if duration < REQUEST_TIMEOUT && group.has_open_report() => continue,
+                Err(_) if duration < REQUEST_TIMEOUT && group.awaits_live_holder(tally) => continue,
                 Ok(None) | Err(_) => return,
             };
             if transfers.len() < transfer_count {

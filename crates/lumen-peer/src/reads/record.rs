@@ -199,7 +199,9 @@ async fn ask_all_holders(
     }
     drop(early_requests);
     let is_not_found = |tally: &Tally| {
-        tally.is_proven() && !group.has_open_report() && reads.slice.is_view_intact_since(version)
+        tally.is_proven()
+            && !group.awaits_live_holder(tally)
+            && reads.slice.is_view_intact_since(version)
     };
     let silence_deadline = Instant::now() + SILENT_HOLDER_TIMEOUT + get_saturation_margin(reads);
     let mut settled_positions = BTreeSet::new();
@@ -208,14 +210,15 @@ async fn ask_all_holders(
         let next = if is_not_found(&tally) {
             let mut deadline = silence_deadline;
             let proven_at = *proven_at.get_or_insert_with(Instant::now);
-            if (tally.iter_silent_holders())
-                .all(|(id, _)| settled_positions.contains(&id.position()))
+            if !tally.may_omit_last_replicas()
+                && (tally.iter_silent_holders())
+                    .all(|(id, _)| settled_positions.contains(&id.position()))
             {
                 deadline =
                     deadline.min(proven_at + LAST_ANSWERS_TIMEOUT + get_saturation_margin(reads));
             }
             match timeout_at(deadline, requests.next()).await {
-                Err(_) if group.has_open_report() => continue,
+                Err(_) if group.awaits_live_holder(&tally) => continue,
                 next => next.unwrap_or(None),
             }
         } else {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
+use lumen_completeness::Tally;
 use lumen_core::PeerId;
 use lumen_net::{NetError, Service, TransferProgress};
 use parking_lot::Mutex;
@@ -63,6 +64,17 @@ impl<'a> RequestGroup<'a> {
         !self.reporting_ids.lock().is_empty()
             || (self.unanswered_requests.lock().values().flatten())
                 .any(TransferProgress::has_response)
+    }
+
+    /// Whether the proof of `tally` needs a holder that is known to be alive: one with an open report,
+    /// or one that is still working on its request and may have the last replica of a write.
+    pub fn awaits_live_holder(&self, tally: &Tally) -> bool {
+        let is_working = |(peer_id, _)| {
+            (self.unanswered_requests.lock().get(&peer_id))
+                .is_some_and(|requests| requests.iter().any(TransferProgress::is_acknowledged))
+        };
+        self.has_open_report()
+            || (tally.may_omit_last_replicas() && tally.iter_silent_holders().any(is_working))
     }
 
     /// Runs `future`, and fails once all requests have been silent for `timeout`.

@@ -211,6 +211,39 @@ fn holders_that_report_records_and_never_deliver_leave_the_range_uncovered() {
     });
 }
 
+#[test]
+fn slow_holders_are_awaited_after_the_third_replica_is_lost() {
+    run_simulation(9, async |simulation| {
+        let peers = simulation.add_peers(7).await;
+        sleep(Duration::from_secs(120)).await;
+        peers[2].kill();
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(1, 100);
+        append_records(&peers[..2], &records);
+        for peer in &peers[..2] {
+            peer.process().set_disk_latency(Duration::from_secs(3));
+        }
+        for reader in peers[3..].iter().cycle().take(8) {
+            let result = reader.peer().read_record(records[0].id()).await;
+            assert_eq!(result.err(), None);
+        }
+    });
+}
+
+#[test]
+fn holder_that_cannot_read_a_record_prevents_its_absence() {
+    run_simulation(10, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let records = simulation.create_records(1, 100);
+        append_records(&peers[..1], &records);
+        (peers[0].disk()).set_unreadable_range("records-0000000.log", 0..usize::MAX);
+        let result = peers[5].peer().read_record(records[0].id()).await;
+        assert_eq!(result, Err(ReadError::Unavailable));
+        let listing = list_all_pages(&peers[5], UNFILTERED_QUERY).await;
+        assert_eq!(listing, (Vec::new(), vec![AddressRange::FULL]));
+    });
+}
+
 fn store_future_record(simulation: &Simulation, peer: &SimulatedPeer, origin: Origin) -> RecordId {
     let timestamp = (simulation.get_true_time()).saturating_add(Duration::from_secs(86_400));
     let records = [VerifiedRecord::sign(&simulation.create_key(), timestamp, b"").unwrap()];
