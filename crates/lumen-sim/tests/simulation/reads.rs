@@ -328,8 +328,15 @@ fn slow_own_disk_with_the_only_copy_gives_no_absence() {
         records.retain(|record| !reader.peer().get_status().slice.contains(record.address()));
         reader.process().set_disk_latency(Duration::from_secs(60));
         crate::catch_up::append_records(std::slice::from_ref(&reader), &records);
-        let result = reader.peer().read_record(records[0].id()).await;
-        assert_eq!(result, Err(ReadError::Unavailable));
+        // The latency of each disk job is random, so a few finish before the read's timeout.
+        let mut unavailable_count = 0;
+        for record in &records[..4] {
+            match reader.peer().read_record(record.id()).await {
+                Err(ReadError::Unavailable) => unavailable_count += 1,
+                result => assert_eq!(result.unwrap().bytes(), record.bytes()),
+            }
+        }
+        assert!(unavailable_count > 0);
     });
 }
 
