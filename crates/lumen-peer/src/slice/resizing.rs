@@ -112,7 +112,8 @@ pub(super) fn resize_now(slice: &SliceManager) {
 }
 
 /// The disk bytes per address. An incomplete slice gives only a lower bound, so it can raise the
-/// previous estimate but not lower it.
+/// previous estimate but not lower it. A complete one lowers it only beyond its sampling error, or a
+/// slice with few records would grow over the dense range that it has just withdrawn.
 pub(super) fn estimate_density(slice: &SliceManager, state: &SliceState) -> f64 {
     let statistics = slice.store.get_statistics();
     let bytes_per_record =
@@ -121,10 +122,13 @@ pub(super) fn estimate_density(slice: &SliceManager, state: &SliceState) -> f64 
         .store
         .get_index()
         .count_range(state.completeness.range()) as u64;
-    let density = (record_count * bytes_per_record) as f64
-        / state.completeness.range().length().max(1) as f64;
+    let density_per_record =
+        bytes_per_record as f64 / state.completeness.range().length().max(1) as f64;
+    let density = record_count as f64 * density_per_record;
+    // Three standard deviations of a Poisson count.
+    let max_density = ((record_count as f64).sqrt() + 1.5).powi(2) * density_per_record;
     match get_lowest_state(state) {
-        Some(ChunkState::Complete) => density,
+        Some(ChunkState::Complete) => state.sizing.bytes_per_address.clamp(density, max_density),
         _ => density.max(state.sizing.bytes_per_address),
     }
 }
