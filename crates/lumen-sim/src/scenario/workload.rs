@@ -378,7 +378,7 @@ fn convert_write_result(result: Option<&WriteResult>) -> WriteOutcome {
             WriteOutcome::Saved(replicas.iter().map(|replica| replica.peer_id).collect())
         }
         WriteStatus::Pending => WriteOutcome::Pending,
-        WriteStatus::Lost => unreachable!("a submission never has the status `Lost`"),
+        WriteStatus::Lost => WriteOutcome::Failed,
         WriteStatus::Refused(error) => WriteOutcome::Refused(error.code().into()),
     }
 }
