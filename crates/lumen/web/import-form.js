@@ -5,7 +5,7 @@ import { createElement, getElement, markCommands } from "./dom.js";
 
 const MAIN_OPTIONS = ["timestamp_column", "private_columns", "private_rows"];
 /** These suit all files from one source. Any other option may answer a question that the next file must ask again. */
-const REUSABLE_OPTIONS = ["timestamp_column", "date_order", "time_zone", "drop_columns", "duplicate_check"];
+const REUSABLE_OPTIONS = ["timestamp_column", "time_zone", "drop_columns"];
 
 let descriptions = [];
 
@@ -57,10 +57,11 @@ export function readOptions() {
   const given = descriptions.filter(({ name }) => getControl(name).value.trim() !== "");
   return Object.fromEntries(given.map((description) => {
     const parseValue = { boolean: Boolean, integer: Number, string: String }[description.value_type];
-    const text = getControl(description.name).value.trim();
-    if (!description.is_list) return [description.name, parseValue(text)];
-    const items = text.split(getSeparator(description)).map((item) => item.trim());
-    return [description.name, items.filter((item) => item !== "").map(parseValue)];
+    const text = getControl(description.name).value;
+    if (!description.is_list) return [description.name, parseValue(text.trim())];
+    // Whitespace can be part of the name of a table or column.
+    const items = text.split(getSeparator(description));
+    return [description.name, items.filter((item) => item.trim() !== "").map(parseValue)];
   }));
 }
 
@@ -76,12 +77,12 @@ export function setOptions(options) {
   for (const { name } of descriptions) setOption(name, options[name]);
 }
 
-/** Clears the choices that were made for the previous file with `previousOptions`. Returns their labels. */
-export function clearFileOptions(previousOptions) {
-  const isFileOption = ([name, value]) => !REUSABLE_OPTIONS.includes(name) && JSON.stringify(value) === JSON.stringify(previousOptions[name]);
-  const names = Object.entries(readOptions()).filter(isFileOption).map(([name]) => name);
-  for (const name of names) setOption(name, null);
-  return names.map(formatLabel);
+/** Clears each control that still has its value in `answers`, the options for other content. Returns the cleared options. */
+export function clearFileOptions(answers) {
+  const isFileOption = ([name, value]) => !REUSABLE_OPTIONS.includes(name) && JSON.stringify(value) === JSON.stringify(answers[name]);
+  const entries = Object.entries(readOptions()).filter(isFileOption);
+  for (const [name] of entries) setOption(name, null);
+  return Object.fromEntries(entries);
 }
 
 /** Replaces the command line flags in a message by the labels of their controls. Text from the file is in quotes, and stays. */

@@ -19,8 +19,12 @@ const ERROR_MESSAGES = {
 
 /** The latest status of this tab's upload, or null. */
 let upload = null;
-/** The options of the chosen file's latest preview. */
+/** The options of the latest preview or continued import, as long as the form may have them. They outlive the upload. */
 let previewedOptions = {};
+/** The content for which they were given: `{ hash }` of an upload, `{ name, size }` of a continued import, or null. */
+let previewedContent = null;
+/** The `File` of the latest selection. */
+let chosenFile;
 let imports = [];
 let isInitialized = false;
 
@@ -36,12 +40,9 @@ async function initializeImport() {
   await buildForm();
   isInitialized = true;
   const form = getElement("import-form");
-  form.addEventListener("input", () => showResult([]));
-  getElement("import-file").addEventListener("change", () => {
-    const labels = clearFileOptions(previewedOptions);
-    forgetUpload();
-    if (labels.length > 0) showResult([createNotice("", `These choices were for the previous file, and are cleared: ${labels.join(", ")}.`)]);
-  });
+  form.addEventListener("input", ({ target }) => showResult(target.name === "table" ? clearTableAnswers() : []));
+  // Chromium fires `cancel` if the same path is chosen again, although the file may have been edited.
+  for (const type of ["change", "cancel"]) getElement("import-file").addEventListener(type, handleFileSelection);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     runStep(previewFile);
@@ -50,7 +51,10 @@ async function initializeImport() {
     if (getElement("import-fields").disabled) return getElement("import-progress").scrollIntoView({ block: "center" });
     forgetUpload();
     setOptions(entry.options);
+    previewedOptions = readOptions();
+    previewedContent = { name: entry.file_name.split("/").pop(), size: entry.file_bytes };
     getElement("import-file").value = "";
+    chosenFile = undefined;
     setText("import-file-help", `Choose ${formatFileName(entry)} again, then press Preview. Its options are filled in.`);
     showResult([]);
     getElement("import-file").focus();
@@ -59,8 +63,35 @@ async function initializeImport() {
   if (uploadId) runStep(() => restoreUpload(uploadId));
 }
 
+function handleFileSelection() {
+  const [file] = getElement("import-file").files;
+  if (file === chosenFile) return;
+  chosenFile = file;
+  forgetUpload();
+  showResult(isContinuedFile(file) ? [] : clearAnswers("file"));
+}
+
+function isContinuedFile(file) {
+  return file && file.name === previewedContent?.name && file.size === previewedContent.size;
+}
+
+/** Clears the answers for the previous `subject`, and returns the notices that say so. */
+function clearAnswers(subject) {
+  const cleared = clearFileOptions(previewedOptions);
+  previewedOptions = {};
+  const labels = Object.keys(cleared).map(formatLabel);
+  if (labels.length === 0) return [];
+  const advice = cleared.source ? ` If this is a version of that ${subject}, enter the Source “${cleared.source}” again.` : "";
+  return [createNotice("", `These choices were for the previous ${subject}, and are cleared: ${labels.join(", ")}.${advice}`)];
+}
+
+function clearTableAnswers() {
+  delete previewedOptions.table;
+  return clearAnswers("table");
+}
+
 function forgetUpload() {
-  [upload, previewedOptions] = [null, {}];
+  upload = null;
   sessionStorage.removeItem(UPLOAD_KEY);
   setText("import-file-help", "");
 }
@@ -117,6 +148,7 @@ async function waitForImport(uploadId, handleStatus = () => {}) {
 async function restoreUpload(uploadId) {
   await waitForImport(uploadId, () => {
     previewedOptions = upload.options ?? {};
+    previewedContent = { hash: upload.content_hash };
     setOptions(previewedOptions);
     if (upload.options) setText("import-file-help", `The peer has “${upload.options.file_name}”.`);
   });
@@ -127,22 +159,30 @@ async function previewFile() {
   const [file] = getElement("import-file").files;
   if (!file && !upload?.options) throw new Error("Choose a file first.");
   const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
-  const uploadId = file ? await uploadFile(file) : upload.id;
-  previewedOptions = readOptions();
+  const { id: uploadId, content_hash: hash } = file ? await uploadFile(file) : upload;
+  // Firefox uploads the current content of a file that was edited after its selection.
+  const notices = hash === previewedContent?.hash || isContinuedFile(file) ? [] : clearAnswers("file");
+  [previewedOptions, previewedContent] = [readOptions(), { hash }];
   await startImport(uploadId, { ...previewedOptions, file_name: identity.file_name, file_modified_ms: identity.file_modified_ms, dry_run: true });
   sessionStorage.setItem(UPLOAD_KEY, uploadId);
   await waitForImport(uploadId);
-  return describeUpload();
+  return [...notices, ...describeUpload()];
 }
 
 async function uploadFile(file) {
   if (file.size > MAX_UPLOAD_BYTES) throw new Error("The file exceeds 1 GiB. Split it, or use `lumen import`.");
-  await file.slice(0, 1).arrayBuffer().catch(() => {
-    throw new Error("The file was changed or moved. Choose it again.");
-  });
+  showProgress("Reading the file…");
+  // After an edit, Chromium refuses to read the file, and Firefox would truncate the upload to its former size.
+  if ((await countBytes(file).catch(() => null)) !== file.size) throw new Error("The file was changed or moved. Choose it again.");
   forgetUpload();
   showProgress("Uploading…");
-  return (await sendRequest("/v1/uploads", { method: "POST", body: file, signal: null, messages: ERROR_MESSAGES })).id;
+  return sendRequest("/v1/uploads", { method: "POST", body: file, signal: null, messages: ERROR_MESSAGES });
+}
+
+async function countBytes(file) {
+  let byteCount = 0;
+  await file.stream().pipeTo(new WritableStream({ write: (chunk) => void (byteCount += chunk.length) }));
+  return byteCount;
 }
 
 async function publishUpload({ id, options }) {
@@ -173,6 +213,7 @@ function createQuestion({ kind, message, choices, options }) {
     if (action === "enter") return createButton({}, `${label}: enter “${formatLabel(option)}”`, () => focusOption(option));
     return createButton({}, label, () => {
       setOption(option, value);
+      previewedOptions = readOptions();
       getElement("import-form").requestSubmit();
     });
   });

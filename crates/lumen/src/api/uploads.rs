@@ -58,6 +58,7 @@ struct Upload {
     id: u32,
     /// Has no name, so that even a killed peer leaves no copy of private columns.
     file: Arc<File>,
+    content_hash: blake3::Hash,
     import: ImportState,
     options: Option<ImportOptions>,
     progress: ProgressBar,
@@ -70,6 +71,7 @@ impl Upload {
         let step_count = self.progress.length().unwrap_or(0).max(1);
         Json(UploadStatus {
             id: self.id,
+            content_hash: self.content_hash.to_string(),
             import: self.import.clone(),
             options: self.options.clone(),
             phase: self.progress.message(),
@@ -82,6 +84,8 @@ impl Upload {
 #[derive(Serialize, ToSchema)]
 pub(super) struct UploadStatus {
     id: u32,
+    /// The BLAKE3 hash of the file, in hexadecimal.
+    content_hash: String,
     #[serde(flatten)]
     import: ImportState,
     /// The options of the latest import.
@@ -124,8 +128,10 @@ pub(super) async fn create_upload(
 ) -> Result<Json<UploadStatus>, ApiError> {
     let _guard = state.uploads.start_work()?;
     state.uploads.upload.lock().take();
+    let (file, content_hash) = receive_file(body, MAX_UPLOAD_BYTES).await?;
     let upload = Upload {
-        file: Arc::new(receive_file(body, MAX_UPLOAD_BYTES).await?),
+        file: Arc::new(file),
+        content_hash,
         id: rand::random(),
         import: ImportState::Uploaded,
         options: None,
@@ -204,14 +210,16 @@ fn start_expiry_timer(state: Weak<ApiState>) -> AbortOnDropHandle<()> {
     }))
 }
 
-/// Streams `body` to a temporary file. A declared length beyond `max_bytes` is refused at once.
-async fn receive_file(body: Body, max_bytes: usize) -> Result<File, ApiError> {
+/// Streams `body` to a temporary file, and hashes it. A declared length beyond `max_bytes` is refused
+/// at once.
+async fn receive_file(body: Body, max_bytes: usize) -> Result<(File, blake3::Hash), ApiError> {
     if body.size_hint().lower() > max_bytes as u64 {
         return Err(ApiError::BodyTooLarge { max_bytes });
     }
     let mut file = tokio::fs::File::from(tempfile::tempfile().map_err(ApiError::TemporaryFile)?);
     let mut frames = body.into_data_stream();
     let mut byte_count = 0;
+    let mut hasher = blake3::Hasher::new();
     while let Some(frame) = timeout(UPLOAD_STALL_TIMEOUT, frames.try_next())
         .await
         .map_err(|_| ApiError::RequestTimeout)?
@@ -221,12 +229,13 @@ async fn receive_file(body: Body, max_bytes: usize) -> Result<File, ApiError> {
         if byte_count > max_bytes {
             return Err(ApiError::BodyTooLarge { max_bytes });
         }
+        hasher.update(&frame);
         file.write_all(&frame)
             .await
             .map_err(ApiError::TemporaryFile)?;
     }
     file.flush().await.map_err(ApiError::TemporaryFile)?;
-    Ok(file.into_std().await)
+    Ok((file.into_std().await, hasher.finalize()))
 }
 
 async fn import_file(
@@ -256,7 +265,7 @@ mod tests {
     #[tokio::test]
     async fn upload_without_a_declared_length_is_bounded() {
         let create_body = || Body::from_stream(Body::from("12345").into_data_stream());
-        let file = receive_file(create_body(), 5).await.unwrap();
+        let (file, _) = receive_file(create_body(), 5).await.unwrap();
         assert_eq!(file.metadata().unwrap().len(), 5);
         let result = receive_file(create_body(), 4).await;
         assert!(matches!(result, Err(ApiError::BodyTooLarge { .. })));
