@@ -9,6 +9,7 @@ use lumen_core::{MAX_PAYLOAD_BYTES, RecordError, Timestamp};
 use lumen_query::{Members, encode_object};
 
 use super::columns::{Column, check_column_count, check_column_names};
+use super::duplicates::LegacyCells;
 use super::json_filter::{JsonFilter, Value};
 use super::locations::RowLocations;
 use super::privacy::{PrivacyFilter, RowFindings, has_annotation_mark, has_row_mark};
@@ -37,6 +38,7 @@ pub struct RowCollector<'a> {
     /// Why the next row is private, apart from its cells.
     pub row_mark: Option<String>,
     pub row_link: Option<RowLink>,
+    pub legacy_cells: LegacyCells,
     /// What extension rows inherit: the text of the timestamp, and whether the row is private.
     core_rows: foldhash::HashMap<u64, (Box<str>, bool)>,
     entries: BufWriter<File>,
@@ -58,6 +60,7 @@ impl<'a> RowCollector<'a> {
             table_mark: None,
             row_mark: None,
             row_link: None,
+            legacy_cells: Default::default(),
             core_rows: Default::default(),
             selection: Selection::new(options),
             entries: BufWriter::with_capacity(64 << 10, entries),
@@ -322,6 +325,7 @@ impl<'a> RowCollector<'a> {
                 .collect(),
             cell_count: self.cell_count,
             locations: self.locations,
+            legacy_cells: self.legacy_cells,
             timestamps,
         })
     }

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use lumen_core::Timestamp;
 use lumen_query::Members;
 
-use super::duplicates::ColumnSet;
+use super::duplicates::{ColumnSet, LegacyCells};
 use super::formats::read_file;
 use super::locations::RowLocations;
 use super::rows::RowCollector;
@@ -32,6 +32,7 @@ pub struct ValidatedFile {
     /// The cells of all rows that are not blank.
     pub(super) cell_count: u64,
     pub(super) locations: RowLocations,
+    pub(super) legacy_cells: LegacyCells,
     /// Empty without a timestamp column. `None` is the signing time.
     pub(super) timestamps: Vec<Option<Timestamp>>,
 }

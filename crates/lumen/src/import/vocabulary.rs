@@ -29,7 +29,7 @@ pub fn separate_words(text: &str) -> String {
         true => text.bytes().map(char::from).collect(),
         false => text
             .nfkd()
-            .filter(|&character| !is_combining_mark(character))
+            .filter(|&character| !is_combining_mark(character) && !is_zero_width(character))
             .collect(),
     };
     let is_lowercase = |index| {
@@ -52,6 +52,14 @@ pub fn separate_words(text: &str) -> String {
         }
     }
     words
+}
+
+/// Text from a word processor or a web page can have these inside a word.
+fn is_zero_width(character: char) -> bool {
+    matches!(
+        character,
+        '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}'
+    )
 }
 
 pub fn is_listed(list: &str, word: &str) -> bool {

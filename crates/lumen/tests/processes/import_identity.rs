@@ -1,5 +1,7 @@
 //! Which rows and files an import takes as published, and what its preview then shows.
 
+mod workbooks;
+
 use std::path::Path;
 
 use anyhow::Result;

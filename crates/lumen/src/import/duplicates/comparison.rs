@@ -58,6 +58,7 @@ impl Comparator<'_> {
         } = *self;
         start_phase(progress, "Comparing", RING_LENGTH);
         let is_selective = !searches_network
+            && file.legacy_cells.is_empty()
             && client.get_status().await?.store.own_record_count
                 >= MIN_RECORDS_PER_ROW_FOR_SELECTION * file.summary.row_count as u64;
         let candidates = match is_selective {
@@ -110,6 +111,10 @@ impl Comparator<'_> {
                     similar_indexes = remainder.take_equal_rows(&unlinked_digests);
                     unlinked_count = similar_indexes.len();
                     similar_indexes.extend(remainder.take_similar_rows(&unlinked_digests));
+                }
+                if has_leftovers && !file.legacy_cells.is_empty() {
+                    let legacy_digests = digester.digest_legacy_rows(file)?;
+                    similar_indexes.extend(remainder.take_similar_rows(&legacy_digests));
                 }
                 similar_indexes.extend(remainder.take_similar_rows(&digests));
                 Ok(Some(Comparison {

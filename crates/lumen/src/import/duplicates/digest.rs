@@ -10,6 +10,7 @@ use lumen_core::{PublicKey, Record, Timestamp};
 use rayon::prelude::*;
 
 use super::comparable_row::{ColumnSet, ComparableRow, is_comparable};
+use super::legacy_cells::replace_cells;
 use super::rounding::{Precision, count_decimals};
 use super::spelling::{Notation, hash_number, hash_value, normalize_unicode};
 use crate::import::columns::Column;
@@ -90,10 +91,7 @@ impl RowDigester {
         file: &ValidatedFile,
         omitted_name: Option<&str>,
     ) -> io::Result<(Vec<RowDigest>, Vec<u64>)> {
-        let mut shared_columns =
-            ColumnSet::from_iter(self.notations.iter().map(|(column, _)| *column));
-        // Unlike another added column, this one declares the rows distinct.
-        shared_columns.insert(Column::from_name(SOURCE_COLUMN).key);
+        let shared_columns = self.list_shared_columns();
         let row_count = file.summary.row_count;
         let mut digests = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
         file.read_batches(|payloads| {
@@ -101,6 +99,38 @@ impl RowDigester {
             digests.extend(batch_digests.into_iter().flatten())
         })?;
         Ok(digests)
+    }
+
+    /// Digests the rows of a workbook as release 0.2.0 published them.
+    pub fn digest_legacy_rows(&mut self, file: &ValidatedFile) -> io::Result<Vec<RowDigest>> {
+        let shared_columns = self.list_shared_columns();
+        let (mut positions, mut digests) = (file.locations.iter_positions(), Vec::new());
+        file.read_batches(|payloads| {
+            let payloads = Vec::from_iter(payloads.iter().zip(&mut positions).map(
+                |(payload, position)| {
+                    let cells = file.legacy_cells.get(&position);
+                    cells
+                        .and_then(|cells| replace_cells(payload, cells))
+                        .unwrap_or_else(|| payload.clone())
+                },
+            ));
+            let batch_digests = self.digest_payloads(&payloads, &shared_columns, None);
+            digests.extend(
+                batch_digests
+                    .into_iter()
+                    .flatten()
+                    .map(|(digest, _)| digest),
+            )
+        })?;
+        Ok(digests)
+    }
+
+    fn list_shared_columns(&self) -> ColumnSet {
+        let columns = self.notations.iter().map(|(column, _)| *column);
+        // Unlike another added column, this one declares the rows distinct.
+        columns
+            .chain([Column::from_name(SOURCE_COLUMN).key])
+            .collect()
     }
 
     /// Returns the digest and the history key of each payload that is a JSON object.

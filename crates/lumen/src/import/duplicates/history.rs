@@ -56,7 +56,14 @@ impl<'a> ImportHistory<'a> {
         std::fs::write(self.path, self.file_digests[start_index..].as_flattened())
     }
 
+    /// The tables that `--table` selects, in any order, are part of the path.
     fn add_path(&self, file_digest: u64) -> u64 {
+        let file_digest = self
+            .options
+            .table
+            .iter()
+            .map(hash_value)
+            .fold(file_digest, u64::wrapping_add);
         match self.options.file_modified_ms {
             Some(modified_ms) => hash_value((file_digest, self.file_path, modified_ms)),
             None => hash_value((file_digest, self.file_path)),

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 
 use super::row::Row;
 use crate::import::columns::Column;
-use crate::import::privacy::{has_annotation_mark, has_private_mark, is_marked_name};
+use crate::import::privacy::{
+    has_annotation_mark, has_explicit_mark, has_private_mark, is_marked_name,
+};
 use crate::import::rows::RowCollector;
 use crate::import::vocabulary::is_numeric;
 
@@ -24,6 +26,12 @@ impl TitleScanner {
             .for_each(|title| collector.check_title(title));
         if let Some(mark) = find_marked_pair(&row) {
             collector.table_mark = Some(format!("a title is {mark:?}"));
+        }
+        // A phrase can span cells and lines.
+        let rows = self.recent_rows.front().into_iter().chain([&row]);
+        let text = Vec::from_iter(rows.flat_map(Row::iter_values)).join(" ");
+        if collector.table_mark.is_none() && has_explicit_mark(&text) {
+            collector.check_title(&text);
         }
         self.recent_rows.push_front(row);
         self.recent_rows.truncate(MAX_GROUP_ROW_COUNT);
@@ -83,13 +91,24 @@ impl<'a> BodyScanner<'a> {
             if !is_skipped {
                 (self.has_observations, self.footer_mark) = (true, None);
             }
+            // As in `Public,no`. Such a row can also be an observation, so it counts only as the last.
+            if 2 * row.get_width() <= header.get_width()
+                && let Some(mark) = find_marked_pair(row)
+            {
+                self.footer_mark = Some(describe_note(line_number, &mark, collector));
+            }
             return;
         }
         let has_names = is_skipped && !is_heading && !row.iter_values().any(is_numeric);
         let mut mark = find_marked_pair(row).filter(|_| !is_subheader);
         for (index, (text, _)) in row.iter_cells().enumerate() {
             let (text, name) = (text.trim(), header.get_text(index).trim());
-            if is_subheader && (has_private_mark(text) || has_names && is_marked_name(text)) {
+            let is_flag = || index > 0 && is_marked_pair(row.get_text(0), text);
+            if is_subheader
+                && (has_private_mark(text)
+                    || has_names && is_flag()
+                    || has_names && is_marked_name(text))
+            {
                 mark_column(header, index, collector);
             }
             let is_about_rows = !is_subheader || is_heading || name.is_empty();
@@ -98,8 +117,7 @@ impl<'a> BodyScanner<'a> {
             }
         }
         if let Some(mark) = mark {
-            let location = collector.locations.describe_current_line(line_number);
-            self.footer_mark = Some(format!("{location} has the note {mark:?}"));
+            self.footer_mark = Some(describe_note(line_number, &mark, collector));
             collector.table_mark = self.footer_mark.clone();
         }
     }
@@ -116,11 +134,20 @@ fn mark_column(header: &Row, column_index: usize, collector: &mut RowCollector) 
     collector.privacy.hidden_columns.push(name.into());
 }
 
-/// Finds a mark in a row of one name and its value, as in `Public,no`.
+fn describe_note(line_number: u64, text: &str, collector: &RowCollector) -> String {
+    let location = collector.locations.describe_current_line(line_number);
+    format!("{location} has the note {text:?}")
+}
+
+/// Finds a mark in a row of alternating names and values, as in `Public,no`.
 fn find_marked_pair(row: &Row) -> Option<String> {
-    let [name, value] = Vec::from_iter(row.iter_values().take(3))[..] else {
-        return None;
-    };
-    let is_marked = Column::from_name(name).role.marks_row(value);
-    is_marked.then(|| format!("{name:.60} {value:.60}"))
+    let values = Vec::from_iter(row.iter_values());
+    let mut pairs = values.as_chunks().0.iter();
+    let [name, value] = pairs.find(|[name, value]| is_marked_pair(name, value))?;
+    Some(format!("{name:.60} {value:.60}"))
+}
+
+/// Whether `value` is a mark because of `name`.
+fn is_marked_pair(name: &str, value: &str) -> bool {
+    Column::from_name(name).role.marks_row(value) && !has_annotation_mark(value)
 }

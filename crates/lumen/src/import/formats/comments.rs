@@ -1,15 +1,14 @@
-//! Finds the comments and notes of a sheet that say that something is private.
+//! Finds the comments, notes and text boxes of a sheet that say that something is private.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use zip::ZipArchive;
-use zip::result::ZipError;
 
-use super::sheet_scan::parse_reference;
-use crate::import::privacy::ColumnRole;
+use super::sheet_scan::{SheetScan, parse_reference};
+use crate::import::privacy::has_annotation_mark;
 
 /// The XML is parsed in memory.
 const MAX_COMMENT_BYTES: u64 = 32 << 20;
@@ -17,58 +16,79 @@ const MAX_COMMENT_BYTES: u64 = 32 << 20;
 /// A description of each comment with a mark, by the row and column index of its cell.
 pub type MarkedComments = BTreeMap<(u32, u32), String>;
 
-pub fn find_marked_comments(
+/// Returns a scan that has only the marks.
+pub fn find_sheet_annotations(
     archive: &mut ZipArchive<&File>,
     sheet_path: &str,
-) -> anyhow::Result<MarkedComments> {
+) -> anyhow::Result<SheetScan> {
     let (directory, name) = sheet_path.rsplit_once('/').unwrap_or_default();
-    let mut comments = MarkedComments::new();
+    let mut scan = SheetScan::default();
     let Some(relationships) = read_entry(archive, &format!("{directory}/_rels/{name}.rels"))?
     else {
-        return Ok(comments);
+        return Ok(scan);
     };
     for relationship in roxmltree::Document::parse(&relationships)?.descendants() {
         let kind = relationship.attribute("Type").unwrap_or_default();
-        if !kind.ends_with("/comments") && !kind.ends_with("/threadedComment") {
+        let Some((_, kind @ ("comments" | "threadedComment" | "drawing"))) = kind.rsplit_once('/')
+        else {
             continue;
-        }
+        };
         let path = resolve_target(
             directory,
             relationship.attribute("Target").unwrap_or_default(),
         );
-        let Some(content) = read_entry(archive, &path)? else {
-            continue;
+        let content = match read_entry(archive, &path)? {
+            // Some libraries refer to a drawing in every sheet, and write none.
+            None if kind == "drawing" => continue,
+            content => content.with_context(|| format!("the workbook lacks {path:?}"))?,
         };
         for node in roxmltree::Document::parse(&content)?.descendants() {
-            let ("comment" | "threadedComment", Some(reference)) =
-                (node.tag_name().name(), node.attribute("ref"))
-            else {
+            if !matches!(
+                node.tag_name().name(),
+                "comment" | "threadedComment" | "txBody"
+            ) {
                 continue;
-            };
-            let runs = node.descendants().filter(roxmltree::Node::is_text);
-            let text = String::from_iter(runs.filter_map(|run| run.text()));
-            // The first line is usually the author's name and a colon.
-            if text
-                .lines()
-                .any(|line| ColumnRole::Ordinary.marks_row(line))
-            {
-                let position = parse_reference(reference.split(':').next().unwrap_or_default())?;
-                let excerpt = format!("{:.60}", text.trim());
-                comments.insert(
-                    position,
-                    format!("the comment on {reference} is {excerpt:?}"),
-                );
+            }
+            let text =
+                String::from_iter(node.descendants().filter_map(|node| match node.is_text() {
+                    true => node.text(),
+                    false => matches!(node.tag_name().name(), "p" | "br").then_some("\n"),
+                }));
+            if !has_annotation_mark(&text) {
+                continue;
+            }
+            let excerpt = format!("{:.60}", text.trim());
+            match node.attribute("ref") {
+                Some(reference) => {
+                    let position =
+                        parse_reference(reference.split(':').next().unwrap_or_default())?;
+                    scan.marked_comments.insert(
+                        position,
+                        format!("the comment on {reference} is {excerpt:?}"),
+                    );
+                }
+                None => scan.sheet_mark = Some(format!("a text box has {excerpt:?}")),
             }
         }
     }
-    Ok(comments)
+    Ok(scan)
 }
 
-fn read_entry(archive: &mut ZipArchive<&File>, path: &str) -> anyhow::Result<Option<String>> {
-    let mut entry = match archive.by_name(path) {
-        Err(ZipError::FileNotFound) => return Ok(None),
-        result => result?,
+/// Returns the index of the entry. The names of a workbook's parts are case-insensitive.
+pub fn find_entry(archive: &ZipArchive<&File>, path: &str) -> Option<usize> {
+    archive.index_for_name(path).or_else(|| {
+        let mut names = archive.file_names();
+        names.position(|name| {
+            name.is_ok_and(|name| name.replace('\\', "/").eq_ignore_ascii_case(path))
+        })
+    })
+}
+
+pub fn read_entry(archive: &mut ZipArchive<&File>, path: &str) -> anyhow::Result<Option<String>> {
+    let Some(index) = find_entry(archive, path) else {
+        return Ok(None);
     };
+    let mut entry = archive.by_index(index)?;
     ensure!(
         entry.size() <= MAX_COMMENT_BYTES,
         "{path:?} in the workbook exceeds the maximum of {} MiB. Save the sheet as CSV",
@@ -80,7 +100,7 @@ fn read_entry(archive: &mut ZipArchive<&File>, path: &str) -> anyhow::Result<Opt
 }
 
 /// `target` is absolute, or relative to `directory`.
-fn resolve_target(directory: &str, target: &str) -> String {
+pub fn resolve_target(directory: &str, target: &str) -> String {
     let mut segments = Vec::from_iter(directory.split('/'));
     for segment in target.split('/') {
         match segment {

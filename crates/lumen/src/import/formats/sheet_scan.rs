@@ -1,7 +1,7 @@
 //! Finds what the cell reader does not report of a sheet: hidden rows and columns, merged cells, and
 //! formulas without a result.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::ops::RangeInclusive;
@@ -10,13 +10,18 @@ use anyhow::{Context, bail, ensure};
 use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
-use super::comments::MarkedComments;
+use super::cell_text::DateSystem;
+use super::comments::{MarkedComments, read_entry, resolve_target};
 use super::lines::MAX_ROW_BYTES;
 use super::workbook::WORKBOOK_PATH;
+use crate::import::privacy::has_annotation_mark;
 
 const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
+/// No text is legible in a lower row, in points, or in a narrower column, in characters.
+const MIN_ROW_HEIGHT: f64 = 2.0;
+const MIN_COLUMN_WIDTH: f64 = 0.75;
 
 /// All indexes start at 0.
 #[derive(Default)]
@@ -26,18 +31,28 @@ pub struct SheetScan {
     pub table_row_count: usize,
     pub hidden_columns: Vec<RangeInclusive<u32>>,
     pub hidden_rows: BTreeSet<u32>,
-    /// The last row of each cell that is merged with cells below it, by its row and column.
-    pub vertical_merges: HashMap<(u32, u32), u32>,
+    /// The last row and column of each merged cell, by its first.
+    pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
+    /// A mark in a text box, or in the header or footer of the printed page.
+    pub sheet_mark: Option<String>,
     pub marked_comments: MarkedComments,
     /// The rows that have a marked comment, but no value.
     pub blank_marked_rows: BTreeSet<u32>,
 }
 
-/// Maps the name of each sheet to its entry in `archive`.
-pub fn find_sheet_paths(
+pub struct WorkbookProperties {
+    /// The entry of each sheet, by its name.
+    pub sheet_paths: HashMap<String, String>,
+    pub date_system: DateSystem,
+    /// Set by libraries that do not evaluate formulas, and store 0 as each result.
+    pub needs_recalculation: bool,
+}
+
+pub fn read_workbook_properties(
     archive: &mut ZipArchive<&File>,
-) -> anyhow::Result<HashMap<String, String>> {
-    let mut read_entry = |path| anyhow::Ok(std::io::read_to_string(archive.by_name(path)?)?);
+) -> anyhow::Result<WorkbookProperties> {
+    let mut read_entry =
+        |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
     let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
     let (workbook, relationships) = (
         roxmltree::Document::parse(&workbook)?,
@@ -52,30 +67,44 @@ pub fn find_sheet_paths(
             .descendants()
             .find(|node| node.attribute("Id") == Some(id))?
             .attribute("Target")?;
-        let path = target
-            .strip_prefix('/')
-            .map_or_else(|| format!("xl/{target}"), String::from);
-        Some((sheet.attribute("name")?.to_owned(), path))
+        Some((
+            sheet.attribute("name")?.to_owned(),
+            resolve_target("xl", target),
+        ))
     };
-    Ok(workbook
-        .descendants()
-        .filter(|node| node.tag_name().name() == "sheet")
-        .filter_map(find_path)
-        .collect())
+    let find_elements = |name| {
+        workbook
+            .descendants()
+            .filter(move |node| node.tag_name().name() == name)
+    };
+    let get_property = |element, name| find_elements(element).find_map(|node| node.attribute(name));
+    let is_set = |element, name| matches!(get_property(element, name), Some("1" | "true"));
+    Ok(WorkbookProperties {
+        sheet_paths: find_elements("sheet").filter_map(find_path).collect(),
+        date_system: match get_property("fileVersion", "appName") {
+            _ if is_set("workbookPr", "date1904") => DateSystem::Excel1904,
+            Some("xl") => DateSystem::Excel1900,
+            Some("Calc") => DateSystem::LibreOffice1900,
+            _ => DateSystem::Unknown1900,
+        },
+        needs_recalculation: is_set("calcPr", "fullCalcOnLoad"),
+    })
 }
 
 /// Also refuses an oversized XML token, which the cell reader would hold in memory.
-pub fn scan_sheet(source: impl Read, marked_comments: MarkedComments) -> anyhow::Result<SheetScan> {
+pub fn scan_sheet(
+    source: impl Read,
+    mut scan: SheetScan,
+    needs_recalculation: bool,
+) -> anyhow::Result<SheetScan> {
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
-    let mut scan = SheetScan {
-        blank_marked_rows: marked_comments
-            .keys()
-            .map(|(row_index, _)| *row_index)
-            .collect(),
-        marked_comments,
-        ..SheetScan::default()
-    };
+    scan.blank_marked_rows = scan
+        .marked_comments
+        .keys()
+        .map(|(row_index, _)| *row_index)
+        .collect();
+    let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
     let mut buffer = Vec::new();
     let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
@@ -87,9 +116,16 @@ pub fn scan_sheet(source: impl Read, marked_comments: MarkedComments) -> anyhow:
             reader.get_ref().limit() > 0,
             "row {row_number} has a cell beyond the maximum of {MAX_ROW_BYTES} bytes"
         );
-        match event? {
+        let event = event?;
+        is_in_formula |=
+            matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
+        is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
+        match event {
             Event::Start(element) | Event::Empty(element) => match element.local_name().as_ref() {
-                "c" => is_text = element.attributes_raw().contains("\"str\""),
+                "c" => {
+                    is_text = !needs_recalculation && element.attributes_raw().contains("\"str\"");
+                    is_shared_string = element.attributes_raw().contains("\"s\"");
+                }
                 "f" => lacks_result = !is_text,
                 "row" => {
                     value_count = 0;
@@ -98,12 +134,12 @@ pub fn scan_sheet(source: impl Read, marked_comments: MarkedComments) -> anyhow:
                         (1..=MAX_ROW_COUNT).contains(&row_number),
                         "the sheet exceeds the maximum of {MAX_ROW_COUNT} rows"
                     );
-                    if is_hidden(&element, "ht")? {
+                    if is_hidden(&element, "ht", MIN_ROW_HEIGHT)? {
                         scan.hidden_rows.insert(row_number - 1);
                     }
                 }
                 "col"
-                    if is_hidden(&element, "width")?
+                    if is_hidden(&element, "width", MIN_COLUMN_WIDTH)?
                         && scan.hidden_columns.len() < MAX_ROW_COUNT as usize =>
                 {
                     let get_index = |name| {
@@ -116,23 +152,29 @@ pub fn scan_sheet(source: impl Read, marked_comments: MarkedComments) -> anyhow:
                     scan.hidden_columns
                         .push(get_index("min")?..=get_index("max")?);
                 }
-                "mergeCell" if scan.vertical_merges.len() < 4 * MAX_ROW_COUNT as usize => {
+                "mergeCell" => {
+                    ensure!(
+                        scan.merged_ranges.len() < 4 * MAX_ROW_COUNT as usize,
+                        "the sheet has too many merged cells"
+                    );
                     let range: String = parse_attribute(&element, "ref")?.unwrap_or_default();
                     if let Some((start, end)) = range.split_once(':') {
-                        let (start, (last_row, _)) =
-                            (parse_reference(start)?, parse_reference(end)?);
-                        if last_row > start.0 {
-                            scan.vertical_merges.insert(start, last_row);
-                        }
+                        let (start, end) = (parse_reference(start)?, parse_reference(end)?);
+                        scan.merged_ranges.insert(
+                            (start.0.min(end.0), start.1.min(end.1)),
+                            (start.0.max(end.0), start.1.max(end.1)),
+                        );
                     }
                 }
                 _ => {}
             },
             Event::End(element) => match element.local_name().as_ref() {
-                "f" => lacks_result = !is_text,
+                "f" => is_in_formula = false,
+                "headerFooter" => is_in_page_header = false,
+                "row" => is_shared_string = false,
                 "v" | "t" => has_value = true,
                 "c" if lacks_result => bail!(
-                    "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program and save it"
+                    "row {row_number} has a formula without a result. Open the workbook in a spreadsheet program, recalculate all formulas and save it"
                 ),
                 "c" if std::mem::take(&mut has_value) => {
                     value_count += 1;
@@ -142,18 +184,35 @@ pub fn scan_sheet(source: impl Read, marked_comments: MarkedComments) -> anyhow:
                 }
                 _ => {}
             },
-            Event::Text(text) if !text.as_ref().trim().is_empty() => lacks_result = false,
+            Event::Text(text) if !is_in_formula && !text.as_ref().trim().is_empty() => {
+                let text = text.as_ref().trim();
+                lacks_result &= needs_recalculation && text == "0";
+                // The cell reader would take the first string.
+                ensure!(
+                    !is_shared_string || text.parse::<u32>().is_ok() && !text.starts_with('+'),
+                    "row {row_number} has the invalid shared string index {text:?}"
+                );
+                // Each `&` ends the event, and the letter after it is a formatting code.
+                if is_in_page_header
+                    && [text, text.get(1..).unwrap_or_default()]
+                        .into_iter()
+                        .any(has_annotation_mark)
+                {
+                    scan.sheet_mark =
+                        Some("the header or footer for printing has a private mark".into());
+                }
+            }
             Event::Eof => return Ok(scan),
             _ => {}
         }
     }
 }
 
-/// A size of zero hides a row or column too.
-fn is_hidden(element: &BytesStart, size_name: &str) -> anyhow::Result<bool> {
+/// A size below `min_size` hides a row or column too.
+fn is_hidden(element: &BytesStart, size_name: &str, min_size: f64) -> anyhow::Result<bool> {
     let flag: Option<String> = parse_attribute(element, "hidden")?;
     Ok(matches!(flag.as_deref(), Some("1" | "true"))
-        || parse_attribute(element, size_name)? == Some(0.0))
+        || parse_attribute::<f64>(element, size_name)?.is_some_and(|size| size < min_size))
 }
 
 fn parse_attribute<T: std::str::FromStr>(

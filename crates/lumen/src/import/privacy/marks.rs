@@ -46,7 +46,7 @@ const CELL_WORDS: &str = "cell cel";
 const PERSON_WORDS: &str = "observer recorder collector volunteer user owner landowner person name \
     home postal street work number no nr details info information ip of mailing billing \
     emergency des de du beobachter* observateur waarnemer";
-const TRUE_VALUES: &str = "true t 1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
+const TRUE_VALUES: &str = "true t 1 1.0 -1 yes y x ja j oui si sim waar wahr vrai checked on ✓ ✔";
 const FALSE_VALUES: &str =
     "false f no n 0 0.0 nee nein non nej nie nem não denied onwaar falsch faux unchecked off";
 const OPEN_VALUES: &str = "open public none visible openbaar öffentlich";
@@ -86,7 +86,14 @@ pub enum ColumnRole {
 impl ColumnRole {
     pub fn from_name(name: &str) -> Self {
         let spaced_words = separate_words(name);
-        let words = Vec::from_iter(spaced_words.split_whitespace());
+        let mut words = Vec::from_iter(spaced_words.split_whitespace());
+        // A name can end with its possible values, as in `publish (y/n)`.
+        if let [_, .., first, second] = words[..]
+            && is_listed(TRUE_VALUES, first)
+            && is_listed(FALSE_VALUES, second)
+        {
+            words.truncate(words.len() - 2);
+        }
         let has_word = |list| words.iter().any(|word| is_listed(list, word));
         let has_only = |lists: &[&str]| {
             words

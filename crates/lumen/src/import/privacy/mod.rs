@@ -17,9 +17,9 @@ use super::{
 };
 pub use contacts::has_telephone_label;
 use contacts::is_labeled_number;
-use drop_list::DropList;
+pub use drop_list::DropList;
 pub use marks::ColumnRole;
-pub use phrases::has_private_mark;
+pub use phrases::{has_explicit_mark, has_private_mark};
 
 /// The private rows that a question names.
 const MAX_NAMED_ROW_COUNT: usize = 5;

@@ -18,16 +18,32 @@ const EXPLICIT_MARKS: &str = "*confidential confidential* confidentiel* confiden
     sensitive_site* sensitive_record* niet_publ* niet_openbaar niet_delen nicht_offentlich* \
     nichtoffentlich* nicht_veroffentlich* geheim_halten ne_pas_publier ne_pas_diffuser no_publica* \
     nao_publica* non_pubbli* nie_publik* не_публик* *非公開* *不公开* *保密* *비공개*";
+/// Each prefix of a pair forms an explicit mark with each of its suffixes.
+const PROHIBITIONS: [(&str, &str); 4] = [
+    (
+        "do_not dont don_t never must_not cannot",
+        "publish share disclose distribute redistribute circulate upload reveal make_public put_online",
+    ),
+    (
+        "not_be not_to_be never_be never_to_be cannot_be t_be",
+        "published shared disclosed distributed circulated revealed made_public",
+    ),
+    ("not_for", "distribution circulation disclosure upload*"),
+    (
+        "nicht niet",
+        "weitergeben teilen publizieren doorgeven verspreiden",
+    ),
+];
 /// These mark any name, but a cell only as a clause of their own, unlike in `private garden`.
 const PRIVATE_WORDS: &str = "*private *privat privat privata privato privati privates privater privaten privad* priv prive privee prives privees prywatn* soukrom* \
     yksityi* riservat* secret secrete secreto secreta segret* geheim* hemlig* hemmelig* \
     salainen salattu tajne tajny gizli sensitive sensitiv sensitiva sensitivt sensible* sensibel gevoelig* hidden verborgen versteckt cachee \
-    cachees oculto oculta dolj* skjul* skyddad gesperrt restricted embargo* withheld redacted obscured \
+    cachees oculto oculta dolj* skjul* skyddad gesperrt restricted embargo* withheld withhold redacted obscured \
     unobscured not_published vervaagd приватн* секрет* скрыт* ιδιωτικ* *私密* *秘密*";
 /// A clause with a private word may also have these.
 const CLAUSE_WORDS: &str = "a the this it is please keep under until record records row \
     observation observations sighting species taxon data donnee* list nest site location locality \
-    coordinate* gps lat latitude lon lng longitude exact";
+    coordinate* gps lat latitude lon lng longitude exact are these nests sites locations localities";
 const CLAUSE_SEPARATORS: [char; 13] = [
     '\n', ',', ';', ':', '.', '!', '|', '#', '=', '(', ')', '[', ']',
 ];
@@ -52,13 +68,33 @@ impl PhraseList {
     }
 }
 
-static EXPLICIT_LIST: LazyLock<PhraseList> = LazyLock::new(|| PhraseList::new(EXPLICIT_MARKS));
+static EXPLICIT_LIST: LazyLock<PhraseList> =
+    LazyLock::new(|| PhraseList::new(&list_explicit_marks()));
 static COMBINED_LIST: LazyLock<PhraseList> =
-    LazyLock::new(|| PhraseList::new(&format!("{EXPLICIT_MARKS} {PRIVATE_WORDS}")));
+    LazyLock::new(|| PhraseList::new(&format!("{} {PRIVATE_WORDS}", list_explicit_marks())));
+
+fn list_explicit_marks() -> String {
+    let mut list = EXPLICIT_MARKS.to_owned();
+    for (prefixes, suffixes) in PROHIBITIONS {
+        for prefix in prefixes.split(' ') {
+            list.extend(
+                suffixes
+                    .split(' ')
+                    .map(|suffix| format!(" {prefix}_{suffix}")),
+            );
+        }
+    }
+    list
+}
 
 /// `words` is a result of [`separate_words`].
 pub fn has_private_word(words: &str) -> bool {
     COMBINED_LIST.is_found(words)
+}
+
+/// Whether `text` has a phrase such as `do not publish`. A lone `private` can be an item of a list.
+pub fn has_explicit_mark(text: &str) -> bool {
+    EXPLICIT_LIST.is_found(&separate_words(text))
 }
 
 /// Whether `text` says that something must not be published.

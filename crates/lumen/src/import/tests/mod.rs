@@ -8,6 +8,7 @@ mod privacy;
 mod private_annotations;
 mod tables;
 mod timestamps;
+mod workbook_cells;
 mod workbooks;
 
 use std::io::{BufReader, Cursor, Write};

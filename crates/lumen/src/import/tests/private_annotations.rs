@@ -77,6 +77,7 @@ fn unreadable_extension_stops_the_import_of_the_core() {
 #[test]
 fn mark_in_any_header_row_applies_to_its_columns() {
     for (header, arguments) in [
+        (format!("{HEADER}publish?,no,no,yes\n"), "--skip-lines 2"),
         (
             format!("{HEADER},deg,deg,n\n,private,private,\n"),
             "--skip-lines 2,3",
@@ -124,7 +125,12 @@ fn mark_in_a_footer_applies_to_all_rows() {
 
 #[test]
 fn flag_around_the_table_applies_to_all_rows() {
-    for title in ["Public,no", "publish: no", "Embargo until,2030-01-01"] {
+    for title in [
+        "Public,no",
+        "publish: no",
+        "Do not\npublish this list",
+        "Embargo until,2030-01-01",
+    ] {
         assert_error(format!("{title}\n\n{HEADER}{ROWS}"), "", "2 private rows");
     }
     let content = r#"{"tags":["do not publish"],"results":[{"species":"Eagle"}]}"#;
@@ -142,5 +148,32 @@ fn ordinary_titles_and_omitted_observations_mark_nothing() {
     let content = "species,count,remarks\nHeron,1,adult\nEagle,2,do not publish\n";
     for arguments in ["--skip-lines 3", "--last-line 2"] {
         assert_eq!(get_preview(content, arguments).row_count, 1);
+    }
+}
+
+#[test]
+fn flag_in_the_last_row_applies_to_all_rows() {
+    for footer in ["Publish,no", "Confidential,2024-05-01"] {
+        assert_error(
+            format!("{HEADER}{ROWS}{footer}\n"),
+            "--private-rows drop",
+            "line 4 has the note",
+        );
+    }
+}
+
+#[test]
+fn prohibitions_and_flags_are_found_in_other_spellings() {
+    for (name, public_text, private_text) in [
+        ("remarks", "could not be released", "must not be published"),
+        ("remarks", "not distributed evenly", "not for distribution"),
+        ("remarks", "never seen", "never publish this"),
+        ("remarks", "", "confi\u{ad}dential"),
+        ("Publish (y/n)", "y", "n"),
+        ("protected", "0.0", "1.0"),
+    ] {
+        let content = format!("species,{name}\nHeron,{public_text}\nEagle,{private_text}\n");
+        let preview = get_preview(content, "--private-rows drop");
+        assert_eq!(preview.first_rows, [["Heron", public_text]]);
     }
 }

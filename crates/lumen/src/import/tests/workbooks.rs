@@ -10,7 +10,7 @@ pub fn create_workbook(sheets: &[(&str, &str)]) -> Vec<u8> {
     create_workbook_with_files(sheets, Vec::new())
 }
 
-fn create_workbook_with_files(
+pub fn create_workbook_with_files(
     sheets: &[(&str, &str)],
     mut files: Vec<(String, String)>,
 ) -> Vec<u8> {
@@ -199,7 +199,7 @@ fn mark_in_a_comment_applies_to_its_row_column_or_table() {
         let comment = format!(r#"<comment ref="{reference}"><text>{runs}</text></comment>"#);
         create_commented_sheet("comments", comment)
     };
-    let thread = r#"<threadedComment ref="C4"><text>sensitive</text></threadedComment>"#;
+    let thread = r#"<threadedComment ref="B4"><text>sensitive</text></threadedComment>"#;
     for workbook in [
         create_note("B4", "nest, do not publish"),
         create_commented_sheet("threadedComment", thread.into()),
@@ -216,7 +216,7 @@ fn mark_in_a_comment_applies_to_its_row_column_or_table() {
         get_preview(&workbook, "--private-columns drop").columns,
         ["species"]
     );
-    for reference in ["A1", "D2", "A9"] {
+    for reference in ["A1", "D2", "C4", "A9"] {
         assert_error(create_note(reference, "confidential"), "", "2 private rows");
     }
     assert_eq!(

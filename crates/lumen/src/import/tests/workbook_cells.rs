@@ -1,0 +1,249 @@
+//! What a workbook displays, hides or marks, compared with what it stores.
+
+use std::io::Read;
+
+use super::workbooks::{create_sheet, create_workbook, create_workbook_with_files};
+use super::*;
+
+const TABLE: &str = "species,lat,lon\nHeron,50.1,4.1\nEagle,50.2,4.2\nOwl,50.3,4.3";
+
+/// Replaces `pattern` in every entry.
+fn replace_xml(workbook: &[u8], pattern: &str, replacement: &str) -> Vec<u8> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(workbook)).unwrap();
+    let entries = Vec::from_iter((0..archive.len()).map(|index| {
+        let (mut entry, mut xml) = (archive.by_index(index).unwrap(), String::new());
+        entry.read_to_string(&mut xml).unwrap();
+        (
+            entry.name().unwrap().to_string(),
+            xml.replace(pattern, replacement),
+        )
+    }));
+    create_archive(&Vec::from_iter(
+        entries
+            .iter()
+            .map(|(path, xml)| (path.as_str(), xml.as_bytes())),
+    ))
+}
+
+/// Style 5 has the format `code`.
+fn create_formatted_cell(cell: &str, code: &str) -> Vec<u8> {
+    let sheet = create_sheet(&format!("species,value\nHeron,{cell}"));
+    let code = code.replace('"', "&quot;").replace('<', "&lt;");
+    let workbook = create_workbook(&[(r#"name="Birds""#, &sheet)]);
+    replace_xml(
+        &workbook,
+        r#"formatCode="000""#,
+        &format!(r#"formatCode="{code}""#),
+    )
+}
+
+fn create_formatted_number(number: f64, code: &str) -> Vec<u8> {
+    create_formatted_cell(&format!(r#"<c s="5"><v>{number}</v></c>"#), code)
+}
+
+fn create_sheet_with_part(sheet: &str, kind: &str, xml: &str) -> Vec<u8> {
+    let relationships = format!(
+        r#"<Relationships><Relationship Type="x/{kind}" Target="../part.xml"/></Relationships>"#
+    );
+    let files = vec![
+        ("xl/worksheets/_rels/s0.xml.rels".into(), relationships),
+        ("xl/Part.xml".into(), xml.into()),
+    ];
+    create_workbook_with_files(&[(r#"name="Birds""#, sheet)], files)
+}
+
+fn create_commented_sheet(sheet: &str, reference: &str, text: &str) -> Vec<u8> {
+    create_sheet_with_part(
+        sheet,
+        "comments",
+        &format!(r#"<comment ref="{reference}"><t>{text}</t></comment>"#),
+    )
+}
+
+fn create_merged_sheet(table: &str, range: &str) -> String {
+    create_sheet(table) + &format!(r#"<mergeCells><mergeCell ref="{range}"/></mergeCells>"#)
+}
+
+#[test]
+fn formatted_number_keeps_its_meaning() {
+    for (number, code, expected) in [
+        (-4582.0, "yyyy-mm-dd", "1887-06-14"),
+        (-4581.75, "yyyy-mm-dd hh:mm", "1887-06-14 06:00"),
+        (45322.0, r#"[=0]"";yyyy-mm-dd"#, "2024-01-31"),
+        (45322.25, "h:mm AM/PM;@", "2024-01-31 06:00"),
+        (83.45 / 86400.0, "mm:ss.00", "00:01:23.450"),
+        (24.5 / 24.0, "hh:mm", "24:30"),
+        (400.0, "[h]:mm", "9600:00"),
+        (0.25, r"0\ %", "25%"),
+        (-0.25, r"0%_);\(0%\)", "-25%"),
+        (25.0, r#"0"%""#, "25"),
+        (1234.0, r"000\-000", "001-234"),
+        (7.0, r#""P"000"#, "P007"),
+        (12345.0, r#""P"000"#, "P12345"),
+        (7.0, "[$-409]00000;@", "00007"),
+        (1234.56, "#,##0", "1234.56"),
+        (1234.0, r"#\ ##0", "1234"),
+        (0.0, r#"0;-0;"-""#, "0"),
+        (50.25, r#""on request""#, "on request"),
+        (2.0, r#"[=1]"male";[=2]"female";General"#, "female"),
+        (3.0, r#"[=1]"male";[=2]"female";General"#, "3"),
+    ] {
+        let preview = get_preview(create_formatted_number(number, code), "");
+        assert_eq!(preview.first_rows[0][1], expected, "{number} as {code}");
+    }
+}
+
+#[test]
+fn serial_date_follows_the_date_system() {
+    for (element, number, expected) in [
+        (r#"<workbookPr date1904="1"/>"#, 0.0, "1904-01-01"),
+        (r#"<workbookPr date1904="1"/>"#, -606.0, "1902-05-05"),
+        (r#"<fileVersion appName="Calc"/>"#, 47.0, "1900-02-15"),
+        (r#"<fileVersion appName="xl"/>"#, 46.0, "1900-02-15"),
+    ] {
+        let workbook = create_formatted_number(number, "yyyy-mm-dd");
+        let workbook = replace_xml(&workbook, "<sheets>", &format!("{element}<sheets>"));
+        assert_eq!(get_preview(workbook, "").first_rows[0][1], expected);
+    }
+}
+
+#[test]
+fn value_that_is_not_displayed_is_refused_unless_it_is_dropped() {
+    let text_cell = r#"<c s="5" t="inlineStr"><is><t>Quarry</t></is></c>"#;
+    for workbook in [
+        create_formatted_number(50.25, ";;;@"),
+        create_formatted_number(50.25, "**;**;**;**"),
+        create_formatted_number(-4.5, "0.0;;0"),
+        create_formatted_number(50.25, r#"[>50]"***";0"#),
+        create_formatted_number(20240131.0, "yyyy-mm-dd"),
+        create_formatted_number(46.0, "yyyy-mm-dd"),
+        create_formatted_number(1.0, &"0".repeat(65_536)),
+        create_formatted_cell(text_cell, "0;0;0;"),
+    ] {
+        assert_error(&workbook, "", "row 2, column 2: ");
+        assert_payloads(
+            &workbook,
+            "--drop-columns value",
+            &[r#"{"species":"Heron"}"#],
+        );
+    }
+}
+
+#[test]
+fn text_in_the_color_of_its_background_is_private() {
+    let create_colored_cell = |text_color: &str, fill_color: &str| {
+        let styles = format!(
+            r#"<fonts><font><color rgb="{text_color}"/></font></fonts><fills><fill>
+            <patternFill patternType="solid"><fgColor rgb="{fill_color}"/></patternFill></fill></fills><cellXfs>"#
+        );
+        let workbook = replace_xml(
+            &create_formatted_number(50.25, "0.00"),
+            "<cellXfs>",
+            &styles,
+        );
+        replace_xml(
+            &workbook,
+            r#"<xf numFmtId="164""#,
+            r#"<xf fontId="0" fillId="0""#,
+        )
+    };
+    assert_error(
+        create_colored_cell("FF000000", "FF000000"),
+        "",
+        "row 2 is marked private",
+    );
+    assert_eq!(
+        get_preview(create_colored_cell("FFFFFFFF", "FF000000"), "").row_count,
+        1
+    );
+}
+
+#[test]
+fn merged_cell_has_one_value_and_one_mark() {
+    let sheet = create_merged_sheet(TABLE, "B2:C3");
+    assert_eq!(
+        get_preview(create_workbook(&[(r#"name="Birds""#, &sheet)]), "").first_rows[..2],
+        [["Heron", "50.1", ""], ["Eagle", "50.1", ""]]
+    );
+    let workbook = create_commented_sheet(&sheet, "B2", "Active nest, do not\npublish");
+    assert_eq!(
+        get_preview(workbook, "--private-rows drop").first_rows,
+        [["Owl", "50.3", "4.3"]]
+    );
+}
+
+#[test]
+fn mark_on_a_skipped_header_row_applies_to_its_columns() {
+    for (subheader, comment) in [(",private,", "checked"), (",degrees,", "private")] {
+        let table = TABLE.replacen('\n', &format!("\n{subheader}\n"), 1);
+        let workbook = create_commented_sheet(&create_merged_sheet(&table, "B2:C2"), "B2", comment);
+        let preview = get_preview(workbook, "--skip-lines 2 --private-columns drop");
+        assert_eq!(preview.columns, ["species"]);
+    }
+}
+
+#[test]
+fn mark_outside_the_cells_applies_to_all_rows() {
+    let sheet = create_sheet(TABLE);
+    let print_header =
+        "<headerFooter><oddHeader>&amp;C&amp;BCONFIDENTIAL</oddHeader></headerFooter>";
+    let notes = create_sheet("Read me\nDo not share this list.");
+    for workbook in [
+        create_commented_sheet(&sheet, "H2", "Do not publish this list"),
+        create_sheet_with_part(
+            &sheet,
+            "drawing",
+            "<txBody><p><t>Do not</t></p><p><t>pub</t><t>lish</t></p></txBody>",
+        ),
+        create_workbook(&[(r#"name="Birds""#, &format!("{sheet}{print_header}"))]),
+        create_workbook(&[(r#"name="Birds""#, &sheet), (r#"name="Notes""#, &notes)]),
+    ] {
+        assert_error(workbook, "", "3 private rows");
+    }
+    let list = create_sheet("open\nobscured\nprivate");
+    let workbook = create_workbook(&[(r#"name="Birds""#, &sheet), (r#"name="Lists""#, &list)]);
+    assert_eq!(get_preview(workbook, "").row_count, 3);
+}
+
+#[test]
+fn placeholder_for_a_value_is_refused() {
+    let workbook = create_formatted_cell("<c><f>1+1</f><v>0</v></c>", "0");
+    assert_eq!(get_preview(&workbook, "").first_rows[0][1], "0");
+    let workbook = replace_xml(
+        &workbook,
+        "</sheets>",
+        r#"</sheets><calcPr fullCalcOnLoad="1"/>"#,
+    );
+    assert_error(&workbook, "", "row 2 has a formula without a result");
+    let workbook = replace_xml(&workbook, "<v>0</v>", "<v>2</v>");
+    assert_eq!(get_preview(workbook, "").first_rows[0][1], "2");
+    assert_error(
+        create_formatted_cell(r#"<c t="s"><v>-1</v></c>"#, "0"),
+        "",
+        "invalid shared string index",
+    );
+}
+
+#[test]
+fn checksum_of_every_entry_is_verified() {
+    let workbook = create_formatted_number(1.0, "0");
+    let offsets = Vec::from_iter(memchr::memmem::find_iter(&workbook, b"PK\x01\x02"));
+    assert_eq!(offsets.len(), 5);
+    for offset in offsets {
+        let mut damaged_workbook = workbook.clone();
+        // The CRC-32 in a header of the central directory.
+        damaged_workbook[offset + 16] ^= 1;
+        assert_error(damaged_workbook, "", "checksum");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the hidden value is published")]
+fn known_issue_text_hidden_by_conditional_formatting_is_published() {
+    let rule = r#"<conditionalFormatting sqref="B2"><cfRule type="expression" dxfId="0" priority="1">
+        <formula>TRUE</formula></cfRule></conditionalFormatting>"#;
+    let style = r#"</cellXfs><dxfs><dxf><font><color rgb="FFFFFFFF"/></font></dxf></dxfs>"#;
+    let workbook = create_workbook(&[(r#"name="Birds""#, &(create_sheet(TABLE) + rule))]);
+    let result = validate_content(replace_xml(&workbook, "</cellXfs>", style), "");
+    assert!(result.is_err(), "the hidden value is published");
+}
