@@ -6,6 +6,8 @@ use std::time::Duration;
 use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::PartialHistory;
+
 /// Two recorded times that differ by less do not order their events: a holder set is refreshed
 /// every 5 minutes, two network times can differ by 8, and 2 are a margin.
 pub const TIME_RESOLUTION: Duration = Duration::from_mins(15);
@@ -65,6 +67,17 @@ impl HolderSet {
             holders,
             network_time: None,
             estimated_outage: None,
+        }
+    }
+
+    /// Adds `holder` to `set`, unless it is listed, or the holders are unknown or too many.
+    pub(crate) fn add_holder(set: &mut Arc<Self>, holder: &Holder) {
+        let is_listed =
+            |it: &Holder| it.peer_id == holder.peer_id && it.range.contains_range(holder.range);
+        if (1..MAX_EXTENDED_HOLDER_COUNT).contains(&set.holders.len())
+            && !set.holders.iter().any(is_listed)
+        {
+            Arc::make_mut(set).holders.push(holder.clone());
         }
     }
 
@@ -251,6 +264,9 @@ pub struct Claim {
     /// In the claim of a complete peer, the holders that it has lost without a handoff in the last 10 minutes.
     #[serde(default)]
     pub lost_holders: Arc<[Holder]>,
+    /// Where the records are that were saved within `gaps`, or after `last_holders`.
+    #[serde(default)]
+    pub partial_history: PartialHistory,
 }
 
 /// The claim of a store that knows nothing about a range.
@@ -271,6 +287,7 @@ impl Claim {
             is_handed_off: false,
             open_claims: Arc::default(),
             lost_holders: Arc::default(),
+            partial_history: PartialHistory::default(),
         }
     }
 
@@ -319,17 +336,17 @@ impl Claim {
         })
     }
 
-    /// Adds `holder` to the last holders, unless it is one, they are unknown, or they are too many.
     pub(crate) fn add_holder(&mut self, holder: &Holder) {
-        let holders = &self.last_holders.holders;
-        let is_listed =
-            |it: &Holder| it.peer_id == holder.peer_id && it.range.contains_range(holder.range);
-        if (1..MAX_EXTENDED_HOLDER_COUNT).contains(&holders.len()) && !holders.iter().any(is_listed)
-        {
-            Arc::make_mut(&mut self.last_holders)
-                .holders
-                .push(holder.clone());
-        }
+        HolderSet::add_holder(&mut self.last_holders, holder);
+    }
+
+    /// Every holder that the claim names.
+    pub(crate) fn iter_named_holders(&self) -> impl Iterator<Item = &Holder> {
+        let open_sets = self.open_claims.iter().map(|it| &it.last_holders);
+        let holder_sets = open_sets
+            .chain(&self.partial_history.holder_sets)
+            .chain([&self.last_holders]);
+        (holder_sets.flat_map(|it| &it.holders)).chain(&*self.lost_holders)
     }
 
     /// Whether the peer is complete now.
@@ -375,12 +392,17 @@ impl Claim {
 
     /// A copy that lists only the holders of `range`.
     pub(crate) fn restrict_holders(&self, range: AddressRange) -> Self {
-        let mut holder_set = HolderSet::clone(&self.last_holders);
-        (holder_set.holders).retain(|holder| holder.range.overlaps(range));
-        Self {
-            last_holders: Arc::new(holder_set),
-            ..self.clone()
+        let mut claim = self.clone();
+        let partial_sets = claim.partial_history.holder_sets.iter_mut();
+        let open_sets =
+            (Arc::make_mut(&mut claim.open_claims).iter_mut()).map(|it| &mut it.last_holders);
+        for holder_set in partial_sets
+            .chain(open_sets)
+            .chain([&mut claim.last_holders])
+        {
+            (Arc::make_mut(holder_set).holders).retain(|holder| holder.range.overlaps(range));
         }
+        claim
     }
 }
 
@@ -390,13 +412,10 @@ pub(crate) fn truncate_claims(
 ) -> impl Iterator<Item = (AddressRange, Claim)> {
     let mut holder_count = 0;
     claims.into_iter().take_while(move |(_, claim)| {
-        holder_count += claim.last_holders.holders.len().max(1);
-        let open_claims = claim.open_claims.iter();
-        holder_count += open_claims
-            .map(|it| it.last_holders.holders.len())
-            .sum::<usize>();
+        holder_count += claim.iter_named_holders().count().max(1);
         holder_count <= MAX_REMOTE_HOLDER_COUNT
             && claim.open_claims.len() <= MAX_OPEN_CLAIM_COUNT + 1
+            && claim.partial_history.is_within_limits()
             && claim.lost_holders.len() <= MAX_LOST_HOLDER_COUNT
             && claim.gaps.len() <= MAX_GAP_COUNT
             && claim.departed_ids.len() <= MAX_DEPARTED_COUNT

@@ -8,8 +8,8 @@ use lumen_core::{Address, AddressRange, ChunkState, PeerId, RingMap, Timestamp};
 
 use crate::claim::{MAX_DEPARTED_COUNT, MAX_SHORT_OUTAGE};
 use crate::{
-    Claim, Holder, Lineage, Neighbor, OpenClaim, TIME_RESOLUTION, View, WRITE_QUORUM,
-    intersects_every_quorum,
+    Claim, Holder, HolderSet, Lineage, Neighbor, OpenClaim, PartialHistory, TIME_RESOLUTION, View,
+    WRITE_QUORUM, intersects_every_quorum,
 };
 
 /// A successful round: this store has every record that the remote store had.
@@ -103,6 +103,8 @@ pub(crate) struct Judgment<'a> {
     pub inherited_claim: Option<&'a Claim>,
     /// The new [`Claim::open_claims`], unless the claims were not compared.
     pub open_claims: Option<Arc<[OpenClaim]>>,
+    /// The new [`Claim::partial_history`].
+    pub partial_history: PartialHistory,
     /// See [`Duties::open_lineages`].
     pub open_lineage: Option<Lineage>,
     /// The peers that the address concerns, and whether each needs a check.
@@ -166,6 +168,13 @@ impl<'a> Situation<'a> {
         let may_be_outdated = |claim: &&Claim| !self.is_recent(claim) || claim.is_founding();
         let needs_all_neighbors = open_claims.iter().any(may_be_outdated);
         let mut awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
+        let partial_history = self.merge_partial_histories();
+        let missing_partial_quorum = partial_history.holder_sets.iter().find_map(|set| {
+            let machine_ids = self.find_missing_partial_quorum(set)?;
+            awaited_ids.extend(set.iter_holders_at(self.address).map(|it| it.peer_id));
+            Some(machine_ids)
+        });
+        let lacks_partial_quorum = missing_partial_quorum.is_some();
         let missing_quorum = self.find_missing_quorum(&lagging_claims);
         let (mut peers, mut unreconciled) = (Vec::new(), Vec::new());
         for peer in self.neighbors {
@@ -207,7 +216,9 @@ impl<'a> Situation<'a> {
             Progress::Blocked(Obstacle::FailingHolders(machine_ids.collect()))
         } else if let Some((machine_ids, claim)) = (open_claims.iter())
             .find_map(|claim| Some((self.find_missing_machines(claim)?, Some(*claim))))
-            .or(missing_quorum.map(|machine_ids| (machine_ids, None)))
+            .or(missing_quorum
+                .or(missing_partial_quorum)
+                .map(|machine_ids| (machine_ids, None)))
             .filter(|_| !self.is_loss_accepted)
         {
             open_lineage = claim.filter(|_| self.has_source()).map(Claim::to_lineage);
@@ -232,6 +243,10 @@ impl<'a> Situation<'a> {
             };
             (peers.iter_mut()).for_each(|(peer_id, is_due)| *is_due |= is_source(*peer_id));
         }
+        if lacks_partial_quorum && matches!(progress, Progress::Blocked(_)) {
+            // Any holder may since have met those peers, or outlasted them.
+            peers.iter_mut().for_each(|(_, is_due)| *is_due = true);
+        }
         // A complete store would pass the inherited gaps off as its own.
         let may_inherit = !self.own_claim.is_current();
         let is_own = |claim: &&Claim| claim.to_lineage() == self.own_claim.to_lineage();
@@ -241,12 +256,35 @@ impl<'a> Situation<'a> {
         let others = (open_claims.iter().copied()).filter(|it| !std::ptr::eq(*it, stored_claim));
         Judgment {
             progress,
-            has_quorum: has_quorum && open_claims.is_empty() && lagging_claims.is_empty(),
+            has_quorum: has_quorum
+                && !lacks_partial_quorum
+                && open_claims.is_empty()
+                && lagging_claims.is_empty(),
             inherited_claim,
             open_claims: (!is_early).then(|| OpenClaim::from_claims(&Vec::from_iter(others))),
             open_lineage,
+            partial_history,
             peers,
         }
+    }
+
+    /// Keeps the holder sets that are awaited, and the newest one, whose holders may still be saving records.
+    fn merge_partial_histories(&self) -> PartialHistory {
+        let mut history = PartialHistory::merge(self.iter_claims().map(|it| &it.partial_history));
+        let newest_time = history.holder_sets.first().map(|set| set.recorded_at);
+        history.holder_sets.retain(|set| {
+            Some(set.recorded_at) == newest_time || self.find_missing_partial_quorum(set).is_some()
+        });
+        history.apply_limits();
+        history
+    }
+
+    /// The machines of `holder_set` that have not returned, if they can have saved a record.
+    fn find_missing_partial_quorum(&self, holder_set: &HolderSet) -> Option<BTreeSet<Arc<str>>> {
+        let missing =
+            (holder_set.iter_holders_at(self.address)).filter(|it| !self.has_returned(it));
+        let machine_ids = BTreeSet::from_iter(missing.map(|it| it.machine_id.clone()));
+        (machine_ids.len() >= WRITE_QUORUM).then_some(machine_ids)
     }
 
     /// The holders that were lost recently, and are not known to be back with their stores. They

@@ -11,7 +11,7 @@ use super::{Action, Completeness};
 use crate::claim::intersect_gaps;
 use crate::evidence::{Evidence, Progress, Situation};
 use crate::statuses::Status;
-use crate::{Claim, Duties, Version};
+use crate::{Claim, Duties, PartialHistory, Version};
 
 impl Completeness {
     /// Promotes the ranges whose evidence suffices, and lists what the others need.
@@ -38,15 +38,7 @@ impl Completeness {
             .map(|(range, report)| (range, &report.claim));
         for (range, claim) in claims.iter_range(AddressRange::FULL).chain(reports) {
             boundaries.push(range);
-            let holders = claim
-                .last_holders
-                .holders
-                .iter()
-                .chain(&*claim.lost_holders);
-            boundaries.extend(holders.map(|holder| holder.range));
-            for open_claim in claim.iter_open_claims() {
-                boundaries.extend(open_claim.last_holders.holders.iter().map(|it| it.range));
-            }
+            boundaries.extend(claim.iter_named_holders().map(|holder| holder.range));
         }
         let lost_holders = Vec::from_iter(self.lost_holders.iter_holders(now, self.statuses.range));
         boundaries.extend(lost_holders.iter().map(|holder| holder.range));
@@ -125,6 +117,7 @@ impl Completeness {
             }
             let claim = Claim {
                 stored_through: stored.stored_through,
+                partial_history: judgment.partial_history,
                 is_handed_off: stored.is_handed_off,
                 open_claims: (judgment.open_claims).unwrap_or_else(|| stored.open_claims.clone()),
                 ..judgment.inherited_claim.unwrap_or(stored).clone()
@@ -183,6 +176,9 @@ impl Completeness {
             let lineages = Vec::from_iter(ancestors.iter().map(Claim::to_lineage));
             claim.gaps = intersect_gaps(&lineages, time);
             claim.open_claims = Arc::default();
+            claim.partial_history =
+                PartialHistory::merge(ancestors.iter().map(|it| &it.partial_history));
+            claim.partial_history.close_periods();
             if ancestors.iter().all(Claim::is_founding) {
                 Arc::make_mut(&mut claim.last_holders).recorded_at = time;
             }

@@ -1,6 +1,7 @@
 //! One peer's state machine: its events and actions.
 
 mod judgment;
+mod partial_holders;
 mod queries;
 mod time;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use lumen_core::ranges::{iter_complete_ranges, merge_ranges};
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
+use self::partial_holders::PartialHolders;
 use crate::announcements::Announcements;
 use crate::claim::{intersect_gaps, truncate_claims};
 use crate::clock::ClaimClock;
@@ -25,7 +27,7 @@ use crate::{
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
 /// half of the 10 minutes for which a read may miss a record.
-const REFRESH_INTERVAL: Duration = Duration::from_mins(5);
+pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_mins(5);
 /// The claims of withdrawn ranges that are kept, newest first.
 const MAX_WITHDRAWN_CLAIM_COUNT: usize = 16;
 
@@ -117,6 +119,7 @@ pub struct Completeness {
     duties: Duties,
     recent_holders: RecentHolders,
     lost_holders: LostHolders,
+    partial_holders: PartialHolders,
     merge_progress: MergeProgress,
     announcements: Announcements,
     actions: BTreeSet<Action>,
@@ -137,6 +140,7 @@ impl Completeness {
             evidence: Evidence::default(),
             duties: Duties::default(),
             recent_holders: RecentHolders::default(),
+            partial_holders: PartialHolders::default(),
             lost_holders: LostHolders::default(),
             merge_progress: MergeProgress::default(),
             announcements: Announcements::default(),
@@ -299,6 +303,7 @@ impl Completeness {
     fn reset_range(&mut self, range: AddressRange, update: impl Fn(&mut Status, Version)) {
         self.statuses.reset_range(range, update);
         self.evidence.reset_range(range);
+        self.partial_holders.start_times.remove(range);
         self.actions.insert(Action::PublishSlice);
     }
 
@@ -362,6 +367,7 @@ impl Completeness {
             slice: self.build_slice(),
             is_suspected: false,
         };
+        self.record_partial_holders(now, &own);
         let list_complete_ranges = |range, is_lagging: bool| {
             self.statuses.list_ranges(range, |status| {
                 status.state == ChunkState::Complete && status.is_lagging == is_lagging
@@ -415,6 +421,7 @@ impl Completeness {
                 let claim = Claim {
                     departed_ids: departed_ids.clone(),
                     open_claims: claim.open_claims,
+                    partial_history: claim.partial_history,
                     ..Claim::from_holder_set(holder_set.clone(), gaps)
                 };
                 self.claims.insert(range, claim);

@@ -226,6 +226,8 @@ impl Completeness {
             Some(Veto::PendingHandoff)
         } else if let Some(veto) = self.find_view_veto() {
             Some(veto)
+        } else if self.awaits_partial_holders(range) {
+            Some(Veto::PartitionSuspected)
         } else if !holds_everywhere(|status| status.state == ChunkState::Complete) {
             Some(Veto::Incomplete)
         } else if !holds_everywhere(|status| !status.is_lagging) {
@@ -241,6 +243,12 @@ impl Completeness {
         } else {
             None
         }
+    }
+
+    fn awaits_partial_holders(&self, range: AddressRange) -> bool {
+        let mut claims =
+            (range.intersect(self.statuses.range)).flat_map(|it| self.claims.iter_range(it));
+        claims.any(|(_, claim)| !claim.partial_history.holder_sets.is_empty())
     }
 
     pub(super) fn find_view_veto(&self) -> Option<Veto> {
@@ -304,6 +312,7 @@ impl Completeness {
         let to_current = move |(part, stored): (AddressRange, Claim)| {
             let mut claim = Claim::without_holders(Timestamp::MAX, stored.gaps);
             claim.open_claims = stored.open_claims;
+            claim.partial_history = stored.partial_history;
             let mut statuses = self.statuses.by_address.iter_range(part);
             if statuses.any(|(_, status)| status.is_lagging)
                 || !self.list_unreconciled_ranges(now, part).is_empty()

@@ -4,6 +4,7 @@
 //! `LUMEN_MODEL_BOUNDS` replaces the default bounds. Each of its words is `PEERS,RECONFIGURATIONS,FAULTS,WAITS`,
 //! optionally followed by the only kinds of fault to inject, as in `5,3,2,2:Partition+Slowness`.
 //! With the name `YoungNetwork` among them, the first neighbors have only just joined the founder.
+//! With `FastFounder`, the clock of the founder's first process is a day fast.
 
 mod ancestry;
 mod rounds;
@@ -34,7 +35,7 @@ impl Model for Network {
             self.peer_count,
             self.peer_count - 2,
             self.budget,
-            self.fault_names.contains("YoungNetwork"),
+            &self.fault_names,
         )]
     }
 

@@ -3,7 +3,7 @@
 use lumen_completeness::{Event, View};
 use lumen_core::{AddressRange, ChunkState, Timestamp};
 
-use crate::world::{PeerSet, RANGE, World};
+use crate::world::{CLOCK_ERROR_US, PeerSet, RANGE, World};
 
 /// How many more steps of each kind an execution may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,6 +43,9 @@ pub enum Fault {
     Departure,
     /// Checks are answered, and their results arrive only after a later suspend.
     DelayedRounds,
+    /// The wall clock of the current or next process is a day fast.
+    FastClock,
+    SlowClock,
 }
 
 impl World {
@@ -113,6 +116,8 @@ impl World {
                 self.slow.count() == 0 && peers.count() <= 3,
             ),
             (Fault::OldImage, peers.count() <= 2 && have_images),
+            (Fault::FastClock, peers.count() == 1),
+            (Fault::SlowClock, peers.count() == 1),
             (Fault::FounderImage, peers == PeerSet(1)),
             (Fault::LostStore, peers.count() <= 2 && have_images),
             (
@@ -224,6 +229,8 @@ impl World {
                 self.note_reset(index);
                 self.send_event(index, Event::RecordsDamaged(RANGE));
             }
+            Fault::FastClock => self.peers[index].clock_offset_us = CLOCK_ERROR_US,
+            Fault::SlowClock => self.peers[index].clock_offset_us = -CLOCK_ERROR_US,
             Fault::FullDisk => self.peers[index].is_full = true,
             Fault::Departure => {
                 self.peers[index].has_left = true;

@@ -17,6 +17,8 @@ pub const RANGE: AddressRange = AddressRange::FULL;
 /// Exceeds `TIME_RESOLUTION`, and the 10 minutes for which a read may miss a record.
 pub const WAIT_DURATION: Duration = Duration::from_mins(20);
 
+pub const CLOCK_ERROR_US: i64 = Duration::from_hours(24).as_micros() as i64;
+
 static MACHINE_IDS: LazyLock<[Arc<str>; 8]> =
     LazyLock::new(|| std::array::from_fn(|index| index.to_string().into()));
 
@@ -100,6 +102,8 @@ pub struct Peer {
     /// The holders that this peer has seen since the last wait, or since before a mass loss.
     pub recent_holders: PeerSet,
     pub is_full: bool,
+    /// The error of the wall clock of this process.
+    pub clock_offset_us: i64,
     pub has_left: bool,
 }
 
@@ -135,7 +139,12 @@ pub struct World {
 }
 
 impl World {
-    pub fn create(peer_count: usize, holder_count: usize, budget: Budget, is_young: bool) -> Self {
+    pub fn create(
+        peer_count: usize,
+        holder_count: usize,
+        budget: Budget,
+        fault_names: &str,
+    ) -> Self {
         let mut world = Self {
             peers: vec![Peer::default(); peer_count],
             images: Arc::default(),
@@ -156,6 +165,9 @@ impl World {
             is_settled: true,
             has_lost_store: false,
         };
+        if fault_names.contains("FastFounder") {
+            world.peers[0].clock_offset_us = CLOCK_ERROR_US;
+        }
         world.start_peer(0);
         world.send_event(0, Event::NetworkFounded);
         world.peers[0].disk.ancestry.has_ignored_outage = false;
@@ -165,7 +177,7 @@ impl World {
         (1..holder_count).for_each(|index| world.start_peer(index));
         world.settle_network();
         world.images = Arc::new(world.peers.iter().map(|peer| peer.disk.clone()).collect());
-        if !is_young {
+        if !fault_names.contains("YoungNetwork") {
             world.pass_time();
         }
         world
@@ -252,11 +264,14 @@ impl World {
 
     /// Applies `event` at a peer, performs its actions, and notes a change to `complete`.
     pub fn send_event(&mut self, index: usize, event: Event) {
+        // Two other machines outvote a wrong clock.
+        let is_outvoted = self.peers[index].view.neighbors.len() >= 2;
         let peer = &mut self.peers[index];
+        let offset_us = if is_outvoted { 0 } else { peer.clock_offset_us };
         let process = peer.process.as_mut().unwrap();
         process.handle_event(
             self.now,
-            Event::TimeRead(Timestamp(self.now.as_micros() as i64)),
+            Event::TimeRead(Timestamp(self.now.as_micros() as i64 + offset_us)),
         );
         process.handle_event(self.now, event);
         while let Some(action) = process.poll_action() {
@@ -270,8 +285,12 @@ impl World {
             let copies = (self.get_neighbors(index))
                 .filter(|it| self.peers[it].disk.has_record && self.get_state(it).is_some());
             let has_all_replicas = self.replicas.subtract(copies).count() == 0;
-            self.has_false_completion |=
-                peer.needs_record && !peer.disk.has_record && has_all_replicas;
+            // The own replica was lost before gossip could spread the other two.
+            let has_other_replicas = self.saved_in == Some(self.period)
+                && self.replicas.subtract(copies.with(index)).count() == 0;
+            self.has_false_completion |= peer.needs_record
+                && !peer.disk.has_record
+                && (has_all_replicas || has_other_replicas);
             self.record_completion(index);
         }
         self.peers[index].was_complete = is_complete;

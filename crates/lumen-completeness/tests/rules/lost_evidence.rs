@@ -123,3 +123,51 @@ fn open_claims_beyond_the_limit_keep_their_holders() {
             .eq((11..=18).map(get_id))
     );
 }
+
+/// A peer that is `partial` with the holders 1 to 3 from hour 2 to `end`, and awaits 8 and 9.
+fn wait_in_outage(end: Duration) -> Peer {
+    let view = create_view(&[1, 2, 3], ChunkState::Partial);
+    let mut peer = Peer::start(RingMap::default(), 2 * HOUR, view);
+    for now in [2 * HOUR, end] {
+        peer.now = now;
+        for number in [1, 2, 3] {
+            peer.finish_round(number, create_claim(get_time(HOUR), &[8, 9]), None);
+        }
+        peer.send_event(Event::Tick);
+    }
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+    peer
+}
+
+/// A peer of [`wait_in_outage`] that returns after `source` has ended the outage.
+fn return_after_outage(mut source: Peer) -> (Peer, Peer) {
+    for number in [8, 9] {
+        source.finish_round(number, create_claim(get_time(HOUR), &[8, 9]), None);
+    }
+    let claims = wait_in_outage(3 * HOUR).machine.claims().clone();
+    let mut peer = Peer::start(claims, 6 * HOUR, create_view(&[8], ChunkState::Complete));
+    peer.finish_round(8, source.get_remote_claim(), None);
+    (peer, source)
+}
+
+#[test]
+fn partial_holder_awaits_the_others_that_acknowledged_writes_with_it() {
+    let source = Peer::start(
+        RingMap::default(),
+        5 * HOUR,
+        create_view(&[], ChunkState::Syncing),
+    );
+    let (mut peer, source) = return_after_outage(source);
+    let missing = Obstacle::MissingHolders([1, 2, 3].map(get_machine_id).into());
+    assert_eq!(peer.machine.duties().obstacles, [(FULL, missing)]);
+    assert!(is_proven(&[source.get_answer()]));
+    assert!(!is_proven(&[source.get_answer(), peer.get_answer()]));
+    peer.finish_round(1, wait_in_outage(3 * HOUR).get_remote_claim(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}
+
+#[test]
+fn partial_holder_awaits_nobody_if_its_source_outlasted_it_in_the_outage() {
+    let (peer, _) = return_after_outage(wait_in_outage(5 * HOUR));
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}

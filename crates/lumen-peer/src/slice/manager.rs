@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::advertisement::is_partial_promotion;
 use super::persistence::{PersistedState, Sizing};
-use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood};
+use crate::membership::Neighborhood;
 use crate::placement::{align_outward, compute_chunk_length, round_outward};
 use crate::services::{Services, deref_to_services};
 
@@ -391,8 +391,6 @@ fn create_view(neighborhood: &Neighborhood, has_version_conflict: bool) -> View 
         epoch: neighborhood.epoch,
         known_range: match neighborhood.is_known {
             false => AddressRange::EMPTY,
-            // A view of the maximum size will never cover more.
-            true if neighborhood.neighbors.len() >= MAX_REQUIRED_PEERS => AddressRange::FULL,
             true => neighborhood.known_range,
         },
         neighbors: neighbors.collect(),

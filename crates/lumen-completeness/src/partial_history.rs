@@ -1,0 +1,105 @@
+//! The writes that `partial` holders acknowledge during an outage, which no lineage accounts for.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use lumen_core::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::machine::REFRESH_INTERVAL;
+use crate::{Gap, HolderSet};
+
+/// Beyond this many, the oldest periods are joined.
+const MAX_PERIOD_COUNT: usize = 4;
+/// Beyond this many, the oldest holder sets are joined.
+const MAX_HOLDER_SET_COUNT: usize = 4;
+
+/// The periods without a complete holder whose writes a store has, or knows where to find.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PartialHistory {
+    /// When this store or an ancestor was such a holder, in ascending order.
+    periods: Vec<Gap>,
+    /// The holders at the ends of those periods, newest first. Any write quorum of them may have
+    /// saved further records. Empty once the range is complete.
+    pub(crate) holder_sets: Vec<Arc<HolderSet>>,
+}
+
+impl PartialHistory {
+    /// The union of `histories`, without the holder sets that a period outlasts.
+    pub(crate) fn merge<'a>(histories: impl IntoIterator<Item = &'a Self>) -> Self {
+        let (mut periods, mut holder_sets) = (Vec::<Gap>::new(), Vec::new());
+        for history in histories {
+            periods.extend(&history.periods);
+            holder_sets.extend(history.holder_sets.iter().cloned());
+        }
+        periods.sort_by_key(|period| period.start);
+        periods.dedup_by(|later, earlier| {
+            let overlaps = later.start <= earlier.end;
+            if overlaps {
+                earlier.end = earlier.end.max(later.end);
+            }
+            overlaps
+        });
+        holder_sets.retain(|set| {
+            !(periods.iter()).any(|it| (it.start..it.end).contains(&set.recorded_at))
+        });
+        holder_sets.sort_by_key(|set| Reverse(set.recorded_at));
+        holder_sets.dedup();
+        Self {
+            periods,
+            holder_sets,
+        }
+    }
+
+    /// Adds the period from `start` to `holder_set`.
+    pub(crate) fn add_period(&mut self, start: Timestamp, holder_set: &Arc<HolderSet>) {
+        let end = holder_set.recorded_at;
+        let added = Self {
+            periods: vec![Gap { start, end }],
+            holder_sets: vec![holder_set.clone()],
+        };
+        *self = Self::merge([&added, self]);
+        self.apply_limits();
+    }
+
+    /// Ends the history of a range that becomes complete. A holder set is refreshed only now and
+    /// then, so each period is rounded outward. That also lets adjacent ranges share a claim.
+    pub(crate) fn close_periods(&mut self) {
+        let step_us = REFRESH_INTERVAL.as_micros() as i64;
+        let round_down =
+            |time: Timestamp| Timestamp(time.0.saturating_sub(time.0.rem_euclid(step_us)));
+        for period in &mut self.periods {
+            period.start = round_down(period.start);
+            if period.end != round_down(period.end) {
+                period.end = round_down(period.end.saturating_add(2 * REFRESH_INTERVAL));
+            }
+        }
+        self.holder_sets.clear();
+        *self = Self::merge([&*self]);
+        self.apply_limits();
+    }
+
+    pub(crate) fn apply_limits(&mut self) {
+        while self.periods.len() > MAX_PERIOD_COUNT {
+            self.periods[0].end = self.periods.remove(1).end;
+            // The joined period must not outlast a holder set.
+            let end = self.periods[0].end;
+            for set in self
+                .holder_sets
+                .iter_mut()
+                .filter(|it| it.recorded_at < end)
+            {
+                Arc::make_mut(set).recorded_at = end;
+            }
+        }
+        while self.holder_sets.len() > MAX_HOLDER_SET_COUNT {
+            let removed = self.holder_sets.remove(MAX_HOLDER_SET_COUNT);
+            let oldest = &mut self.holder_sets[MAX_HOLDER_SET_COUNT - 1];
+            (removed.holders.iter()).for_each(|holder| HolderSet::add_holder(oldest, holder));
+        }
+    }
+
+    pub(crate) fn is_within_limits(&self) -> bool {
+        self.periods.len() <= MAX_PERIOD_COUNT && self.holder_sets.len() <= MAX_HOLDER_SET_COUNT
+    }
+}
