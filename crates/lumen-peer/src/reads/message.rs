@@ -33,6 +33,8 @@ pub(super) enum Request {
     Get(RecordId),
     /// Answered by a [`ScanResponse`].
     Scan(Box<ScanRequest>),
+    /// Answered by the `Slice` that the holder's status shows, in which a lagging range is `partial`.
+    ReportedSlice,
 }
 
 impl Request {
@@ -47,6 +49,7 @@ impl Request {
     pub fn get_short_response_bytes(&self) -> Option<usize> {
         match self {
             Self::Get(_) => Some(EXPECTED_RECORD_BYTES),
+            Self::ReportedSlice => Some(EXPECTED_PROBE_BYTES),
             Self::Scan(request) => request.is_probe().then_some(EXPECTED_PROBE_BYTES),
         }
     }

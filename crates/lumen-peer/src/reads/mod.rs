@@ -108,7 +108,7 @@ pub struct CoverageRange {
     pub range: AddressRange,
     /// The holders in any state; 0 also where the look-up failed.
     pub holder_count: usize,
-    /// The holders in state `complete`.
+    /// The holders that answer that their state is `complete`.
     pub complete_holder_count: usize,
     /// The distinct machines of the complete holders.
     pub complete_machine_count: usize,

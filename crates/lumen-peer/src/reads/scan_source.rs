@@ -17,7 +17,7 @@ use crate::ingest::verify_records;
 use crate::membership::PeerRecord;
 
 /// The size of a probe's response on the wire.
-const PROBE_RESPONSE_BYTES: usize = 150;
+pub(super) const PROBE_RESPONSE_BYTES: usize = 150;
 
 /// What the reader needs from each store of a step.
 #[derive(Clone, Copy)]

@@ -41,6 +41,10 @@ pub(crate) async fn handle_stream(reads: &Reads, mut stream: Stream) -> Result<(
                     .await
             }
         },
+        Request::ReportedSlice => {
+            let slice = reads.slice.watch_reported_slice().borrow().clone();
+            stream.sender.send_message(&slice).await
+        }
         Request::Scan(request) => {
             let small_target = (request.target_bytes).filter(|bytes| *bytes < LARGE_TARGET_BYTES);
             let exceeds_target = |records: &[Record]| {

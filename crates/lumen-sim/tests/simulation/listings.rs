@@ -38,7 +38,7 @@ fn store_records(peers: &[SimulatedPeer], records: &[VerifiedRecord]) {
     }
 }
 
-fn create_filter(range: &str) -> Option<Filter> {
+pub fn create_filter(range: &str) -> Option<Filter> {
     let options = FilterOptions {
         ranges: vec![format!("n={range}")],
         ..FilterOptions::default()

@@ -371,3 +371,28 @@ fn miss_with_cached_holders_takes_two_round_trips_and_a_dead_holder_delays_a_rea
         );
     });
 }
+
+#[test]
+fn coverage_does_not_count_a_holder_without_room_as_complete() {
+    run_simulation(13, async |simulation| {
+        let peers = simulation.add_peers(4).await;
+        let small_peers = simulation
+            .add_configured_peers(1, |config| config.store.quota_bytes = 1_000_000)
+            .await;
+        peers[0]
+            .save_records(&simulation.create_records(300, 10_000))
+            .await;
+        for peer in &peers[2..] {
+            peer.shut_down().await;
+        }
+        sleep(Duration::from_secs(25)).await;
+        let status = small_peers[0].peer().get_status();
+        assert_eq!(status.state, lumen_core::ChunkState::Partial);
+        for reader in [&peers[0], &small_peers[0]] {
+            let coverage = reader.peer().measure_coverage().await;
+            let mut counts =
+                (coverage.iter()).map(|part| (part.holder_count, part.complete_machine_count));
+            assert!(counts.any(|counts| counts == (3, 2)), "{coverage:?}");
+        }
+    });
+}

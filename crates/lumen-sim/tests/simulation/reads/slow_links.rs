@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{AddressRange, IdPrefix, RING_LENGTH, RecordId, VerifiedRecord};
+use lumen_core::{AddressRange, IdPrefix, RING_LENGTH, RecordId, Timestamp, VerifiedRecord};
 use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_sim::{
     LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages, run_simulation,
 };
 use lumen_store::Origin;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::catch_up::append_records;
 use crate::reads::get_sorted_ids;
@@ -276,5 +276,53 @@ fn record_that_is_ahead_of_the_reader_is_not_reported_absent() {
         let id = store_future_record(&simulation, &peers[0], Origin::Replica);
         let result = peers[5].peer().read_record(id).await;
         assert_eq!(result, Err(ReadError::Unavailable));
+    });
+}
+
+#[test]
+fn filtered_listing_continues_the_short_pages_of_slow_disks() {
+    run_simulation(11, async |simulation| {
+        let peers = simulation.add_peers(6).await;
+        let sign_record =
+            || VerifiedRecord::sign(&simulation.create_key(), Timestamp(0), br#"{"n":1}"#).unwrap();
+        let matches = Vec::from_iter(
+            std::iter::repeat_with(sign_record).find(|record| record.address() > 3 << 30),
+        );
+        append_records(&peers[..2], &simulation.create_records(1000, 10_000));
+        append_records(&peers[..2], &matches);
+        for peer in &peers[..2] {
+            peer.process().set_disk_latency(Duration::from_millis(700));
+        }
+        let query = ListQuery {
+            filter: crate::listings::create_filter("1..1"),
+            ..UNFILTERED_QUERY
+        };
+        let listing = list_all_pages(&peers[5], query).await;
+        assert_eq!(listing, (get_sorted_ids(&matches), Vec::new()));
+    });
+}
+
+#[test]
+fn offline_peer_waits_for_its_neighborhood_once() {
+    run_simulation(12, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        let records = simulation.create_records(400, 100);
+        peers[0].save_records(&records).await;
+        sleep(Duration::from_secs(10)).await;
+        peers.iter().for_each(SimulatedPeer::kill);
+        peers[0].start().await;
+        let listing = timeout(
+            Duration::from_secs(20),
+            list_all_pages(&peers[0], UNFILTERED_QUERY),
+        );
+        let (ids, uncovered_ranges) = listing.await.expect("the listing ends");
+        assert_eq!(ids, get_sorted_ids(&records));
+        assert!(
+            uncovered_ranges
+                .iter()
+                .map(|range| range.length())
+                .sum::<u64>()
+                >= RING_LENGTH
+        );
     });
 }
