@@ -20,4 +20,4 @@ and `audit_visits_every_address_of_any_ring_every_nine_minutes`. The simulator's
 
 **Cost** (arithmetic). 20 B per save and audit. The mean author of 50,000 saves sends 1 MB every 4 minutes, which is 4 kB/s or 360 MB a day, and each holder receives as much
 and verifies 200 records per second. Among 40,000 peers, an audit has up to 1,500 look-ups. An uplink of 1 Mbit/s carries the IDs of 1.5 million saves in 4 minutes;
-with more, the audit runs without a pause. An audit right after a heal uploads some records to holders that are about to withdraw them.
+with more, the audit runs without a pause. An audit right after a heal uploaded to holders that were about to withdraw (1,235 of 3,215 surplus records, simulated), so it asks the nearest holders first (359).

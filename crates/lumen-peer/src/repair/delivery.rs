@@ -1,8 +1,10 @@
 //! The job of every task outside the slice: look up the holders of the first records of a range, and
 //! offer those records to one holder after another until enough machines confirm them.
 
+use std::sync::Arc;
+
 use lumen_completeness::Version;
-use lumen_core::{AddressRange, ChunkState, IdPrefix};
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix};
 use lumen_net::Priority;
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
@@ -12,7 +14,7 @@ use super::confirmations::Confirmations;
 use super::queue::{Job, Progress, Task};
 use super::saves::get_first_id;
 use crate::holder_selection::rank_holders;
-use crate::membership::{Freshness, Holders};
+use crate::membership::{Freshness, Holders, PeerRecord};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::{MAX_PROBE_RECORD_COUNT, RoundKind, run_round};
 use crate::slice::is_deliverable_replica;
@@ -66,7 +68,8 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     };
     let machine_id = repair.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
-    offer_records(repair, range, &holders, &mut confirmations, &mut progress).await;
+    let peers = order_holders(repair, job.task, &holders, first_address);
+    offer_records(repair, range, peers, &mut confirmations, &mut progress).await;
     progress.has_failed = !confirmations.list_unconfirmed(range).is_empty();
     if job.task == Task::Handoff {
         (repair.slice).record_delivery(&confirmations.list_delivered_ranges(range));
@@ -156,17 +159,36 @@ async fn list_save_entries(repair: &Repair, job: Job, max_count: usize) -> Vec<I
     repair.run_store_job(list_entries).await
 }
 
+/// An audit starts right after a merge, while holders beyond the nearest ones have yet to withdraw
+/// from `address`. It asks those last, because they would fetch every record that they lack.
+fn order_holders(
+    repair: &Repair,
+    task: Task,
+    holders: &Holders,
+    address: Address,
+) -> Vec<Arc<PeerRecord>> {
+    let mut peers = rank_holders(repair, holders);
+    let get_distance = |peer: &Arc<PeerRecord>| address.wrapping_sub(peer.peer_id().position());
+    let mut distances = Vec::from_iter(peers.iter().map(get_distance));
+    distances.sort_unstable();
+    if task == Task::FullAudit
+        && let Some(&surplus_distance) = distances.get(usize::from(repair.membership.replication()))
+    {
+        peers.sort_by_key(|peer| get_distance(peer) >= surplus_distance);
+    }
+    let neighborhood = repair.membership.get_neighborhood();
+    peers.sort_by_key(|peer| neighborhood.suspected_ids.contains(&peer.peer_id()));
+    peers
+}
+
 /// Holders whose confirmations do not count receive the records too, so that the records are on some holder.
 async fn offer_records(
     repair: &Repair,
     range: AddressRange,
-    holders: &Holders,
+    peers: Vec<Arc<PeerRecord>>,
     confirmations: &mut Confirmations,
     progress: &mut Progress,
 ) {
-    let mut peers = rank_holders(repair, holders);
-    let neighborhood = repair.membership.get_neighborhood();
-    peers.sort_by_key(|peer| neighborhood.suspected_ids.contains(&peer.peer_id()));
     for peer in peers {
         let offered = confirmations.list_unconfirmed(peer.slice.range());
         if offered.is_empty() {
