@@ -18,6 +18,9 @@ pub struct SuspiciousRow(pub &'static str);
 impl SuspiciousRow {
     /// Omitting only this row would merge two tables.
     pub const OTHER_HEADER: &'static str = "the header of another table";
+    /// The surplus cell is blank, but the values before it may be in the wrong columns.
+    pub const SURPLUS_CELL: &'static str =
+        "one with an unquoted separator in a value, because it has more cells than other rows";
 }
 
 #[derive(Default)]

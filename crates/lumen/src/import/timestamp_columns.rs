@@ -1,11 +1,14 @@
 //! Finds the cells of `--timestamp-column`, and joins them into one text.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use anyhow::ensure;
+use jiff::civil::Time;
 use lumen_query::Members;
 
 use super::columns::Column;
+use super::dates::{split_time, strip_interval_end};
 use super::json_filter::is_nested;
 use super::vocabulary::{is_listed, is_missing_value, split_words};
 use super::{Question, QuestionKind};
@@ -32,11 +35,14 @@ const PART_WORDS: [(Part, &str); 8] = [
         Part::Year,
         "year y yr yyyy jaar jahr annee ano anno ar rok 年",
     ),
-    (Part::Month, "month m mon mo maand monat mois mes mese 月"),
+    (
+        Part::Month,
+        "month m mm mon mo maand monat mois mes mese 月",
+    ),
     (Part::Day, "day d dy dd dag tag jour dia giorno 日"),
     (
         Part::Time,
-        "time hour hr hh tijd uur *zeit stunde heure hora ora",
+        "time hour h hr hh tijd uur *zeit stunde heure hora ora",
     ),
     (Part::Minute, "minute minutes min minuut minuto"),
     (Part::Second, "second seconds sec seconde sekunde segundo"),
@@ -47,6 +53,8 @@ pub struct TimestampColumn {
     part: Part,
     /// Whether any row had this column.
     pub is_found: bool,
+    /// Whether its times without a colon have minutes, as `630` has and `6` has not.
+    has_compact_minutes: Option<bool>,
 }
 
 /// Splits each of `names` at commas, unless `cells`, the first row, has a column of that name.
@@ -68,9 +76,11 @@ pub fn parse_columns(
                 .map_or(Part::Other, |(part, _)| *part),
             name,
             is_found: false,
+            has_compact_minutes: None,
         }
     };
     let mut columns = Vec::from_iter(names.iter().flat_map(split_name).map(create_column));
+    infer_remaining_parts(&mut columns);
     // Only a named year gives the other names their meaning, unlike in `day,time` with a whole date.
     let has_part = |part| columns.iter().any(|column| column.part == part);
     let has_unnamed_part = has_part(Part::Other);
@@ -84,6 +94,17 @@ pub fn parse_columns(
         Question::new(
             QuestionKind::Timestamps,
             "--timestamp-column has a year and another part of a date, but no month"
+        )
+    );
+    // Otherwise the minute would be appended to the day.
+    ensure!(
+        columns.len() == 1
+            || !has_part(Part::Minute) && !has_part(Part::Second)
+            || has_part(Part::Time)
+            || [2, 4].contains(&date_part_count),
+        Question::new(
+            QuestionKind::Timestamps,
+            "--timestamp-column has a minute or a second, but no hour"
         )
     );
     if columns.len() == 1 || !has_part(Part::Year) || has_unnamed_part {
@@ -100,10 +121,35 @@ pub fn parse_columns(
     Ok(columns)
 }
 
+/// Resolves the names whose part follows from the other columns.
+fn infer_remaining_parts(columns: &mut [TimestampColumn]) {
+    for index in 1..columns.len() {
+        let name = columns[index].name.to_lowercase();
+        if columns[index - 1].part == Part::Time && ["m", "mm"].contains(&name.as_str()) {
+            columns[index].part = Part::Minute;
+        }
+    }
+    let mut missing_parts = vec![Part::Year, Part::Month, Part::Day];
+    missing_parts.retain(|&part| columns.iter().all(|column| column.part != part));
+    let mut unnamed_columns = Vec::from_iter(
+        columns
+            .iter_mut()
+            .filter(|column| column.part == Part::Other),
+    );
+    if let ([part], [column]) = (&missing_parts[..], &mut unnamed_columns[..]) {
+        column.part = *part;
+    }
+}
+
 /// Returns an empty text for a row without a date. An absent later part makes the time less precise.
-pub fn join_cells(columns: &mut [TimestampColumn], cells: &[(&str, &str)]) -> String {
+pub fn join_cells(
+    columns: &mut [TimestampColumn],
+    cells: &[(&str, &str)],
+) -> anyhow::Result<String> {
     let mut joined = String::new();
     let (mut has_date, mut lacks_part) = (false, false);
+    // The range of `joined` that comes from the columns of the time.
+    let mut time_range = None;
     let has_minutes = columns.iter().any(|column| column.part == Part::Minute);
     for (index, column) in columns.iter_mut().enumerate() {
         let cell = find_cell(cells, &column.name);
@@ -119,7 +165,7 @@ pub fn join_cells(columns: &mut [TimestampColumn], cells: &[(&str, &str)]) -> St
                 .iter()
                 .any(|label| text.eq_ignore_ascii_case(label))
         {
-            lacks_part |= column.part < Part::Other;
+            lacks_part = true;
             continue;
         }
         has_date |= index == 0;
@@ -127,14 +173,12 @@ pub fn join_cells(columns: &mut [TimestampColumn], cells: &[(&str, &str)]) -> St
         if std::mem::take(&mut lacks_part) && column.part != Part::Zone {
             joined.push_str(" ?");
         }
+        let text = strip_interval_end(text);
+        let start_offset = joined.len();
         match column.part {
             Part::Time if has_minutes => joined += &format!(" {text}"),
             Part::Time => {
-                let date_length = joined
-                    .trim_end_matches("00:00:00")
-                    .trim_end_matches(['T', ' '])
-                    .len();
-                joined.truncate(date_length);
+                check_compact_time(column, text)?;
                 joined += &format!(" {}", normalize_time(text));
             }
             Part::Minute | Part::Second => joined += &format!(":{text:0>2}"),
@@ -142,8 +186,58 @@ pub fn join_cells(columns: &mut [TimestampColumn], cells: &[(&str, &str)]) -> St
             _ if index == 0 => joined += text,
             _ => joined += &format!(" {text}"),
         }
+        if (Part::Time..=Part::Second).contains(&column.part) {
+            time_range.get_or_insert(start_offset..start_offset).end = joined.len();
+        }
     }
-    if has_date { joined } else { String::new() }
+    Ok(match time_range {
+        _ if !has_date => String::new(),
+        Some(range) => merge_times(&joined, range).unwrap_or(joined),
+        None => joined,
+    })
+}
+
+/// Removes the time of the date in `joined` if it is midnight or repeats the time at `time_range`.
+fn merge_times(joined: &str, time_range: Range<usize>) -> Option<String> {
+    let (date_text, date_time, date_zone) = split_time(&joined[..time_range.start])?;
+    let date_time = date_time?;
+    let (time_text, zone_text) = (&joined[time_range.clone()], &joined[time_range.end..]);
+    let (_, time, time_zone) = split_time(time_text)?;
+    let time = time?;
+    if date_time == Time::midnight() {
+        // Exports append `T00:00:00Z` to a date whatever its zone is.
+        let is_zone_replaced = date_zone == "Z" || !time_zone.is_empty() || !zone_text.is_empty();
+        let date_zone = if is_zone_replaced { "" } else { date_zone };
+        Some(
+            format!("{date_text}{time_text}{zone_text} {date_zone}")
+                .trim_end()
+                .into(),
+        )
+    } else {
+        ((date_time.hour(), date_time.minute()) == (time.hour(), time.minute())).then(|| {
+            format!("{} {time_zone}{zone_text}", &joined[..time_range.start])
+                .trim_end()
+                .into()
+        })
+    }
+}
+
+/// A spreadsheet stores `0015` as `15`, so that is an hour only in a column without values such as `630`.
+fn check_compact_time(column: &mut TimestampColumn, text: &str) -> anyhow::Result<()> {
+    if text.len() <= 4 && text.parse::<u16>().is_ok_and(|number| number > 0) {
+        let has_minutes = text.len() > 2;
+        ensure!(
+            *column.has_compact_minutes.get_or_insert(has_minutes) == has_minutes,
+            Question::new(
+                QuestionKind::Timestamps,
+                format!(
+                    "column {:?}: {text:?}: the column has times such as 630 and such as 15, which could be 00:15 or 15:00. Write them with four digits or a colon",
+                    column.name
+                )
+            )
+        );
+    }
+    Ok(())
 }
 
 /// Accepts `6`, `630`, `0630`, `6h30` and `06.30` beside `6:30`.

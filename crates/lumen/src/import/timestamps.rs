@@ -1,10 +1,10 @@
-//! Gives each row its timestamp. A whole file has one order of day and month.
+//! Gives each row its timestamp. All dates without a declared order of day and month have the same one.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use jiff::tz::TimeZone;
 use lumen_core::Timestamp;
 
-use super::dates::{DateError, parse_timestamp};
+use super::dates::{DateError, parse_timestamp, parse_unambiguous_timestamp};
 use super::locations::RowLocations;
 use super::timestamp_columns::{TimestampColumn, join_cells, parse_columns};
 use super::vocabulary::{is_listed, split_words};
@@ -27,8 +27,12 @@ pub struct TimestampCollector<'a> {
     date_column: Option<String>,
     /// The orders under which every row so far has a date, each with the resulting timestamps.
     interpretations: Vec<(DateOrder, Vec<Option<Timestamp>>)>,
-    /// The order that the file declares, which applies only if no date contradicts it.
+    /// The order that an archive declares for its core. It breaks a tie in tables that declare none.
     pub declared_order: Option<DateOrder>,
+    /// The order that an archive declares for the current table.
+    pub table_order: Option<DateOrder>,
+    /// The declared order of the current row's date, which an extension row can inherit.
+    row_order: Option<DateOrder>,
     /// The first cell whose value depends on the order.
     ambiguous_cell: Option<String>,
     undated_count: usize,
@@ -55,6 +59,8 @@ impl<'a> TimestampCollector<'a> {
                 .map(|order| (order, Vec::new()))
                 .collect(),
             declared_order: None,
+            table_order: None,
+            row_order: None,
             ambiguous_cell: None,
             undated_count: 0,
             first_undated_row: None,
@@ -83,7 +89,13 @@ impl<'a> TimestampCollector<'a> {
                 })
                 .map(|(name, _)| name.to_string());
         }
-        Ok(join_cells(&mut self.columns, cells))
+        let text = join_cells(&mut self.columns, cells)?;
+        self.row_order = if text.is_empty() {
+            self.declared_order
+        } else {
+            self.table_order
+        };
+        Ok(text)
     }
 
     /// Takes a result of [`Self::join_cells`], and returns whether the row stays.
@@ -106,7 +118,32 @@ impl<'a> TimestampCollector<'a> {
                 .for_each(|(_, timestamps)| timestamps.push(None));
             return Ok(true);
         }
-        let values = DATE_ORDERS.map(|order| parse_timestamp(text, order, &self.time_zone));
+        let mut values =
+            DATE_ORDERS.map(|order| parse_unambiguous_timestamp(text, order, &self.time_zone));
+        if let (Some(order), None) = (self.row_order, self.options.date_order) {
+            ensure!(
+                values[order as usize] != Err(DateError::Malformed)
+                    || values.iter().all(Result::is_err),
+                "{}: {text:?} has another order of day and month than dateFormat. Correct it, or pass --date-order",
+                self.describe_columns()
+            );
+            values = [values[order as usize]; 2];
+        }
+        // Such a date is valid in its order, so it is no evidence for the other order.
+        let mut possible_values = self
+            .interpretations
+            .iter()
+            .map(|(order, _)| values[*order as usize]);
+        if let Some(value) =
+            possible_values.find(|value| value.is_err_and(|error| error != DateError::Malformed))
+        {
+            let is_valid = |(order, _): &(DateOrder, _)| values[*order as usize].is_ok();
+            ensure!(
+                !self.interpretations.iter().any(is_valid),
+                ask_for_order(&format!("{}: {text:?}", self.describe_columns()))
+            );
+            values = [value; 2];
+        }
         let get_value = |order: DateOrder| values[order as usize].ok();
         if self
             .interpretations
@@ -116,6 +153,12 @@ impl<'a> TimestampCollector<'a> {
             let cause = match values {
                 [Err(DateError::UnknownZone(zone)), _] | [_, Err(DateError::UnknownZone(zone))] => {
                     bail!(self.ask_for_zone(text, zone))
+                }
+                [Err(DateError::ClockChange), _] => {
+                    "occurs twice or never, because the clocks change. Add its offset, as in 02:30 +01:00, or pass a --time-zone without daylight saving time"
+                }
+                [Err(DateError::OffsetOrRange), _] => {
+                    "could have an offset or a range of times. Write a range as in 06:00/08:00, or pass a --time-zone with that offset"
                 }
                 [Err(_), Err(_)] if text.parse::<f64>().is_ok() => {
                     "is a number. Format the column as dates, as in 2024-01-31"
@@ -259,22 +302,7 @@ impl<'a> TimestampCollector<'a> {
             );
         }
         let Some(index) = self.choose_interpretation() else {
-            bail!(
-                ask(format!(
-                    "{} is ambiguous",
-                    self.ambiguous_cell.unwrap_or_default()
-                ))
-                .with_choice(
-                    "The day is first, as in 31/01/2024",
-                    "date_order",
-                    "day-first"
-                )
-                .with_choice(
-                    "The month is first, as in 01/31/2024",
-                    "date_order",
-                    "month-first"
-                )
-            );
+            bail!(ask_for_order(&self.ambiguous_cell.unwrap_or_default()));
         };
         let (_, timestamps) = self.interpretations.swap_remove(index);
         for (row_index, timestamp) in timestamps.iter().enumerate() {
@@ -294,4 +322,21 @@ impl<'a> TimestampCollector<'a> {
         }
         Ok(timestamps)
     }
+}
+
+fn ask_for_order(cell_description: &str) -> Question {
+    Question::new(
+        QuestionKind::Timestamps,
+        format!("{cell_description} is ambiguous"),
+    )
+    .with_choice(
+        "The day is first, as in 31/01/2024",
+        "date_order",
+        "day-first",
+    )
+    .with_choice(
+        "The month is first, as in 01/31/2024",
+        "date_order",
+        "month-first",
+    )
 }

@@ -8,7 +8,8 @@ use anyhow::{Context, bail, ensure};
 use zip::ZipArchive;
 
 use super::delimited::read_row;
-use super::descriptor::{DESCRIPTOR_NAME, Field, Table, read_descriptor};
+use super::descriptor::{DESCRIPTOR_NAME, Field, ROW_TYPE_NAME, Table, read_descriptor};
+use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
 use super::lines::LineReader;
 use super::row::Row;
 use super::zip_content::{get_file_name, list_entries};
@@ -16,7 +17,7 @@ use super::{InputFile, check_file_size};
 use crate::import::privacy::has_row_mark;
 use crate::import::row_errors::SuspiciousRow;
 use crate::import::rows::{RowCollector, RowLink};
-use crate::import::{PrivateRows, Question, QuestionKind, Quotes};
+use crate::import::{CORE_ID_COLUMN, PrivateRows, Question, QuestionKind, Quotes};
 
 struct Archive<'a> {
     zip: ZipArchive<&'a File>,
@@ -43,16 +44,23 @@ impl Archive<'_> {
     }
 
     fn open_lines(&mut self, table: &Table, location: &str) -> anyhow::Result<LineReader<'_>> {
-        let entry = self.zip.by_name(&self.resolve_location(location)?)?;
+        let path = self.resolve_location(location)?;
+        let mut terminator = Some(table.line_terminator);
+        // With another terminator than the declared one, the header would extend over data rows.
+        if table.header_line_count > 0 {
+            let mut lines = LineReader::new(self.zip.by_name(&path)?, table.encoding, None);
+            let header = lines
+                .read_line()
+                .with_context(|| format!("{location:?} in the archive"))?;
+            terminator =
+                terminator.filter(|text| header.is_some_and(|(_, line)| line.ends_with(text)));
+        }
+        let entry = self.zip.by_name(&path)?;
         check_file_size(entry.size())?;
         self.input.progress.set_length(entry.size());
         self.input.progress.set_position(0);
         let source: Box<dyn Read> = Box::new(self.input.progress.wrap_read(entry));
-        Ok(LineReader::new(
-            source,
-            table.encoding,
-            Some(table.line_terminator),
-        ))
+        Ok(LineReader::new(source, table.encoding, terminator))
     }
 
     /// Passes the rows of an omitted table to `visit_row`, and counts them.
@@ -72,6 +80,34 @@ impl Archive<'_> {
             }
         }
         Ok(row_count)
+    }
+
+    /// Whether `extension` has values, and its core rows have each of them under the same name.
+    fn repeats_core_rows(&mut self, extension: &Table, core: &Table) -> anyhow::Result<bool> {
+        let hasher = RandomState::new();
+        let hash_values = |table: &Table, row: &Row| {
+            let id = table.key_index.map(|index| row.get_text(index));
+            let mut cells = name_cells(&table.fields, row);
+            cells.retain(|(name, text)| {
+                !text.is_empty() && ![CORE_ID_COLUMN, ROW_TYPE_NAME].contains(name)
+            });
+            Vec::from_iter(cells.iter().map(|cell| hasher.hash_one((id, cell))))
+        };
+        let mut unmatched_hashes = foldhash::HashSet::default();
+        self.scan_table(extension, |row| {
+            unmatched_hashes.extend(hash_values(extension, row));
+            Ok(())
+        })?;
+        if unmatched_hashes.is_empty() {
+            return Ok(false);
+        }
+        self.scan_table(core, |row| {
+            for hash in hash_values(core, row) {
+                unmatched_hashes.remove(&hash);
+            }
+            Ok(())
+        })?;
+        Ok(unmatched_hashes.is_empty())
     }
 }
 
@@ -120,8 +156,24 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
     let names = Vec::from_iter(tables.iter().map(|table| table.locations[0].clone()));
     let selected_names = collector.selection.find_selected_tables(&names);
     let core_only = collector.options.core_only;
+    let mut repeated_tables = Vec::new();
+    if selected_names.is_empty() && !core_only {
+        // A table that cannot be compared stays selected, so that reading it reports the error.
+        repeated_tables.extend(tables[1..].iter().filter(|table| {
+            table.is_verbatim_version(&tables)
+                || table.may_repeat_core(&tables[0])
+                    && archive
+                        .repeats_core_rows(table, &tables[0])
+                        .unwrap_or(false)
+        }));
+    }
+    let is_repeated = |table: &Table| {
+        repeated_tables
+            .iter()
+            .any(|other| std::ptr::eq(*other, table))
+    };
     let is_selected = |table: &&Table| match selected_names.is_empty() {
-        true => table.is_core || !core_only && !table.repeats_other_table(&tables),
+        true => table.is_core || !core_only && !is_repeated(table),
         false => selected_names.contains(&table.locations[0]),
     };
     let selected_tables = Vec::from_iter(tables.iter().filter(is_selected));
@@ -188,6 +240,7 @@ pub fn read_archive(input: &InputFile, collector: &mut RowCollector) -> anyhow::
                     "{DESCRIPTOR_NAME} has no <coreid> for {location:?}, so its rows would lose their link to the core. Add it, or pass --core-only"
                 );
                 collector.start_table(location);
+                collector.timestamps.table_order = table.date_order;
                 read_table_file(lines, table, |row| get_link(table, row), collector)
                     .with_context(|| format!("{location:?} in the archive"))?;
             }
@@ -230,15 +283,40 @@ fn read_table_file(
     get_link: impl Fn(&Row) -> Option<RowLink>,
     collector: &mut RowCollector,
 ) -> anyhow::Result<()> {
-    let mut rows =
-        std::iter::from_fn(|| read_row(&mut lines, table.dialect).transpose()).peekable();
+    let mut rows = std::iter::from_fn(|| read_row(&mut lines, table.dialect).transpose()).fuse();
+    let sample = Vec::from_iter(rows.by_ref().take(SAMPLE_ROW_COUNT));
+    let sampled_rows = sample.iter().map_while(|result| result.as_ref().ok());
     let indexes = table.fields.iter().filter_map(|field| field.index);
     let mapped_count = indexes.max().unwrap_or(0).saturating_add(1);
-    let first_cell_count = rows
-        .peek()
-        .and_then(|result| Some(result.as_ref().ok()?.get_cell_count()));
     // The file may have more columns than the descriptor maps.
-    let column_count = mapped_count.max(first_cell_count.unwrap_or(0));
+    let column_count = mapped_count.max(sampled_rows.clone().next().map_or(0, Row::get_cell_count));
+    let has_header = table.header_line_count > 0;
+    let cell_count = infer_cell_count(
+        sampled_rows.filter(|row| row.line_number > table.header_line_count),
+        if has_header {
+            column_count
+        } else {
+            mapped_count
+        },
+    );
+    let describe_syntax = |row: &Row| {
+        let has_unquoted = |characters: &[char]| {
+            row.iter_cells()
+                .any(|(text, is_quoted)| !is_quoted && text.contains(characters))
+        };
+        if row.get_cell_count() > cell_count {
+            Some(SuspiciousRow::SURPLUS_CELL)
+        } else if (column_count == 1 || !has_header && row.get_cell_count() > mapped_count)
+            && has_unquoted(&['\r', '\n'])
+        {
+            Some("several rows with another terminator than linesTerminatedBy")
+        } else if table.dialect.separator == ' ' && has_unquoted(&['\t']) {
+            Some("one with another separator than fieldsTerminatedBy")
+        } else {
+            None
+        }
+    };
+    let mut rows = sample.into_iter().chain(rows).peekable();
     collector.selection.match_lines(0, table.header_line_count);
     while let Some(row) = rows
         .next()
@@ -257,6 +335,7 @@ fn read_table_file(
             );
             let cells = name_cells(&table.fields, &row);
             if let Some(description) = describe_suspicious_row(&row, next_row, &cells, column_count)
+                .or_else(|| describe_syntax(&row))
             {
                 ensure!(
                     collector.options.keep_lines.contains(&row.line_number),

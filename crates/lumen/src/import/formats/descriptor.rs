@@ -16,7 +16,7 @@ const MAX_DESCRIPTOR_BYTES: u64 = 1 << 20;
 /// The element, and the column, with the key of a core row.
 const ID_NAME: &str = "id";
 /// The attribute, and the column, with the kind of an extension's rows.
-const ROW_TYPE_NAME: &str = "rowType";
+pub const ROW_TYPE_NAME: &str = "rowType";
 
 pub struct Field {
     pub name: String,
@@ -43,24 +43,20 @@ pub struct Table {
 }
 
 impl Table {
-    /// Whether this extension is another version of the core or of one of `tables`, as GBIF's
-    /// verbatim files are.
-    pub fn repeats_other_table(&self, tables: &[Self]) -> bool {
+    /// Whether this extension is the uninterpreted version of one of `tables`, as GBIF names them.
+    pub fn is_verbatim_version(&self, tables: &[Self]) -> bool {
         let is_verbatim = |table: &Self| table.locations[0].to_lowercase().starts_with("verbatim");
-        let is_repeated = |other: &Self| {
-            let has_same_type = !self.row_type.is_empty() && self.row_type == other.row_type;
-            let has_no_new_term =
-                self.terms.len() > 1 && self.terms.iter().all(|term| other.terms.contains(term));
-            match other.is_core {
-                true => {
-                    has_same_type
-                        || has_no_new_term
-                        || self.locations[0].eq_ignore_ascii_case("verbatim.txt")
-                }
-                false => has_same_type && is_verbatim(self) && !is_verbatim(other),
-            }
+        let is_interpreted_version = |other: &Self| {
+            !self.row_type.is_empty() && self.row_type == other.row_type && !is_verbatim(other)
         };
-        !self.is_core && tables.iter().any(is_repeated)
+        self.locations[0].eq_ignore_ascii_case("verbatim.txt")
+            || is_verbatim(self) && tables.iter().any(is_interpreted_version)
+    }
+
+    /// Whether the declarations allow that this extension repeats `core`. Only its rows can show it.
+    pub fn may_repeat_core(&self, core: &Self) -> bool {
+        !self.row_type.is_empty() && self.row_type == core.row_type
+            || self.terms.len() > 1 && self.terms.iter().all(|term| core.terms.contains(term))
     }
 }
 
@@ -95,7 +91,13 @@ fn parse_table(node: Node, is_core: bool) -> anyhow::Result<Table> {
         let attribute = node
             .attributes()
             .find(|attribute| attribute.name().eq_ignore_ascii_case(name));
-        let value = attribute.map_or(default, |attribute| attribute.value());
+        let value = attribute.map_or(default, |attribute| {
+            // XML turns a literal tab in an attribute into a space.
+            match &node.document().input_text()[attribute.range_value()] {
+                "\t" => "\t",
+                _ => attribute.value(),
+            }
+        });
         value
             .replace("\\t", "\t")
             .replace("\\n", "\n")

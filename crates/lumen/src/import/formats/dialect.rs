@@ -1,15 +1,16 @@
 //! Infers the separator and the quoting of a delimited file.
 
-use std::cmp::Reverse;
+mod quoting;
 
 use anyhow::{Context, bail};
 use clap::ValueEnum;
 
 use super::InputFile;
-use super::delimited::{Dialect, UnbalancedQuote, read_row, spans_rows};
-use super::layout::{Layout, SAMPLE_ROW_COUNT};
+use super::delimited::{Dialect, UnbalancedQuote, read_row};
+use super::layout::{Layout, SAMPLE_ROW_COUNT, count_column_names};
 use super::row::Row;
 use crate::import::{ImportOptions, Question, QuestionKind, Quotes, Separator};
+use quoting::has_enclosing_quotes;
 
 /// The first rows of a file in one dialect.
 struct Sample {
@@ -17,6 +18,49 @@ struct Sample {
     layout: Layout,
     /// The error that ended the sample.
     quote_error: Option<UnbalancedQuote>,
+}
+
+impl Sample {
+    fn splits_row(&self, row: &Row) -> bool {
+        row.iter_cells()
+            .any(|(text, is_quoted)| !is_quoted && text.contains(self.dialect.separator))
+    }
+
+    /// Whether the header is the only row without digits.
+    fn has_distinct_header(&self) -> bool {
+        let Layout { header, sample, .. } = &self.layout;
+        let has_digits = |row: &Row| row.text.contains(char::is_numeric);
+        !has_digits(header) && !sample.is_empty() && sample.iter().all(has_digits)
+    }
+
+    /// Whether this reading explains the separator of `other` as text in its titles and cells, and
+    /// `other` cannot do the reverse. The number of split rows is no evidence: decimal commas are in all.
+    fn excludes_reading(&self, other: &Self) -> bool {
+        let (header, other_header) = (&self.layout.header, &other.layout.header);
+        let (rows, other_rows) = (&self.layout.sample, &other.layout.sample);
+        let cell_count = header.get_cell_count();
+        let is_wider = cell_count > other_header.get_cell_count();
+        if self.dialect.separator == '\t' && self.splits_row(other_header)
+            || !rows.iter().chain([header]).any(|row| other.splits_row(row))
+            || header.get_width() > 1 && other_header.get_width() == 1
+        {
+            return true;
+        } else if other.splits_row(header) {
+            return header.line_number <= other_header.line_number
+                && is_wider
+                && rows.iter().all(|row| row.get_cell_count() == cell_count)
+                && other_rows.iter().any(|row| row.get_cell_count() == 1);
+        }
+        let [name_count, other_name_count] = [header, other_header].map(count_column_names);
+        // A title can have a usual word too.
+        let tolerated_count = usize::from(other_header.line_number < header.line_number);
+        let is_other_header_plausible =
+            other_name_count > name_count.max(tolerated_count) || other.has_distinct_header();
+        header.line_number == other_header.line_number && self.splits_row(other_header)
+            || name_count > other_name_count.max(1)
+            || !is_other_header_plausible
+                && (self.splits_row(other_header) || is_wider && self.has_distinct_header())
+    }
 }
 
 pub fn infer_dialect(
@@ -74,7 +118,7 @@ fn read_separator_declaration(input: &InputFile) -> anyhow::Result<Option<char>>
     }))
 }
 
-/// Chooses the separator that splits the most rows.
+/// Chooses the separator whose reading excludes that of each other one that splits many rows, or asks.
 fn choose_separator(
     input: &InputFile,
     options: &ImportOptions,
@@ -82,7 +126,6 @@ fn choose_separator(
     separators: &[char],
 ) -> anyhow::Result<Sample> {
     let mut samples = Vec::new();
-    let mut last_error = None;
     for &separator in separators {
         let is_quoted = options
             .quotes
@@ -92,52 +135,61 @@ fn choose_separator(
             quote: is_quoted.then_some('"'),
             has_separator_space: false,
         };
-        match read_sample(input, options, first_line, dialect) {
-            Ok(sample) => samples.push(sample),
-            Err(error) if error.is::<UnbalancedQuote>() => last_error = Some(error),
-            Err(error) => return Err(error),
-        }
+        // An unbalanced quote is an error to report, and no evidence for another separator.
+        let sample = match read_sample(input, options, first_line, dialect) {
+            Ok(sample) if sample.quote_error.is_none() => sample,
+            Err(error) if !error.is::<UnbalancedQuote>() => return Err(error),
+            _ => read_sample(
+                input,
+                options,
+                first_line,
+                Dialect {
+                    quote: None,
+                    ..dialect
+                },
+            )?,
+        };
+        samples.push(Sample { dialect, ..sample });
     }
-    if samples
+    let split_counts = samples
         .iter()
-        .all(|sample| sample.layout.count_split_rows() == 0)
-    {
-        return last_error.map_or_else(|| samples.pop().context("no separator applies"), Err);
+        .map(|sample| sample.layout.count_split_rows());
+    let max_split_count = split_counts.max().unwrap_or(0);
+    if max_split_count == 0 {
+        return samples.pop().context("no separator applies");
     }
-    let get_rank = |Sample {
-                        dialect, layout, ..
-                    }: &Sample| {
-        (
-            layout.count_split_rows(),
-            dialect.separator == '\t',
-            layout.header.get_width(),
-        )
+    samples.retain(|Sample { layout, .. }| {
+        let row_count = layout.titles.len() + 1 + layout.sample.len();
+        2 * layout.count_split_rows() >= max_split_count.min(row_count)
+    });
+    let excludes_others = |&index: &usize| {
+        let mut others = samples.iter().enumerate().filter(|other| other.0 != index);
+        others.all(|(_, other)| {
+            samples[index].excludes_reading(other) && !other.excludes_reading(&samples[index])
+        })
     };
-    samples.sort_by_key(|sample| Reverse(get_rank(sample)));
-    if let [first, second, ..] = &samples[..]
-        && get_rank(first) == get_rank(second)
-    {
-        let [first_separator, second_separator] =
-            [first, second].map(|sample| sample.dialect.separator);
-        let message = format!(
-            "line {}: the separator could be {first_separator:?} or {second_separator:?}",
-            first.layout.header.line_number
-        );
-        let mut question = Question::new(QuestionKind::Layout, message);
-        for separator in Separator::value_variants() {
-            if let Some(value) = separator.to_possible_value()
-                && [first_separator, second_separator].contains(&char::from(*separator as u8))
-            {
-                question = question.with_choice(
-                    &format!("Split at each {}", value.get_name()),
-                    "separator",
-                    value.get_name(),
-                );
-            }
-        }
-        bail!(question);
+    if let Some(index) = (0..samples.len()).find(excludes_others) {
+        return Ok(samples.swap_remove(index));
     }
-    Ok(samples.swap_remove(0))
+    let candidates = Vec::from_iter(samples.iter().map(|sample| sample.dialect.separator));
+    let message = format!(
+        "line {}: the separator could be {}",
+        samples[0].layout.header.line_number,
+        Vec::from_iter(candidates.iter().map(|separator| format!("{separator:?}"))).join(" or ")
+    );
+    let mut question = Question::new(QuestionKind::Layout, message);
+    for separator in Separator::value_variants() {
+        if let Some(value) = separator.to_possible_value()
+            && candidates.contains(&char::from(*separator as u8))
+        {
+            question = question.with_choice(
+                &format!("Split at each {}", value.get_name()),
+                "separator",
+                value.get_name(),
+            );
+        }
+    }
+    bail!(question)
 }
 
 fn read_sample(
@@ -168,55 +220,4 @@ fn read_sample(
         layout: Layout::from_rows(rows, options)?,
         quote_error,
     })
-}
-
-/// Spreadsheets quote cells of tab-separated files, but GBIF and most databases never do. One cell
-/// cannot tell them apart, so this reads the whole file.
-fn has_enclosing_quotes(
-    input: &InputFile,
-    mut dialect: Dialect,
-    header: &Row,
-) -> anyhow::Result<bool> {
-    if header.iter_values().all(|name| name.starts_with('"')) {
-        return Ok(true);
-    }
-    dialect.quote = Some('"');
-    let mut lines = input.read_lines_from(header.line_number)?;
-    let (mut escaped_line, mut literal_line) = (None, None);
-    let mut has_unneeded_quotes = false;
-    loop {
-        let row = match read_row(&mut lines, dialect) {
-            Ok(Some(row)) => row,
-            Ok(None) => break,
-            Err(error) => {
-                literal_line.get_or_insert(error.downcast::<UnbalancedQuote>()?.line_number);
-                break;
-            }
-        };
-        for (text, is_quoted) in row.iter_cells() {
-            if is_quoted && spans_rows(text, dialect.separator, header.get_width())
-                || !is_quoted && text.contains('"')
-            {
-                literal_line.get_or_insert(row.line_number);
-            } else if is_quoted && text.contains(['"', '\t', '\r', '\n']) {
-                escaped_line.get_or_insert(row.line_number);
-            } else if is_quoted && !text.trim().is_empty() && !text.contains([',', ';']) {
-                has_unneeded_quotes = true;
-            }
-        }
-    }
-    match (escaped_line, literal_line) {
-        (Some(escaped_line), Some(literal_line)) => {
-            let message = format!(
-                "quotes enclose a cell on line {escaped_line}, but are plain text on line {literal_line}"
-            );
-            bail!(
-                Question::new(QuestionKind::Layout, message)
-                    .with_choice("Quotes enclose cells", "quotes", "enclosing")
-                    .with_choice("Quotes are part of the text", "quotes", "literal")
-            )
-        }
-        (None, None) => Ok(!has_unneeded_quotes),
-        _ => Ok(escaped_line.is_some()),
-    }
 }

@@ -6,7 +6,7 @@ use lumen_query::Members;
 use super::json_document::{DocumentOutline, is_wrapper_name, read_document};
 use super::{InputFile, refuse_content};
 use crate::import::rows::RowCollector;
-use crate::import::{ImportFormat, format_names};
+use crate::import::{ImportFormat, Question, format_names};
 
 pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let options = collector.options;
@@ -53,8 +53,8 @@ pub fn read_json(input: &InputFile, collector: &mut RowCollector) -> anyhow::Res
         }
         read_document(input.read_lines_from(1)?, path, &mut |json| {
             item_number += 1;
-            if item_number == 1 && path.is_none() {
-                check_first_item(json)?;
+            if path.is_none() {
+                check_item(json)?;
             }
             collector.check_row(item_number, 0, |collector| {
                 let members = serde_json::from_str(json)
@@ -106,16 +106,25 @@ fn check_for_wrapper(
     }
 }
 
-/// Refuses an array of wrappers, as a script writes that collects the pages of an API.
-fn check_first_item(json: &str) -> anyhow::Result<()> {
-    let outline = DocumentOutline::from_text(json.as_bytes(), false)?;
+/// Refuses a wrapper among the rows, as a script writes that collects the pages of an API.
+fn check_item(json: &str) -> Result<(), Question> {
+    let has_object_array = json
+        .split('[')
+        .skip(1)
+        .any(|items| items.trim_start().starts_with('{'));
+    // The caller reports invalid JSON with its location.
+    let Some(Ok(outline)) =
+        has_object_array.then(|| DocumentOutline::from_text(json.as_bytes(), false))
+    else {
+        return Ok(());
+    };
     match outline
         .array_paths
         .iter()
         .find(|path| is_wrapper_name(path))
     {
         Some(path) if !outline.has_observation_member && !outline.has_taxon => {
-            bail!(refuse_content(&format!(
+            Err(refuse_content(&format!(
                 "a list of wrappers, such as the pages of an API response, with rows in {path:?}"
             )))
         }
@@ -133,6 +142,13 @@ fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::R
         if line.is_empty() {
             collector.selection.match_lines(line_number, line_number);
             continue;
+        }
+        let options = collector.options;
+        if options.format != Some(ImportFormat::Jsonl) && !options.skip_lines.contains(&line_number)
+        {
+            check_item(line).map_err(|question| {
+                question.with_choice("Publish each line as one record", "format", "jsonl")
+            })?;
         }
         collector.check_row(line_number, 0, |collector| {
             let members: Members = serde_json::from_str(line).map_err(|error| {

@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 
 use super::row::Row;
 use crate::import::rows::RowCollector;
-use crate::import::vocabulary::{is_numeric, is_observation_column};
+use crate::import::vocabulary::{is_missing_value, is_numeric, is_observation_column};
 use crate::import::{ChoiceAction, ImportOptions, Question, QuestionKind, format_names};
 
 /// The rows from which the separator and the header are inferred.
@@ -158,11 +158,12 @@ impl Layout {
                 next_count > 1 && has_column_names(row)
                     || value_count > 2 && next_count == value_count && !row.text.contains(':')
             });
-            options.skip_lines.contains(&row.line_number)
-                || is_comment(row) && has_column_names(header)
+            let has_title_shape = is_comment(row) && has_column_names(header)
                 || is_table
                     && !starts_table
-                    && (header.blank_line_count > 0 || 2 * value_count <= header.get_width())
+                    && (header.blank_line_count > 0 || 2 * value_count <= header.get_width());
+            options.skip_lines.contains(&row.line_number)
+                || has_title_shape && self.is_header_likelier_than(row)
         };
         // A title is as wide as the header of a single column.
         let below_title = sample
@@ -172,6 +173,36 @@ impl Layout {
             .find(|&index| !is_title(index))
             .map(|index| &titles[index])
             .or(below_title)
+    }
+
+    /// Whether more than its width shows that the header is no observation below `title`, which would
+    /// then be a header that lacks names or starts with `#`.
+    fn is_header_likelier_than(&self, title: &Row) -> bool {
+        let header = &self.header;
+        let name_count = count_column_names(header);
+        let title_value_count = title.iter_values().count();
+        let is_phrase = title_value_count == 1 && title.text.trim().contains(' ');
+        let title_name_count = count_column_names(title);
+        let is_name_above_numbers = |(index, (name, _)): (usize, (&str, bool))| {
+            let texts = self.sample.iter().map(|row| row.get_text(index));
+            let values = texts.filter(|text| !is_missing_value(text));
+            let has_digits = |text: &&str| text.contains(char::is_numeric);
+            !is_missing_value(name)
+                && match has_digits(&name) {
+                    true => 2 * values.clone().filter(|text| is_numeric(text)).count(),
+                    false => 2 * values.clone().filter(has_digits).count(),
+                } > values.count()
+        };
+        if header.iter_cells().enumerate().any(is_name_above_numbers) {
+            is_phrase
+                || name_count >= title_name_count
+                || title_name_count < title_value_count && !has_column_names(title)
+                || header.blank_line_count > 0
+        } else {
+            !has_column_names(title)
+                && (header.blank_line_count > 0
+                    || name_count > title_name_count && title_value_count < header.get_width())
+        }
     }
 
     /// Finds a column without a name after which several columns end earlier than those before it, or later.
@@ -221,13 +252,25 @@ impl Layout {
 
 /// Whether `row` has several values, most of which are usual column names.
 pub fn has_column_names(row: &Row) -> bool {
-    let name_count = row
-        .iter_values()
-        .filter(|value| is_observation_column(value))
-        .count();
+    let name_count = count_column_names(row);
     name_count > 1
         && 2 * name_count > row.iter_values().count()
         && !row.iter_values().any(is_numeric)
+}
+
+/// Counts the values of `row` that are usual column names.
+pub fn count_column_names(row: &Row) -> usize {
+    row.iter_values()
+        .filter(|value| is_observation_column(value))
+        .count()
+}
+
+/// The cells of a complete row: `column_count`, or more if all of `rows` end with further separators.
+pub fn infer_cell_count<'a>(rows: impl Iterator<Item = &'a Row>, column_count: usize) -> usize {
+    rows.map(Row::get_cell_count)
+        .filter(|&cell_count| cell_count >= column_count)
+        .min()
+        .unwrap_or(column_count)
 }
 
 fn is_comment(row: &Row) -> bool {

@@ -2,9 +2,12 @@
 
 use std::borrow::Cow;
 
+use clap::ValueEnum;
+
 use super::delimited::spans_rows;
-use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names};
+use super::layout::{Layout, SAMPLE_ROW_COUNT, has_column_names, infer_cell_count};
 use super::row::Row;
+use crate::import::Separator;
 use crate::import::row_errors::SuspiciousRow;
 use crate::import::vocabulary::{
     is_listed, is_missing_value, is_numeric, is_observation_column, split_words,
@@ -175,6 +178,8 @@ impl Deviation<'_> {
 pub struct RowClassifier {
     header: Row,
     width: usize,
+    /// The cells of a complete row, with trailing blank ones.
+    cell_count: usize,
     /// `None` for a sheet.
     separator: Option<char>,
     /// The sampled rows after the first one, which is judged by them.
@@ -199,6 +204,7 @@ impl RowClassifier {
         Self {
             header: layout.header.clone(),
             width,
+            cell_count: infer_cell_count(layout.sample.iter(), layout.header.get_cell_count()),
             separator,
             later_rows: Some(later_rows),
             earlier_rows: Profile::default(),
@@ -326,7 +332,17 @@ impl RowClassifier {
         };
         let are_rows_complete =
             self.earlier_rows.short_count == 0 && self.earlier_rows.row_count > 0;
-        if row.iter_cells().any(is_merged) {
+        let is_complete_with = |other: &Separator| {
+            let other = char::from(*other as u8);
+            other != separator && row.text.matches(other).count() + 1 >= self.width
+        };
+        if row.get_cell_count() > self.cell_count && row.get_width() <= self.width {
+            Some(SuspiciousRow::SURPLUS_CELL)
+        } else if row.get_cell_count() < self.width
+            && Separator::value_variants().iter().any(is_complete_with)
+        {
+            Some("one with another separator than the header")
+        } else if row.iter_cells().any(is_merged) {
             Some("two rows with ditto marks (see --quotes literal)")
         } else if are_rows_complete
             && next_row.is_some_and(|next_row| row.is_continued_by(next_row, self.width))

@@ -35,6 +35,10 @@ const MIN_WORDS_IN_WRAPPED_LINE: usize = 8;
 
 /// `prefix` is the start of the file.
 pub fn infer_text_format(prefix: &[u8], options: &ImportOptions) -> anyhow::Result<ImportFormat> {
+    // This byte order mark starts with that of UTF-16LE.
+    if prefix.starts_with(&[0xff, 0xfe, 0, 0]) {
+        bail!(refuse_content("text in UTF-32 instead of UTF-8"));
+    }
     let text = UTF_8.decode(prefix).0.trim_start().to_lowercase();
     if is_markup(&text) {
         let kind = MARKUP_KINDS.iter().find(|(tag, _)| text.contains(tag));

@@ -13,11 +13,11 @@ use crate::import::vocabulary::is_listed;
 use crate::import::{ImportFormat, format_names};
 
 const TABLE_NAMES: &str =
-    "*.csv *.tsv *.tab *.txt *.json *.jsonl *.ndjson *.geojson *.xlsx *.gz *.records";
-const METADATA_NAMES: &str =
-    "readme* license* licence* citation* rights* terms_of_use* datapackage.json";
+    "*.csv *.tsv *.tab *.txt *.json *.jsonl *.ndjson *.geojson *.xlsx *.gz *.zip *.records";
+const METADATA_NAMES: &str = "readme* license.txt licence.txt citation.txt citations.txt rights.txt \
+    terms_of_use.txt datapackage.json";
 /// The names of entries that identify other formats.
-const OTHER_KINDS: [(&str, &str); 6] = [
+const OTHER_KINDS: [(&str, &str); 4] = [
     ("workbook.bin", "an XLSB workbook"),
     (
         "document.xml presentation.xml",
@@ -25,9 +25,9 @@ const OTHER_KINDS: [(&str, &str); 6] = [
     ),
     ("content.xml", "an OpenDocument file, such as ODS"),
     ("*.iwa", "a Numbers or Pages document"),
-    ("*.kml", "a KMZ file"),
-    ("*.shp", "a shapefile"),
 ];
+/// These identify a format only in an archive without a table.
+const MAP_KINDS: [(&str, &str); 2] = [("*.kml", "a KMZ file"), ("*.shp", "a shapefile")];
 
 pub enum ZipContent {
     Format(ImportFormat),
@@ -63,7 +63,10 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
             .iter()
             .any(|path| is_listed(names, &get_file_name(path)))
     };
-    if paths.iter().any(|path| path == WORKBOOK_PATH) {
+    if paths
+        .iter()
+        .any(|path| path.replace('\\', "/").eq_ignore_ascii_case(WORKBOOK_PATH))
+    {
         return Ok(ZipContent::Format(ImportFormat::Xlsx));
     } else if let Some((_, kind)) = OTHER_KINDS.iter().find(|(names, _)| has_entry(names))
         // OpenDocument files have a `meta.xml` too.
@@ -73,13 +76,16 @@ pub fn inspect_zip(file: &File, collector: &mut RowCollector) -> anyhow::Result<
     } else if has_entry(DESCRIPTOR_NAME) {
         return Ok(ZipContent::Format(ImportFormat::Dwca));
     }
+    let map_kind = MAP_KINDS.iter().find(|(names, _)| has_entry(names));
     paths.retain(|path| {
         is_listed(TABLE_NAMES, &get_file_name(path))
             && !is_listed(METADATA_NAMES, &get_file_name(path))
     });
     let selected_paths = collector.selection.find_selected_tables(&paths);
     let path = match (&paths[..], &selected_paths[..]) {
-        ([], _) => bail!(refuse_content("a ZIP archive without a table")),
+        ([], _) => bail!(refuse_content(
+            map_kind.map_or("a ZIP archive without a table", |(_, kind)| kind)
+        )),
         ([path], _) | (_, [path]) => path,
         _ => {
             let message = format!(

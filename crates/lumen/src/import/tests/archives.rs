@@ -1,5 +1,7 @@
 //! Darwin Core Archives.
 
+mod declarations;
+
 use super::*;
 
 #[test]

@@ -1,5 +1,7 @@
 //! Separators, headers, and rows that are no observations.
 
+mod dialects;
+
 use super::*;
 
 #[test]
@@ -33,16 +35,18 @@ fn saved_forms_give_the_payloads_of_the_clean_file() {
 
 #[test]
 fn quotes_in_an_unquoted_tab_separated_file_stay_text() {
-    for texts in [
-        ["\"open", "close\""],
-        ["\"big\" bird", "5\""],
-        ["\"big\"", "small"],
-        ["\"", "\""],
+    // This is also one row with a tab and a line break in its first cell.
+    assert_error("a\tb\n\"open\t1\nclose\"\t1\n", "", "pass --quotes literal");
+    for (texts, arguments) in [
+        (["\"open", "close\""], "--quotes literal"),
+        (["\"big\" bird", "5\""], ""),
+        (["\"big\"", "small"], ""),
+        (["\"", "\""], ""),
     ] {
         let expected = texts.map(|text| serde_json::json!({"a": text, "b": "1"}).to_string());
         assert_payloads(
             format!("a\tb\n{}\t1\n{}\t1\n", texts[0], texts[1]),
-            "",
+            arguments,
             &expected.each_ref().map(String::as_str),
         );
     }

@@ -1,5 +1,7 @@
 //! Timestamps from columns.
 
+mod ambiguity;
+
 use super::*;
 
 #[test]
