@@ -11,14 +11,15 @@ A resubmission did not replace the author's damaged copy. Holders whose disks ha
 that the page cache keeps answering after the device is destroyed. `posix_fadvise` was rejected, because it keeps partly covered pages and evicts those that readers use.
 
 After a failed commit, a peer advertises at most `partial` and declines every offer, until a test commit succeeds. It tries one every 2 s, because an idle peer would
-otherwise never recover from one failed fsync.
+otherwise never recover from one failed fsync. It then catches up as after a restart. The first version returned to `complete` at once, and the simulator showed
+that it lacked the writes of the meantime.
 
 The sender of a probe waits 10 s, which 768 seeks can exceed. After 5 s, the holder therefore requests the records, and the offer is repeated in a round.
 
 The simulator's checker had excused every disk that was damaged after a record's submission. For a deletion or a `leave`, it excuses only damage in the last 60 s,
 which may have followed the confirmation. The longer allowance remains for a deletion by a peer that has just restarted, whose time is unknown.
 
-**Tests.** `store/verification.rs`, `peer_with_a_failed_disk_is_partial_and_confirms_nothing`, `holder_confirms_although_its_verification_outlasts_a_probe` and
+**Tests.** `store/verification.rs`, `peer_with_a_failed_disk_is_incomplete_and_confirms_nothing`, `holder_confirms_although_its_verification_outlasts_a_probe` and
 `leave_replaces_damaged_copies`, in which the checker reports the fault if verification is disabled.
 
 **Cost** (arithmetic). One disk read of at least 4 KiB per confirmed record or duplicate, shared by records in one 64 KiB block. Audits dominate: 50,000 saves per peer

@@ -1,5 +1,7 @@
 //! The persisted keys of a peer and the network that it belongs to.
 
+use std::io;
+
 use lumen_core::SecretKey;
 use lumen_net::NetworkSecret;
 use lumen_store::{StateFiles, StoreError};
@@ -23,9 +25,17 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Reads the keys from the data directory, generating those that are absent. Blocks.
+    /// Reads the keys from the data directory, generating those that are absent. Fails if a peer
+    /// that belongs to a network has lost its author key. Blocks.
     pub fn load_or_create(environment: &Environment) -> Result<Self, StoreError> {
         let files = StateFiles::new(environment.file_system.clone());
+        if Self::read_author_key(&files)?.is_none()
+            && (files.read_value::<NetworkParameters>(NETWORK_FILE, FORMAT_VERSION)?).is_some()
+        {
+            let message = "author-key.state is missing from the data directory: restore it or run \
+                `lumen key import`. To continue as a new author, delete network.state and pass --join TICKET";
+            return Err(io::Error::new(io::ErrorKind::NotFound, message).into());
+        }
         let load_key = |name: &str| -> Result<SecretKey, StoreError> {
             if let Some(seed) = files.read_value(name, FORMAT_VERSION)? {
                 return Ok(SecretKey::from_bytes(seed));

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use lumen_core::MIN_RECORD_BYTES;
 
-use crate::Store;
 use crate::catalog::{Catalog, FileState};
 use crate::frame::{ControlEntry, Frame, LogEntry, RECORD_OVERHEAD_BYTES};
 use crate::location::Location;
@@ -15,6 +14,7 @@ use crate::log_files::{CacheMode, format_log_name};
 use crate::log_reader::LogReader;
 use crate::own_writes::REVOCATION_TIME;
 use crate::scanner::LogItem;
+use crate::{Origin, Store};
 
 /// Bounds the memory of a compaction and the time for which it delays appends.
 const BATCH_BYTES: u64 = 2 << 20;
@@ -125,6 +125,12 @@ impl Store {
 fn extract_live_entry(catalog: &Catalog, file_number: u32, mut frame: Frame) -> Option<LogEntry> {
     let position = Some((file_number, frame.offset));
     let is_live = match &mut frame.entry {
+        // An own record leaves the index only as damaged, so an intact frame restores it.
+        LogEntry::Record {
+            id,
+            origin: Origin::Own,
+            ..
+        } if catalog.get_location(id).is_none() => frame.entry.clone().into_record().is_some(),
         LogEntry::Record { id, .. } => catalog.get_location(id).map(Location::position) == position,
         // Another file may still hold the revoked receipt.
         LogEntry::Control(ControlEntry::Receipt {

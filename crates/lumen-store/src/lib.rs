@@ -35,6 +35,7 @@ mod scanner;
 mod scrub;
 mod sharded_index;
 mod snapshot;
+mod snapshot_check;
 mod state_files;
 mod store;
 mod verification;

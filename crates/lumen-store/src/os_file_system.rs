@@ -24,6 +24,8 @@ pub struct OsFileSystem {
     directory: PathBuf,
     /// `None` if the directory is open for reading only.
     lock_file: Option<OsFile>,
+    /// Locked too, because `lock_file` can be removed.
+    _locked_directory: Option<fs::File>,
     /// The [`get_inode_id`] of the locked directory.
     directory_id: Option<(u64, u64)>,
 }
@@ -51,8 +53,14 @@ impl OsFileSystem {
             TryLockError::WouldBlock => StoreError::Locked,
             TryLockError::Error(error) => error.into(),
         })?;
+        let locked_directory = fs::File::open(&directory)?;
+        // Any other error means that the file system locks only regular files.
+        if let Err(TryLockError::WouldBlock) = locked_directory.try_lock() {
+            return Err(StoreError::Locked);
+        }
         Ok(Arc::new(Self {
-            directory_id: Some(get_inode_id(fs::metadata(&directory)?)),
+            directory_id: Some(get_inode_id(locked_directory.metadata()?)),
+            _locked_directory: Some(locked_directory),
             directory,
             lock_file: Some(lock_file),
         }))
@@ -63,6 +71,7 @@ impl OsFileSystem {
         Ok(Arc::new(Self {
             directory: std::path::absolute(directory)?,
             lock_file: None,
+            _locked_directory: None,
             directory_id: None,
         }))
     }

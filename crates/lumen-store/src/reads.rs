@@ -184,7 +184,7 @@ pub(crate) fn visit_indexed_records(
 }
 
 /// Reads the frame of a record, and no byte after the end that its header states.
-fn read_frame_bytes(
+pub(crate) fn read_frame_bytes(
     log_files: &LogFiles,
     location: Location,
     mode: CacheMode,

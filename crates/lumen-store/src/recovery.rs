@@ -19,6 +19,7 @@ use crate::log_reader::LogReader;
 use crate::reads::{MAX_MERGED_GAP_BYTES, read_indexed_records};
 use crate::scanner::LogItem;
 use crate::snapshot::{SNAPSHOT_NAME, Snapshot, read_snapshot};
+use crate::snapshot_check::find_contradicting_file;
 use crate::writer::{ActiveFile, MAX_TRAILER_BYTES, WRITE_BUFFER_BYTES};
 use crate::{File, FileSystem, StoreError};
 
@@ -84,7 +85,7 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
         mut catalog,
         file_length: snapshot_bytes,
         lacks_author_tags,
-    } = load_snapshot(&*log_files.file_system, &file_numbers)?;
+    } = load_snapshot(log_files, &file_numbers)?;
     let replay_start = catalog.files.get_replay_start();
     let newest_file_number = (file_numbers.last()).map_or(replay_start, |last| {
         replay_start.max(*last).max(stored_end.file_number)
@@ -180,7 +181,8 @@ pub(crate) fn recover_store(log_files: &LogFiles) -> Result<Recovery, StoreError
 }
 
 /// Removes an unusable snapshot, and returns the default.
-fn load_snapshot(file_system: &dyn FileSystem, file_numbers: &[u32]) -> io::Result<Snapshot> {
+fn load_snapshot(log_files: &LogFiles, file_numbers: &[u32]) -> io::Result<Snapshot> {
+    let file_system = &*log_files.file_system;
     remove_file_if_present(file_system, &format_temporary_name(SNAPSHOT_NAME))?;
     let reason = match read_snapshot(file_system) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
@@ -192,7 +194,10 @@ fn load_snapshot(file_system: &dyn FileSystem, file_numbers: &[u32]) -> io::Resu
             };
             match file_numbers.iter().find(is_unknown) {
                 Some(number) => format!("the snapshot does not list {}", format_log_name(*number)),
-                None => return Ok(snapshot),
+                None => match find_contradicting_file(log_files, catalog, file_numbers) {
+                    Some(number) => format!("the snapshot contradicts {}", format_log_name(number)),
+                    None => return Ok(snapshot),
+                },
             }
         }
     };
@@ -232,7 +237,14 @@ fn replay_file(
                 continue;
             }
         };
-        catalog.apply_frame(file_number, &frame);
+        match frame.entry {
+            LogEntry::Control(ControlEntry::FileRemoved { file_number })
+                if is_file_required(log_files, catalog, file_number) =>
+            {
+                catalog.files.mark_stale(file_number)
+            }
+            _ => catalog.apply_frame(file_number, &frame),
+        }
         match frame.entry {
             LogEntry::Control(ControlEntry::FileHeader { version }) if version != LOG_VERSION => {
                 return Err(StoreError::UnsupportedVersion {
@@ -272,6 +284,14 @@ fn replay_file(
         report_gap(catalog, file_number);
     }
     Ok(tail)
+}
+
+/// Whether a compacted file still exists, and has entries of which replay has found no copy.
+fn is_file_required(log_files: &LogFiles, catalog: &mut Catalog, file_number: u32) -> bool {
+    catalog.index_staged_records();
+    (catalog.files.get(file_number)).is_some_and(|file| file.reference_count > 0)
+        && !(log_files.open_file(file_number))
+            .is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 /// Reports damage in a part of a file for which no index entries tell the addresses.

@@ -255,3 +255,14 @@ fn absent_or_replaced_directory_fails_operations_and_loses_nothing() {
     assert_eq!(store.find_intact_records(collect_ids(&records)).len(), 10);
     assert_eq!(store.take_damaged_ranges(), []);
 }
+
+#[test]
+fn directory_stays_locked_without_its_lock_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let _file_system = OsFileSystem::open(directory.path()).unwrap();
+    fs::remove_file(directory.path().join("lock")).unwrap();
+    assert!(matches!(
+        OsFileSystem::open(directory.path()),
+        Err(StoreError::Locked)
+    ));
+}

@@ -76,6 +76,8 @@ pub enum Event {
     RecordsDamaged(AddressRange),
     /// The store refused records in this range.
     RecordsUnstored(AddressRange),
+    /// The disk has stopped or resumed taking writes, so the store must catch up as after a restart.
+    DiskStateChanged,
     /// A round succeeded.
     RoundFinished(Round),
     /// Transfers from this peer have failed repeatedly.
@@ -177,6 +179,7 @@ impl Completeness {
             }
             Event::RecordsDamaged(range) => self.apply_damage(range),
             Event::RecordsUnstored(range) => self.reset_range(range, mark_as_lagging),
+            Event::DiskStateChanged => self.reset_range(AddressRange::FULL, return_to_syncing),
             Event::RoundFinished(round) => self.apply_round(now, round),
             Event::TransferFailed(peer_id) => {
                 self.evidence.failed_source_ids.insert(peer_id);

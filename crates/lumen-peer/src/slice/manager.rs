@@ -258,7 +258,7 @@ impl SliceManager {
         let mut state = self.state.lock();
         if state.has_disk_failed != self.store.has_disk_failed() {
             state.has_disk_failed = !state.has_disk_failed;
-            self.publish_slice(&state);
+            self.apply_event(&mut state, Event::DiskStateChanged);
         }
         let neighborhood = self.membership.get_neighborhood();
         let has_conflict = self

@@ -75,7 +75,7 @@ fn leave_replaces_damaged_copies() {
 }
 
 #[test]
-fn peer_with_a_failed_disk_is_partial_and_confirms_nothing() {
+fn peer_with_a_failed_disk_is_incomplete_and_confirms_nothing() {
     run_simulation(1, async |simulation| {
         let (peers, _) = replicate_record(&simulation).await;
         peers[4].disk().fail_syncs(0, u64::MAX);
@@ -84,10 +84,13 @@ fn peer_with_a_failed_disk_is_partial_and_confirms_nothing() {
         assert!(store.append_records(&records, Origin::Own).is_err());
         sleep(Duration::from_secs(5)).await;
         let slice = lumen_core::Slice::from_chunks(peers[4].peer().get_status().chunks);
-        assert_eq!(
-            slice.get_lowest_state(AddressRange::FULL),
-            Some(ChunkState::Partial)
+        assert!(
+            slice
+                .chunks()
+                .iter()
+                .all(|chunk| chunk.state < ChunkState::Complete)
         );
+        assert_eq!(slice.range(), AddressRange::FULL);
         let progress = peers[0].peer().leave_network(Duration::from_secs(60)).await;
         assert_ne!(progress, LeaveProgress::default());
         peers[4].disk().fail_syncs(0, 0);
@@ -149,5 +152,18 @@ fn read_error_in_a_state_file_fails_the_start_and_keeps_the_file() {
             peer.disk().set_unreadable_range(name, 0..0);
             peer.start().await;
         }
+    });
+}
+
+#[test]
+fn start_without_the_author_key_fails_until_the_key_returns() {
+    run_simulation(1, async |simulation| {
+        let peer = simulation.add_peers(1).await.remove(0);
+        let author = peer.peer().get_status().author;
+        peer.shut_down().await;
+        (peer.disk().mount().rename_file("author-key.state", "moved")).unwrap();
+        assert!(peer.try_start().await.is_err());
+        (peer.disk().mount().rename_file("moved", "author-key.state")).unwrap();
+        assert_eq!(peer.start().await.get_status().author, author);
     });
 }

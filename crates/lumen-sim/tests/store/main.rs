@@ -7,6 +7,7 @@ mod disk;
 mod log_loss;
 mod model;
 mod read_errors;
+mod restores;
 mod space;
 mod support;
 mod verification;

@@ -57,7 +57,7 @@ pub(super) async fn run_command(
     limits.merge_with_stored(&files)?.apply_to(&mut config);
     config.is_paused = Marker::Paused.is_set(&directory)?;
     Marker::Left.set_value(&directory, false)?;
-    if Identity::read_author_key(&files)?.is_none() {
+    if is_first_run && Identity::read_author_key(&files)?.is_none() {
         // The key that this run creates has no records.
         import_stamp::try_renew_stamp(&directory);
     }

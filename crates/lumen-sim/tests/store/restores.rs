@@ -1,0 +1,61 @@
+//! A backup that is copied over a data directory, whose other files remain.
+
+use lumen_sim::disk::SimulatedDisk;
+use lumen_store::Origin;
+
+use crate::support::*;
+
+const LOG_FILE_BYTES: u64 = 10_000;
+
+fn copy_files(backup: &SimulatedDisk, disk: &SimulatedDisk) {
+    for (name, content) in backup.read_files() {
+        (disk.mount().create_file(&name).unwrap())
+            .write_all_at(&content, 0)
+            .unwrap();
+    }
+}
+
+#[test]
+fn later_compaction_does_not_remove_a_restored_file() {
+    for has_snapshot in [false, true] {
+        let (disk, records) = (SimulatedDisk::new(0), create_records(0..50, 100));
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        store.append_records(&records, Origin::Own).unwrap();
+        if has_snapshot {
+            store.write_snapshot().unwrap();
+        }
+        let backup = disk.clone_image();
+        disk.flip_bits(FIRST_LOG_NAME, 100, 1);
+        scrub_store(&store);
+        finish_maintenance(&store, &disk, || {});
+        assert!(!disk.read_files().contains_key(FIRST_LOG_NAME));
+        copy_files(&backup, &disk);
+        for _ in 0..2 {
+            let store = open_store(&disk, LOG_FILE_BYTES);
+            finish_maintenance(&store, &disk, || {});
+            assert_holds_exactly(&store, &records);
+        }
+    }
+}
+
+#[test]
+fn snapshot_of_another_log_is_rebuilt() {
+    let (backup, records) = (SimulatedDisk::new(0), create_records(0..20, 100));
+    (open_store(&backup, LOG_FILE_BYTES).append_records(&records, Origin::Own)).unwrap();
+    let diverging_records = [&records[..10], &create_records(100..105, 100)].concat();
+    let other_logs = [(10, 100), (20, 100), (30, 100), (1, 9000), (20, 33)].map(
+        |(record_count, payload_bytes)| create_records(100..100 + record_count, payload_bytes),
+    );
+    for other_records in other_logs.into_iter().chain([diverging_records]) {
+        let disk = SimulatedDisk::new(0);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        store
+            .append_records(&other_records, Origin::Replica)
+            .unwrap();
+        store.write_snapshot().unwrap();
+        copy_files(&backup, &disk);
+        let store = open_store(&disk, LOG_FILE_BYTES);
+        assert_holds_exactly(&store, &records);
+        assert_eq!(store.get_statistics().pending_write_count, 20);
+    }
+}
