@@ -8,6 +8,7 @@
 
 **Fix.** The two queries that use POST are not exempt. A page ends once its columns have 4 MiB.
 
-**Tests.** `unread_responses_of_incremental_listings_are_bounded` and `page_ends_early_if_its_columns_repeat_a_large_field`.
+**Tests.** `query_by_post_is_not_exempt_from_the_response_limit` and `page_ends_early_if_its_columns_repeat_a_large_field`.
+A test with stalled connections passed without the fix, because the peer evicts them after 2 s.
 
 **Cost.** A page's columns are computed once more. The records beyond a shortened page are fetched again.

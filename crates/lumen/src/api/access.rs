@@ -53,11 +53,15 @@ async fn run_request(
         .try_acquire()
         .map_err(|_| ApiError::Overloaded)?;
     // The result of a request that has changed something must reach its client.
-    let has_effect = !request.method().is_safe() && !QUERY_PATHS.contains(&request.uri().path());
+    let has_effect = has_effect(&request);
     let response = next.run(request).await;
     (state.body_budgets.responses)
         .charge_response(response, has_effect)
         .await
+}
+
+fn has_effect(request: &Request) -> bool {
+    !request.method().is_safe() && !QUERY_PATHS.contains(&request.uri().path())
 }
 
 pub(super) fn get_bearer_token(headers: &HeaderMap) -> Result<&str, ApiError> {
@@ -99,4 +103,16 @@ fn is_independent_of_dns(authority: &Authority) -> bool {
     let host = authority.host();
     host.eq_ignore_ascii_case("localhost")
         || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+}
+
+#[test]
+fn query_by_post_is_not_exempt_from_the_response_limit() {
+    for (target, expected) in [
+        ("/v1/new-records?limit=1", false),
+        ("/v1/write-lookup", false),
+        ("/v1/records/batch", true),
+    ] {
+        let request = Request::post(target).body(Default::default()).unwrap();
+        assert_eq!(has_effect(&request), expected, "{target}");
+    }
 }

@@ -51,15 +51,6 @@ async fn idle_request_bodies_do_not_block_other_writes() -> Result<()> {
 
 #[tokio::test]
 async fn unread_responses_are_bounded_and_do_not_block_other_listings() -> Result<()> {
-    check_unread_responses(&format!("GET {PAGE_PATH}")).await
-}
-
-#[tokio::test]
-async fn unread_responses_of_incremental_listings_are_bounded() -> Result<()> {
-    check_unread_responses("POST /v1/new-records?limit=10000").await
-}
-
-async fn check_unread_responses(target: &str) -> Result<()> {
     let cluster = TestCluster::start(1).await?;
     let client = cluster.get_client(0);
     // As JSON, these exceed the send buffer of the operating system.
@@ -70,7 +61,12 @@ async fn check_unread_responses(target: &str) -> Result<()> {
     let mut stalled_streams = Vec::new();
     let stall_readers = async {
         while stalled_streams.len() < max_page_count + 4 {
-            match start_request(client, &format!("{target} HTTP/1.1\r\nConnection: close")).await? {
+            match start_request(
+                client,
+                &format!("GET {PAGE_PATH} HTTP/1.1\r\nConnection: close"),
+            )
+            .await?
+            {
                 (stream, status) if status == "200" => stalled_streams.push(stream),
                 (_, status) => {
                     assert_eq!(status, "429");
