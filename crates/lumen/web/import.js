@@ -25,6 +25,8 @@ let previewedOptions = {};
 let previewedContent = null;
 /** The `File` of the latest selection. */
 let chosenFile;
+/** The notices about cleared answers, which the next preview repeats. */
+const clearanceNotices = [];
 let imports = [];
 let isInitialized = false;
 
@@ -82,7 +84,8 @@ function clearAnswers(subject) {
   const labels = Object.keys(cleared).map(formatLabel);
   if (labels.length === 0) return [];
   const advice = cleared.source ? ` If this is a version of that ${subject}, enter the Source “${cleared.source}” again.` : "";
-  return [createNotice("", `These choices were for the previous ${subject}, and are cleared: ${labels.join(", ")}.${advice}`)];
+  clearanceNotices.push(createNotice("", `These choices were for the previous ${subject}, and are cleared: ${labels.join(", ")}.${advice}`));
+  return clearanceNotices;
 }
 
 function clearTableAnswers() {
@@ -161,12 +164,12 @@ async function previewFile() {
   const identity = file ? { file_name: file.name, file_modified_ms: file.lastModified } : upload.options;
   const { id: uploadId, content_hash: hash } = file ? await uploadFile(file) : upload;
   // Firefox uploads the current content of a file that was edited after its selection.
-  const notices = hash === previewedContent?.hash || isContinuedFile(file) ? [] : clearAnswers("file");
+  if (hash !== previewedContent?.hash && !isContinuedFile(file)) clearAnswers("file");
   [previewedOptions, previewedContent] = [readOptions(), { hash }];
   await startImport(uploadId, { ...previewedOptions, file_name: identity.file_name, file_modified_ms: identity.file_modified_ms, dry_run: true });
   sessionStorage.setItem(UPLOAD_KEY, uploadId);
   await waitForImport(uploadId);
-  return [...notices, ...describeUpload()];
+  return [...clearanceNotices.splice(0), ...describeUpload()];
 }
 
 async function uploadFile(file) {

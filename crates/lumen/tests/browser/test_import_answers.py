@@ -155,6 +155,7 @@ def test_answers_for_one_sheet_are_cleared_for_the_next(page, result, tmp_path):
     expect(result).to_contain_text("3 rows: 3 new")
     page.get_by_label("Table", exact=True).fill("Moths")
     expect(preview_file(page)).to_contain_text("4 rows: 4 new")
+    expect(result).to_contain_text("are cleared: Skip lines")
 
 
 def test_sheet_name_keeps_its_whitespace(page, result, tmp_path):

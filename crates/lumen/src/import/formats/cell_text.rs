@@ -122,9 +122,15 @@ impl CellFormatter {
             .any(|token| matches!(token, Token::Digit(_)));
         let is_elapsed = section.has_token(Token::ElapsedTime);
         let has_time = has_part('h') || has_part('s') || is_elapsed;
+        // As in `0.0 ha`, without quotes around the unit.
+        let mut parts = section
+            .tokens
+            .iter()
+            .take_while(|token| !matches!(token, Token::DateTime(_) | Token::ElapsedTime));
+        let is_unit = !has_part('y') && parts.any(|token| matches!(token, Token::Digit(_)));
         let has_date = has_part('y') || has_part('d') || has_part('m') && !has_time;
         ensure!(
-            SERIAL_DATE_RANGE.contains(&days) && (has_time || has_part('y') || !has_digits),
+            SERIAL_DATE_RANGE.contains(&days) && !is_unit,
             "the format {:?} takes {serial} for a date, which it is not. Correct the value or the format",
             self.code
         );

@@ -117,6 +117,7 @@ fn value_that_is_not_displayed_is_refused_unless_it_is_dropped() {
         create_formatted_number(50.25, r#"[>50]"***";0"#),
         create_formatted_number(20240131.0, "yyyy-mm-dd"),
         create_formatted_number(46.0, "yyyy-mm-dd"),
+        create_formatted_number(5.5, "0.0 ha"),
         create_formatted_number(1.0, &"0".repeat(65_536)),
         create_formatted_cell(text_cell, "0;0;0;"),
     ] {
