@@ -228,13 +228,21 @@ fn placeholder_for_a_value_is_refused() {
 #[test]
 fn checksum_of_every_entry_is_verified() {
     let workbook = create_formatted_number(1.0, "0");
+    // The cell reader stops at the end tag, and so before the end of this entry.
+    let end_tag = "</styleSheet>";
+    let workbook = replace_xml(
+        &workbook,
+        end_tag,
+        &(end_tag.to_owned() + &" ".repeat(100_000)),
+    );
     let offsets = Vec::from_iter(memchr::memmem::find_iter(&workbook, b"PK\x01\x02"));
     assert_eq!(offsets.len(), 5);
     for offset in offsets {
         let mut damaged_workbook = workbook.clone();
         // The CRC-32 in a header of the central directory.
         damaged_workbook[offset + 16] ^= 1;
-        assert_error(damaged_workbook, "", "checksum");
+        let message = get_question(damaged_workbook, "").message;
+        assert!(message.contains("checksum"), "{message}");
     }
 }
 
@@ -247,4 +255,18 @@ fn known_issue_text_hidden_by_conditional_formatting_is_published() {
     let workbook = create_workbook(&[(r#"name="Birds""#, &(create_sheet(TABLE) + rule))]);
     let result = validate_content(replace_xml(&workbook, "</cellXfs>", style), "");
     assert!(result.is_err(), "the hidden value is published");
+}
+
+#[test]
+#[should_panic(expected = "the valid workbook is refused")]
+fn known_issue_sheet_path_with_a_dot_segment_is_refused() {
+    let workbook = replace_xml(
+        &create_formatted_number(1.0, "0"),
+        "worksheets/",
+        "./worksheets/",
+    );
+    assert!(
+        validate_content(workbook, "").is_ok(),
+        "the valid workbook is refused"
+    );
 }
