@@ -129,6 +129,19 @@ impl<'a> BodyScanner<'a> {
     }
 }
 
+/// Applies a mark in `text` to all rows, if the options omit its line. For formats without a header row.
+pub fn check_omitted_note(line_number: u64, text: &str, collector: &mut RowCollector) {
+    let is_omitted = collector.options.skip_lines.contains(&line_number)
+        || collector.selection.is_past_end(line_number);
+    if is_omitted && has_annotation_mark(text) {
+        collector.privacy.footer_mark = Some(describe_note(
+            line_number,
+            &format!("{text:.60}"),
+            collector,
+        ));
+    }
+}
+
 fn mark_column(header: &Row, column_index: usize, collector: &mut RowCollector) {
     let name = header.get_text(column_index).trim();
     collector.privacy.hidden_columns.push(name.into());

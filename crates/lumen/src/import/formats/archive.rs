@@ -7,6 +7,7 @@ use std::io::Read;
 use anyhow::{Context, bail, ensure};
 use zip::ZipArchive;
 
+use super::annotations::check_omitted_note;
 use super::delimited::read_row;
 use super::descriptor::{DESCRIPTOR_NAME, Field, ROW_TYPE_NAME, Table, read_descriptor};
 use super::layout::{SAMPLE_ROW_COUNT, infer_cell_count};
@@ -318,11 +319,13 @@ fn read_table_file(
     };
     let mut rows = sample.into_iter().chain(rows).peekable();
     collector.selection.match_lines(0, table.header_line_count);
-    while let Some(row) = rows
-        .next()
-        .transpose()?
-        .filter(|row| !collector.selection.is_past_end(row.line_number))
-    {
+    while let Some(row) = rows.next().transpose()? {
+        if row.get_width() == 1 {
+            check_omitted_note(row.line_number, row.get_text(0), collector);
+        }
+        if collector.selection.is_past_end(row.line_number) {
+            break;
+        }
         if row.line_number <= table.header_line_count {
             continue;
         }

@@ -3,6 +3,7 @@
 use anyhow::{anyhow, bail};
 use lumen_query::Members;
 
+use super::annotations::check_omitted_note;
 use super::json_document::{DocumentOutline, is_wrapper_name, read_document};
 use super::{InputFile, refuse_content};
 use crate::import::rows::RowCollector;
@@ -134,11 +135,14 @@ fn check_item(json: &str) -> Result<(), Question> {
 
 fn read_json_lines(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let mut lines = input.read_lines_from(1)?;
-    while let Some((line_number, line)) = lines
-        .read_line()?
-        .filter(|(line_number, _)| !collector.selection.is_past_end(*line_number))
-    {
+    while let Some((line_number, line)) = lines.read_line()? {
         let line = line.trim();
+        if !line.starts_with('{') {
+            check_omitted_note(line_number, line, collector);
+        }
+        if collector.selection.is_past_end(line_number) && !line.is_empty() {
+            break;
+        }
         if line.is_empty() {
             collector.selection.match_lines(line_number, line_number);
             continue;

@@ -177,3 +177,16 @@ fn prohibitions_and_flags_are_found_in_other_spellings() {
         assert_eq!(preview.first_rows, [["Heron", public_text]]);
     }
 }
+
+#[test]
+fn mark_in_an_omitted_line_counts_in_formats_without_a_header() {
+    let archive = create_occurrence_archive("", "1\tEagle\t2024-01-31\nConfidential\n", "", &[]);
+    for content in [
+        archive,
+        b"{\"species\":\"Eagle\"}\n# do not publish\n".into(),
+    ] {
+        for arguments in ["--skip-lines 2", "--last-line 1"] {
+            assert_error(&content, arguments, "line 2 has the note");
+        }
+    }
+}

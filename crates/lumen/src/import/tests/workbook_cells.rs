@@ -239,10 +239,13 @@ fn checksum_of_every_entry_is_verified() {
     assert_eq!(offsets.len(), 5);
     for offset in offsets {
         let mut damaged_workbook = workbook.clone();
-        // The CRC-32 in a header of the central directory.
-        damaged_workbook[offset + 16] ^= 1;
+        // The central directory and the local header both have the CRC-32.
+        let checksum = &workbook[offset + 16..offset + 20];
+        for index in memchr::memmem::find_iter(&workbook, checksum) {
+            damaged_workbook[index] ^= 1;
+        }
         let message = get_question(damaged_workbook, "").message;
-        assert!(message.contains("checksum"), "{message}");
+        assert!(message.contains("Invalid checksum"), "{message}");
     }
 }
 
