@@ -32,6 +32,8 @@ pub enum Veto {
     PendingHandoff,
     /// The store has a record that it cannot read, or whose timestamp the reader cannot accept.
     Unreadable,
+    /// Holders that no lineage accounts for may have saved records during an outage.
+    PartialHolders,
     /// A reason of a later release.
     #[serde(other)]
     Unknown,
@@ -70,6 +72,12 @@ pub struct Answer {
     /// The machines of holders that have recently left without a handoff.
     #[serde(default)]
     pub lost_machine_count: usize,
+}
+
+impl Answer {
+    fn continues_lineage(&self, lineage: &Lineage) -> bool {
+        self.lineages.iter().all(|it| it.descends_from(lineage))
+    }
 }
 
 /// All online holders of a range, each with its machine ID and its answer so far.
@@ -140,12 +148,19 @@ impl Tally {
         }
         let is_continued = |lineage: &Lineage| {
             lineage.is_current()
-                || (confirmations.iter())
-                    .any(|(_, answer)| answer.lineages.iter().all(|it| it.descends_from(lineage)))
+                || (confirmations.iter()).any(|(_, answer)| answer.continues_lineage(lineage))
         };
         self.has_enough_answers()
             && count_machines(confirmations.iter().map(|(id, _)| *id)) >= required_count
             && (self.iter_answers()).all(|(_, answer)| answer.lineages.iter().all(is_continued))
+    }
+
+    /// Whether holders confirm absence, and none of them continues `lineage`.
+    pub(crate) fn is_contradicted(&self, lineage: &Lineage) -> bool {
+        let mut confirmations = (self.iter_answers().map(|(_, answer)| answer))
+            .filter(|answer| matches!(answer.verdict, Verdict::Confirmed { .. }))
+            .peekable();
+        confirmations.peek().is_some() && !confirmations.any(|it| it.continues_lineage(lineage))
     }
 
     fn iter_answers(&self) -> impl Iterator<Item = (&str, &Answer)> {

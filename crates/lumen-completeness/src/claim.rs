@@ -344,7 +344,7 @@ impl Claim {
     pub(crate) fn iter_named_holders(&self) -> impl Iterator<Item = &Holder> {
         let open_sets = self.open_claims.iter().map(|it| &it.last_holders);
         let holder_sets = open_sets
-            .chain(&self.partial_history.holder_sets)
+            .chain(self.partial_history.iter_holder_sets())
             .chain([&self.last_holders]);
         (holder_sets.flat_map(|it| &it.holders)).chain(&*self.lost_holders)
     }
@@ -357,6 +357,15 @@ impl Claim {
     /// Whether the claim has a time at which a peer recorded it.
     pub(crate) fn is_dated(&self) -> bool {
         !self.is_current() && !self.last_holders.holders.is_empty()
+    }
+
+    /// Whether this store or an ancestor was complete at about `time`, and afterward.
+    pub(crate) fn was_complete_at(&self, time: Timestamp) -> bool {
+        let contains_time = |gap: &Gap| {
+            time.saturating_duration_since(gap.start) > TIME_RESOLUTION
+                && gap.end.saturating_duration_since(time) > TIME_RESOLUTION
+        };
+        time <= self.last_holders.recorded_at && !self.gaps.iter().any(contains_time)
     }
 
     /// The time from which the claim clock resumes.
@@ -379,6 +388,12 @@ impl Claim {
             .filter(|claim| !claim.is_current())
     }
 
+    /// The own lineage, and those of the open claims.
+    pub(crate) fn iter_lineages(&self) -> impl Iterator<Item = Lineage> {
+        let open_lineages = self.iter_open_claims().map(|it| it.to_lineage());
+        [self.to_lineage()].into_iter().chain(open_lineages)
+    }
+
     pub(crate) fn mark_as_damaged(&mut self) {
         self.stored_through = self.stored_through.min(DAMAGED);
     }
@@ -393,7 +408,11 @@ impl Claim {
     /// A copy that lists only the holders of `range`.
     pub(crate) fn restrict_holders(&self, range: AddressRange) -> Self {
         let mut claim = self.clone();
-        let partial_sets = claim.partial_history.holder_sets.iter_mut();
+        let history = &mut claim.partial_history;
+        let partial_sets = history
+            .holder_sets
+            .iter_mut()
+            .chain(&mut history.observed_set);
         let open_sets =
             (Arc::make_mut(&mut claim.open_claims).iter_mut()).map(|it| &mut it.last_holders);
         for holder_set in partial_sets

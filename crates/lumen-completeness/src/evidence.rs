@@ -169,7 +169,7 @@ impl<'a> Situation<'a> {
         let needs_all_neighbors = open_claims.iter().any(may_be_outdated);
         let mut awaited_ids = BTreeSet::from_iter(awaited.map(|holder| holder.peer_id));
         let partial_history = self.merge_partial_histories();
-        let missing_partial_quorum = partial_history.holder_sets.iter().find_map(|set| {
+        let missing_partial_quorum = partial_history.iter_holder_sets().find_map(|set| {
             let machine_ids = self.find_missing_partial_quorum(set)?;
             awaited_ids.extend(set.iter_holders_at(self.address).map(|it| it.peer_id));
             Some(machine_ids)
@@ -275,6 +275,20 @@ impl<'a> Situation<'a> {
         history.holder_sets.retain(|set| {
             Some(set.recorded_at) == newest_time || self.find_missing_partial_quorum(set).is_some()
         });
+        let observed_sets = self
+            .iter_claims()
+            .filter_map(|it| it.partial_history.observed_set.as_ref());
+        let is_awaited = |set: &&Arc<HolderSet>| {
+            !self
+                .iter_claims()
+                .any(|it| it.was_complete_at(set.recorded_at))
+                && !history.contains_time(set.recorded_at)
+                && self.find_missing_partial_quorum(set).is_some()
+        };
+        history.observed_set = observed_sets
+            .filter(is_awaited)
+            .max_by_key(|it| it.recorded_at)
+            .cloned();
         history.apply_limits();
         history
     }

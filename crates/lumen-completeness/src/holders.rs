@@ -24,7 +24,7 @@ pub(crate) struct RecentHolders {
 }
 
 impl RecentHolders {
-    /// Notes `view`, and returns the holders that overlap the slice of `own`. In `lagging_ranges`,
+    /// Notes `view`, and returns its holders and `own`. In `lagging_ranges`,
     /// no holder leaves the set.
     pub fn update_holders(
         &mut self,
@@ -44,8 +44,7 @@ impl RecentHolders {
                     end_times.remove(range);
                 }
             }
-            let ranges = iter_acknowledging_ranges(peer.slice.chunks());
-            for range in ranges.filter(|range| range.overlaps(own.slice.range())) {
+            for range in iter_acknowledging_ranges(peer.slice.chunks()) {
                 let new_entry = || (peer.machine_id.clone(), RingMap::default());
                 let (_, end_times) = self.holders.entry(peer.peer_id).or_insert_with(new_entry);
                 end_times.insert(range, None);

@@ -11,6 +11,7 @@ mod claim;
 mod clock;
 mod evidence;
 mod exception;
+mod gossip_failures;
 mod holders;
 mod lost_holders;
 mod machine;

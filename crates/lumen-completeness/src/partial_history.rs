@@ -22,10 +22,13 @@ pub struct PartialHistory {
     /// The holders at the ends of those periods, newest first. Any write quorum of them may have
     /// saved further records. Empty once the range is complete.
     pub(crate) holder_sets: Vec<Arc<HolderSet>>,
+    /// The holders that a store saw while it was complete in another range. They count like
+    /// `holder_sets`, unless a known store was complete in this range at that time.
+    pub(crate) observed_set: Option<Arc<HolderSet>>,
 }
 
 impl PartialHistory {
-    /// The union of `histories`, without the holder sets that a period outlasts.
+    /// The union of `histories`, without `observed_set` and the holder sets that a period outlasts.
     pub(crate) fn merge<'a>(histories: impl IntoIterator<Item = &'a Self>) -> Self {
         let (mut periods, mut holder_sets) = (Vec::<Gap>::new(), Vec::new());
         for history in histories {
@@ -48,6 +51,7 @@ impl PartialHistory {
         Self {
             periods,
             holder_sets,
+            observed_set: None,
         }
     }
 
@@ -57,8 +61,12 @@ impl PartialHistory {
         let added = Self {
             periods: vec![Gap { start, end }],
             holder_sets: vec![holder_set.clone()],
+            observed_set: None,
         };
-        *self = Self::merge([&added, self]);
+        *self = Self {
+            observed_set: self.observed_set.take(),
+            ..Self::merge([&added, self])
+        };
         self.apply_limits();
     }
 
@@ -68,6 +76,11 @@ impl PartialHistory {
         let step_us = REFRESH_INTERVAL.as_micros() as i64;
         let round_down =
             |time: Timestamp| Timestamp(time.0.saturating_sub(time.0.rem_euclid(step_us)));
+        let observed_time = self.observed_set.take().map(|set| set.recorded_at);
+        self.periods.extend(observed_time.map(|start| Gap {
+            start,
+            end: Timestamp(start.0.saturating_add(1)),
+        }));
         for period in &mut self.periods {
             period.start = round_down(period.start);
             if period.end != round_down(period.end) {
@@ -97,6 +110,16 @@ impl PartialHistory {
             let oldest = &mut self.holder_sets[MAX_HOLDER_SET_COUNT - 1];
             (removed.holders.iter()).for_each(|holder| HolderSet::add_holder(oldest, holder));
         }
+    }
+
+    pub(crate) fn contains_time(&self, time: Timestamp) -> bool {
+        self.periods
+            .iter()
+            .any(|it| (it.start..it.end).contains(&time))
+    }
+
+    pub(crate) fn iter_holder_sets(&self) -> impl Iterator<Item = &Arc<HolderSet>> {
+        self.holder_sets.iter().chain(&self.observed_set)
     }
 
     pub(crate) fn is_within_limits(&self) -> bool {

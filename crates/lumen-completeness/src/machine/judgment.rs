@@ -11,7 +11,7 @@ use super::{Action, Completeness};
 use crate::claim::intersect_gaps;
 use crate::evidence::{Evidence, Progress, Situation};
 use crate::statuses::Status;
-use crate::{Claim, Duties, PartialHistory, Version};
+use crate::{Claim, Duties, Version};
 
 impl Completeness {
     /// Promotes the ranges whose evidence suffices, and lists what the others need.
@@ -105,7 +105,11 @@ impl Completeness {
                     ancestors,
                     reconciled_at,
                 } => {
-                    completions.push((range, stored.clone(), ancestors));
+                    let claim = Claim {
+                        partial_history: judgment.partial_history,
+                        ..stored.clone()
+                    };
+                    completions.push((range, claim, ancestors));
                     promotions.push((range, ChunkState::Complete, reconciled_at.or(Some(now))));
                     continue;
                 }
@@ -176,8 +180,6 @@ impl Completeness {
             let lineages = Vec::from_iter(ancestors.iter().map(Claim::to_lineage));
             claim.gaps = intersect_gaps(&lineages, time);
             claim.open_claims = Arc::default();
-            claim.partial_history =
-                PartialHistory::merge(ancestors.iter().map(|it| &it.partial_history));
             claim.partial_history.close_periods();
             if ancestors.iter().all(Claim::is_founding) {
                 Arc::make_mut(&mut claim.last_holders).recorded_at = time;

@@ -4,12 +4,13 @@ mod judgment;
 mod partial_holders;
 mod queries;
 mod time;
+mod withdrawn_claims;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{iter_complete_ranges, merge_ranges};
+use lumen_core::ranges::{iter_complete_ranges, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
 use self::partial_holders::PartialHolders;
@@ -17,12 +18,14 @@ use crate::announcements::Announcements;
 use crate::claim::{intersect_gaps, truncate_claims};
 use crate::clock::ClaimClock;
 use crate::evidence::{Evidence, Report};
+use crate::gossip_failures::GossipFailures;
 use crate::holders::RecentHolders;
 use crate::lost_holders::LostHolders;
 use crate::merge::MergeProgress;
 use crate::statuses::{Status, Statuses};
 use crate::{
-    Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, Version, View,
+    Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, Tally, Version,
+    View,
 };
 
 /// How long a round permits confirming absence, and how long a holder set keeps its time. It is
@@ -80,6 +83,10 @@ pub enum Event {
     DiskStateChanged,
     /// A round succeeded.
     RoundFinished(Round),
+    /// A gossip round with this peer failed.
+    GossipFailed(PeerId),
+    /// A read or a listing of this peer could not prove absence in this range.
+    ProofFailed(AddressRange, Tally),
     /// Transfers from this peer have failed repeatedly.
     TransferFailed(PeerId),
     /// A check with this peer, which started at this version, failed or was given up.
@@ -121,6 +128,11 @@ pub struct Completeness {
     duties: Duties,
     recent_holders: RecentHolders,
     lost_holders: LostHolders,
+    /// The last holder set before this process or epoch. It also names holders of other ranges.
+    observed_set: Option<Arc<HolderSet>>,
+    /// When a claim outside the slice last kept a read of this peer from proving absence.
+    vetoed_at: RingMap<Duration>,
+    gossip_failures: GossipFailures,
     partial_holders: PartialHolders,
     merge_progress: MergeProgress,
     announcements: Announcements,
@@ -138,6 +150,9 @@ impl Completeness {
             clock: ClaimClock::default(),
             disrupted_at: Version::default(),
             statuses: Statuses::default(),
+            observed_set: find_last_holder_set(&claims),
+            vetoed_at: RingMap::default(),
+            gossip_failures: GossipFailures::default(),
             claims,
             evidence: Evidence::default(),
             duties: Duties::default(),
@@ -196,7 +211,9 @@ impl Completeness {
             Event::HandoffFinished(sender_id, announcement) => {
                 return self.announcements.cancel(sender_id, announcement);
             }
-            Event::LossAccepted => {}
+            Event::GossipFailed(peer_id) => return self.gossip_failures.record_failure(peer_id),
+            Event::ProofFailed(range, tally) => return self.note_failed_proof(now, range, &tally),
+            Event::LossAccepted => self.drop_vetoing_claims(now),
         }
         self.judge_pending_ranges(now, is_loss_accepted);
     }
@@ -228,6 +245,8 @@ impl Completeness {
         view.neighbors.sort_unstable_by_key(|peer| peer.peer_id);
         let is_new_epoch = view.epoch != self.view.epoch;
         if is_new_epoch {
+            self.observed_set = find_last_holder_set(&self.claims);
+            self.gossip_failures = GossipFailures::default();
             self.reset_range(AddressRange::FULL, return_to_syncing);
         }
         if view.merge_count != self.view.merge_count || view.merged_rings.is_empty() {
@@ -246,6 +265,7 @@ impl Completeness {
         }
         let is_online = |peer_id: &PeerId| self.view.find_neighbor(*peer_id).is_some();
         self.evidence.failed_ids.retain(is_online);
+        self.gossip_failures.retain_peers(is_online);
         self.evidence.failed_source_ids.retain(is_online);
         if self.evidence.reports.len() > MAX_REPORTING_PEER_COUNT {
             self.evidence
@@ -334,8 +354,11 @@ impl Completeness {
             );
         }
         if round.level == Some(MergeLevel::Reconciled) {
+            self.gossip_failures.record_success(round.peer_id);
             let ranges = iter_complete_ranges(&round.remote_chunks);
-            for range in ranges.flat_map(|range| range.intersect(self.statuses.range)) {
+            let ranges = ranges.flat_map(|range| range.intersect(self.statuses.range));
+            let unreachable = self.gossip_failures.list_ranges_with_quorum(&self.view);
+            for range in subtract_ranges(ranges.collect(), unreachable) {
                 self.statuses.reconciled_at.insert(range, round.started_at);
             }
         }
@@ -432,6 +455,22 @@ impl Completeness {
             self.actions.insert(Action::PersistClaims);
         }
     }
+}
+
+/// An inherited claim is restricted to its range, so a set that this store recorded is preferred.
+fn find_last_holder_set(claims: &RingMap<Claim>) -> Option<Arc<HolderSet>> {
+    let claims = claims
+        .iter_range(AddressRange::FULL)
+        .map(|(_, claim)| claim);
+    let last = claims.filter(|claim| claim.is_dated()).max_by_key(|claim| {
+        let recorded_at = claim.last_holders.recorded_at;
+        (
+            claim.stored_through == recorded_at,
+            recorded_at,
+            claim.last_holders.holders.len(),
+        )
+    });
+    last.map(|claim| claim.last_holders.clone())
 }
 
 fn return_to_syncing(status: &mut Status, version: Version) {

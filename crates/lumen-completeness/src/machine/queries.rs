@@ -107,15 +107,14 @@ impl Completeness {
     /// record. Pass the result to [`Self::revise_answer`] after the look-up.
     pub fn get_answer(&self, now: Duration, range: AddressRange) -> Answer {
         let mut lineages = Vec::new();
-        // A reader knows nothing about a range that it has never held.
-        let is_known = |(part, _): &(AddressRange, Claim)| {
-            part.overlaps(self.statuses.range) || self.claims.get(part.start()).is_some()
+        // Outside the slice, the lack of a claim is no evidence.
+        let is_known = |(part, claim): &(AddressRange, Claim)| {
+            part.overlaps(self.statuses.range) || claim.last_holders.recorded_at > Timestamp::MIN
         };
         for (_, claim) in
             (self.iter_claims_since(now, range, self.statuses.version)).filter(is_known)
         {
-            let open_lineages = claim.iter_open_claims().map(|it| it.to_lineage());
-            for lineage in [claim.to_lineage()].into_iter().chain(open_lineages) {
+            for lineage in claim.iter_lineages() {
                 if !lineages.contains(&lineage) {
                     lineages.push(lineage);
                 }
@@ -154,6 +153,18 @@ impl Completeness {
         let holders = self.lost_holders.iter_holders(now, range);
         let absent = holders.filter(|it| self.view.find_neighbor(it.peer_id).is_none());
         count_machines(absent.map(|holder| &*holder.machine_id))
+    }
+
+    /// The peers that gossip must reach again before its rounds count, longest untried first.
+    pub fn list_gossip_retries(&self) -> &[PeerId] {
+        match self
+            .gossip_failures
+            .list_ranges_with_quorum(&self.view)
+            .is_empty()
+        {
+            true => &[],
+            false => self.gossip_failures.peer_ids(),
+        }
     }
 
     /// Revokes a confirmation from `version` if the store may have lost records of `range` since.
@@ -227,7 +238,7 @@ impl Completeness {
         } else if let Some(veto) = self.find_view_veto() {
             Some(veto)
         } else if self.awaits_partial_holders(range) {
-            Some(Veto::PartitionSuspected)
+            Some(Veto::PartialHolders)
         } else if !holds_everywhere(|status| status.state == ChunkState::Complete) {
             Some(Veto::Incomplete)
         } else if !holds_everywhere(|status| !status.is_lagging) {
@@ -248,7 +259,7 @@ impl Completeness {
     fn awaits_partial_holders(&self, range: AddressRange) -> bool {
         let mut claims =
             (range.intersect(self.statuses.range)).flat_map(|it| self.claims.iter_range(it));
-        claims.any(|(_, claim)| !claim.partial_history.holder_sets.is_empty())
+        claims.any(|(_, claim)| claim.partial_history.iter_holder_sets().next().is_some())
     }
 
     pub(super) fn find_view_veto(&self) -> Option<Veto> {
@@ -327,10 +338,18 @@ impl Completeness {
             .into_iter()
             .flat_map(|part| self.iter_stored_claims(part)))
         .map(to_current);
-        current.chain(
-            others
-                .into_iter()
-                .flat_map(|part| self.iter_stored_claims(part)),
-        )
+        let add_observed_set = |(part, mut claim): (AddressRange, Claim)| {
+            let later_set = self
+                .observed_set
+                .as_ref()
+                .filter(|set| set.recorded_at > claim.last_holders.recorded_at);
+            let observed_set = &mut claim.partial_history.observed_set;
+            *observed_set = observed_set.take().or(later_set.cloned());
+            (part, claim)
+        };
+        let stored = others
+            .into_iter()
+            .flat_map(|part| self.iter_stored_claims(part));
+        current.chain(stored.map(add_observed_set))
     }
 }

@@ -145,3 +145,24 @@ fn lagging_source_is_checked_again_while_it_blocks_the_range() {
     peer.finish_round(1, claim, None);
     assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
 }
+
+#[test]
+fn gossip_renews_nothing_while_it_fails_with_a_write_quorum() {
+    let mut peer = Peer::found_network();
+    peer.send_event(Event::ViewChanged(create_view(
+        &[1, 2, 3, 4],
+        ChunkState::Complete,
+    )));
+    peer.send_event(Event::Tick);
+    for (failed_number, number, expected) in
+        [(2, 1, false), (3, 1, false), (4, 1, true), (4, 2, false)]
+    {
+        peer.send_event(Event::GossipFailed(get_id(failed_number)));
+        peer.now += Duration::from_mins(6);
+        peer.finish_round(number, Claim::default(), Some(MergeLevel::Reconciled));
+        assert_eq!(
+            peer.get_answer().verdict == Verdict::Vetoed(Veto::Unreconciled),
+            expected
+        );
+    }
+}

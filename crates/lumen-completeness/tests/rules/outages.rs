@@ -135,3 +135,65 @@ fn concurrent_recoveries_without_a_store_continue_each_other() {
     let restarted = Peer::start(first.machine.claims().clone(), 2 * HOUR, View::default());
     assert!(is_proven(&[second.get_answer(), restarted.get_answer()]));
 }
+
+#[test]
+fn holder_set_of_another_range_shows_that_the_network_went_on() {
+    let last_claim = create_claim(get_time(HOUR), &[0]);
+    for (recorded_at, expected) in [
+        (HOUR - Duration::from_mins(1), ChunkState::Complete),
+        (HOUR + Duration::from_mins(1), ChunkState::Partial),
+    ] {
+        let member_claim = create_claim(get_time(recorded_at), &[2, 3, 4]);
+        let claims = RingMap::from_iter([(FIRST_HALF.complement(), member_claim)]);
+        let member = Peer::start(claims, 3 * HOUR, View::default());
+        let claims = RingMap::from_iter([(FULL, last_claim.clone())]);
+        let mut peer = Peer::start(claims, 3 * HOUR, create_view(&[1], ChunkState::Syncing));
+        peer.finish_round(1, member.get_remote_claim(), None);
+        assert_eq!(peer.get_state(0), Some(expected));
+    }
+}
+
+#[test]
+fn founding_gap_outlasts_any_number_of_outages() {
+    let mut peer = lose_three_holders(|peer| peer.now += Duration::from_mins(1));
+    let founding_gap = peer.get_claim(0).gaps[0];
+    for index in 1..40 {
+        let view = create_view(&[], ChunkState::Syncing);
+        peer = Peer::start(peer.machine.claims().clone(), 2 * index * HOUR, view);
+        peer.send_event(Event::LossAccepted);
+        peer.now += HOUR;
+        peer.send_event(Event::Tick);
+    }
+    assert_eq!(peer.get_claim(0).gaps.len(), 32);
+    assert_eq!(peer.get_claim(0).gaps[0], founding_gap);
+}
+
+#[test]
+fn claim_outside_the_slice_vetoes_own_reads_until_a_recovery() {
+    let member = lose_three_holders(|peer| peer.now += Duration::from_mins(1));
+    let image = Peer::found_network().machine.claims().clone();
+    let founder = Peer::start(image, 3 * HOUR, create_view(&[], ChunkState::Syncing));
+    // The reader has withdrawn from the first half, or has never held it.
+    for claimed_range in [FIRST_HALF, FIRST_HALF.complement()] {
+        let claims = RingMap::from_iter([(claimed_range, member.get_claim(0).clone())]);
+        let mut reader = Peer::start(claims, 3 * HOUR, View::default());
+        reader.send_event(Event::SliceResized(AddressRange::EMPTY));
+        let create_tally = |reader: &Peer| {
+            let mut tally = Tally::default();
+            for (number, peer) in [(0, reader), (1, &founder)] {
+                tally.add_holder(get_id(number), &get_machine_id(number));
+                tally.set_answer(
+                    get_id(number),
+                    peer.machine.get_answer(peer.now, FIRST_HALF),
+                );
+            }
+            tally
+        };
+        assert!(!create_tally(&reader).is_proven());
+        reader.send_event(Event::ProofFailed(FIRST_HALF, create_tally(&reader)));
+        assert!(reader.machine.find_vetoing_holders(reader.now).is_some());
+        reader.send_event(Event::LossAccepted);
+        assert!(create_tally(&reader).is_proven());
+        assert_eq!(reader.machine.find_vetoing_holders(reader.now), None);
+    }
+}

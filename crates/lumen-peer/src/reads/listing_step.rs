@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lumen_completeness::Tally;
-use lumen_core::{Address, ChunkState, IdPrefix, PeerId, VerifiedRecord};
+use lumen_completeness::{Event, Tally};
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, PeerId, VerifiedRecord};
 use lumen_net::{NetError, Priority};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
@@ -178,6 +178,11 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
             ?tally,
             "the listing step is not proven"
         );
+        let length = u64::from(query.scope.last_id.address().saturating_sub(address)) + 1;
+        reads.slice.handle_event(Event::ProofFailed(
+            AddressRange::new(address, length),
+            tally,
+        ));
     }
     (scan, proof)
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::future::{FusedFuture, join_all, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lumen_completeness::Tally;
-use lumen_core::{Record, RecordId, VerifiedRecord};
+use lumen_completeness::{Event, Tally};
+use lumen_core::{AddressRange, Record, RecordId, VerifiedRecord};
 use lumen_net::NetError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -234,6 +234,8 @@ async fn ask_all_holders(
             None if is_not_found(&tally) => return Err(ReadError::NotFound),
             None => {
                 tracing::debug!(?id, ?tally, "the absence is not proven");
+                let range = AddressRange::new(id.address(), 1);
+                reads.slice.handle_event(Event::ProofFailed(range, tally));
                 return Err(ReadError::Unavailable);
             }
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lumen_completeness::Event;
 use lumen_core::ranges::{clip_chunks, merge_ranges, subtract_ranges};
 use lumen_core::{AddressRange, ChunkState, MAX_RECORD_BYTES, PeerId};
 use rand::RngExt;
@@ -37,6 +38,10 @@ pub(super) async fn run_gossip_job(repair: &Repair) -> Progress {
         } else if repair.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64 {
             // A round with another holder would only find the same records that do not fit.
             uncovered.clear();
+        } else {
+            repair
+                .slice
+                .handle_event(Event::GossipFailed(peer.peer_id()));
         }
         if !uncovered.is_empty() {
             failed_peers.push(peer.peer_id());
@@ -73,6 +78,20 @@ fn choose_round(
             {
                 candidates.push((peer.clone(), chunk.range));
             }
+        }
+    }
+    // Only the first round of a job is a retry, so that the reachable holders still get theirs.
+    if compared_ranges.is_empty() && failed_peers.is_empty() {
+        let state = repair.slice.lock_state();
+        let find_candidate =
+            |id: &PeerId| candidates.iter().find(|(peer, _)| peer.peer_id() == *id);
+        if let Some(retry) = state
+            .completeness
+            .list_gossip_retries()
+            .iter()
+            .find_map(find_candidate)
+        {
+            return Some(retry.clone());
         }
     }
     let connected_peers = repair.network.get_connected_peers();

@@ -22,6 +22,8 @@ pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
             }
         }
     }
+    let vetoing_holders =
+        (slice.lock_state().completeness).find_vetoing_holders(slice.get_monotonic_time());
     let mut problems = Vec::new();
     if !failing.is_empty() {
         let message = format!(
@@ -45,6 +47,18 @@ pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
             "Part of this slice stays partial, because all of its holders were offline or unable to \
             store records at once, and {cause}. Writes work, but a missing record is reported as \
             unavailable. Start those peers. Only if they are gone for good, run `lumen recover`."
+        );
+        problems.push(Problem::new("possible_loss", message));
+    } else if let Some(holders) = vetoing_holders {
+        let machine_ids = BTreeSet::from_iter(holders.into_iter().map(|it| it.machine_id));
+        let location = match machine_ids.is_empty() {
+            true => String::new(),
+            false => format!(" on {}", format_machines(&machine_ids)),
+        };
+        let message = format!(
+            "Outside this slice, a missing record is reported as unavailable, because this peer \
+            knows of earlier holders{location} whose records the present ones may lack. Start those \
+            peers. Only if they are gone for good, run `lumen recover` on this peer."
         );
         problems.push(Problem::new("possible_loss", message));
     }
