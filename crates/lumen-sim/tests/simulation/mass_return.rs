@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lumen_core::{AddressRange, VerifiedRecord};
+use lumen_core::{AddressRange, ChunkState, VerifiedRecord};
 use lumen_sim::{
     Direction, HostKind, LinkProfile, SimulatedPeer, Simulation, TRAFFIC_CLASS_NAMES,
     run_simulation,
@@ -84,7 +84,11 @@ fn discovery_after_a_long_outage_does_not_grow_with_the_stores() {
 
 #[test]
 fn checks_of_holders_that_differ_by_few_records_need_no_dial() {
-    run_simulation(2, async |simulation| {
+    (2..10).for_each(assert_checks_need_no_dial);
+}
+
+fn assert_checks_need_no_dial(seed: u64) {
+    run_simulation(seed, async |simulation| {
         // A returning peer dials public neighbors in advance.
         for machine in 3..12 {
             (simulation.network()).set_host_kind(machine, HostKind::PortRestricted);
@@ -98,15 +102,28 @@ fn checks_of_holders_that_differ_by_few_records_need_no_dial() {
         }
         let initial_count = count_sync_dials(&simulation);
         join_all(peers.iter().map(SimulatedPeer::start)).await;
+        // The first peer that finishes its checks becomes a source, which the others dial.
+        let has_source = || {
+            (peers.iter()).any(|it| {
+                it.peer()
+                    .get_status()
+                    .chunks
+                    .iter()
+                    .any(|chunk| chunk.state == ChunkState::Complete)
+            })
+        };
+        while !has_source() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(count_sync_dials(&simulation), initial_count);
         simulation.wait_until_complete().await;
         assert!(
             peers
                 .iter()
                 .all(|it| it.count_missing_records(&records) == 0)
         );
-        // A peer that finishes early becomes a source, which the others dial.
         let dial_count = count_sync_dials(&simulation) - initial_count;
-        assert!(dial_count < 12, "dial_count is {dial_count}");
+        assert!(dial_count < 24, "dial_count is {dial_count}");
     });
 }
 
