@@ -13,7 +13,7 @@ pub use process::{PeerProcess, PeerSpec};
 use rustix::process::{Signal, kill_process};
 use tokio::time::Instant;
 
-use crate::data_directory::read_pid;
+use crate::data_directory::{has_network, read_pid};
 
 /// The most peers that start at the same time.
 const MAX_CONCURRENT_STARTS: usize = 16;
@@ -91,6 +91,17 @@ impl ClusterSpec {
         }
     }
 
+    /// The first of `peer_count` peers that has joined the network and has not left it.
+    fn find_member_index(&self, peer_count: usize) -> std::io::Result<Option<usize>> {
+        for index in 0..peer_count {
+            let peer = self.build_peer_spec(index);
+            if has_network(&peer.data_directory)? && !peer.has_left()? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
     /// The settings of the peer at `index`, without a ticket.
     pub fn build_peer_spec(&self, index: usize) -> PeerSpec {
         let machine_index = index % self.machine_count;
@@ -125,22 +136,43 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Founds a network of `peer_count` peers, at least one, and waits until each serves its API.
+    /// Starts `peer_count` peers, at least one, and waits until each serves its API. Founds a network
+    /// unless one of their directories belongs to one.
     pub async fn start(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<Self> {
-        let founder_spec = PeerSpec {
+        let member_index = spec.find_member_index(peer_count)?.unwrap_or(0);
+        let member_spec = PeerSpec {
             new_network_replication: Some(spec.replication),
-            ..spec.build_peer_spec(0)
+            ..spec.build_peer_spec(member_index)
         };
         let mut cluster = Self {
-            peers: vec![PeerProcess::start(founder_spec).await?],
+            peers: vec![PeerProcess::start(member_spec).await?],
             spec,
         };
-        cluster.add_peers(peer_count.saturating_sub(1)).await?;
-        if let [founder, .., last_peer] = &mut cluster.peers[..] {
+        let earlier_peers = cluster.join_peers(0..member_index).await?;
+        cluster.peers.splice(..0, earlier_peers);
+        cluster
+            .add_peers(peer_count.saturating_sub(member_index + 1))
+            .await?;
+        if let [founder, other_peers @ ..] = &mut cluster.peers[..]
+            && let Some(last_peer) = other_peers.iter().rfind(|peer| peer.is_running())
+        {
             // A founder that restarts with an empty disk must rejoin, not found another network.
             founder.spec.ticket = Some(last_peer.client().create_ticket().await?);
         }
         Ok(cluster)
+    }
+
+    /// Starts the peers at `indexes` with a new ticket.
+    async fn join_peers(
+        &self,
+        indexes: impl Iterator<Item = usize>,
+    ) -> anyhow::Result<Vec<PeerProcess>> {
+        let ticket = self.create_ticket().await?;
+        let specs = indexes.map(|index| PeerSpec {
+            ticket: Some(ticket.clone()),
+            ..self.spec.build_peer_spec(index)
+        });
+        start_peers(specs.collect()).await
     }
 
     /// Starts `count` more peers and waits until each serves its API.
@@ -149,16 +181,11 @@ impl LocalCluster {
         let mut last_report = Instant::now();
         while self.peers.len() < final_count {
             // A new ticket for each group spreads the joins over more contacts.
-            let ticket = self.create_ticket().await?;
             let indexes = (self.peers.len()..final_count).take(MAX_CONCURRENT_STARTS);
-            let specs = indexes.map(|index| PeerSpec {
-                ticket: Some(ticket.clone()),
-                ..self.spec.build_peer_spec(index)
-            });
-            let peers = start_peers(specs.collect()).await?;
+            let peers = self.join_peers(indexes).await?;
             if self.peers.len() + peers.len() < final_count {
                 // A start takes far less CPU than its join, so unpaced starts overload the machine.
-                for peer in &peers {
+                for peer in peers.iter().filter(|peer| peer.is_running()) {
                     peer.wait_for_status(JOIN_TIMEOUT, |status| {
                         status.state != ChunkState::Syncing
                     })

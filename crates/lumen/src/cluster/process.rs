@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -15,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::{MIN_POLL_INTERVAL, poll_until};
 use crate::client::{Client, ClientError};
-use crate::data_directory::read_pid;
+use crate::data_directory::{Marker, read_pid};
 
 /// How long a process may take to serve its API, or to exit after SIGTERM.
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -81,8 +82,17 @@ impl PeerSpec {
         lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
     }
 
+    /// Whether `lumen run` would exit at once, because the peer has left the network.
+    pub(super) fn has_left(&self) -> std::io::Result<bool> {
+        Ok(Marker::Left.is_set(&self.data_directory)?
+            && !self.extra_arguments.iter().any(|it| it == "--rejoin"))
+    }
+
     fn build_command(&self) -> anyhow::Result<Command> {
-        std::fs::create_dir_all(&self.data_directory)?;
+        std::fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.data_directory)?;
         let log_file = File::options()
             .create(true)
             .append(true)
@@ -132,7 +142,7 @@ pub struct PeerProcess {
 }
 
 impl PeerProcess {
-    /// Starts the process and waits until it serves its API.
+    /// Starts the process and waits until it serves its API. A peer that has left stays stopped.
     pub async fn start(spec: PeerSpec) -> anyhow::Result<Self> {
         let client = Client::new(spec.api_address, "");
         let mut process = Self {
@@ -141,7 +151,9 @@ impl PeerProcess {
             is_adopted: false,
             client,
         };
-        process.restart().await?;
+        if !process.spec.has_left()? {
+            process.restart().await?;
+        }
         Ok(process)
     }
 

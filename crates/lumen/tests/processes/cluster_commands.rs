@@ -142,3 +142,26 @@ async fn interrupted_or_killed_demo_leaves_no_peer_running() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn cluster_restarts_in_its_network_after_a_leave_and_without_the_founders_directory() -> Result<()>
+{
+    let directory = tempfile::tempdir()?;
+    let _guard = ClusterGuard(directory.path());
+    let build =
+        |name: &str, arguments: &[&str]| build_command(&directory.path().join(name), arguments);
+    get_json(&mut build("", &["cluster", "up", "--peers=6"]));
+    let id = get_stdout(build("peer-2", &["put"]).write_stdin("heron"));
+    build("peer-1", &["leave"]).assert().success();
+    build("", &["cluster", "down"]).assert().success();
+    std::fs::remove_dir_all(directory.path().join("peer-0"))?;
+
+    let restarted = get_json(&mut build("", &["cluster", "up"]));
+    let running_flags = Vec::from_iter(list_peer_ids(&restarted).iter().map(Option::is_some));
+    assert_eq!(running_flags, [true, false, true, true, true, true]);
+    assert_eq!(
+        get_stdout(&mut build("peer-0", &["get", id.trim()])),
+        "heron"
+    );
+    Ok(())
+}

@@ -209,10 +209,12 @@ async fn start_cluster(spec: ClusterSpec, peer_count: usize) -> anyhow::Result<(
     let mut cluster = LocalCluster::start(spec, peer_count).await?;
     eprintln!("Waiting until every slice is complete");
     cluster.wait_until_complete(COMPLETION_TIMEOUT).await?;
-    eprintln!(
-        "Ready. Try: lumen status --data-dir {:?}",
-        cluster.peers[0].spec.data_directory
-    );
+    if let Some(peer) = cluster.iter_running_peers().next() {
+        eprintln!(
+            "Ready. Try: lumen status --data-dir {:?}",
+            peer.spec.data_directory
+        );
+    }
     cluster.peers.drain(..).for_each(PeerProcess::detach);
     Ok(())
 }
