@@ -6,6 +6,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -21,7 +22,7 @@ const TOKEN_BYTES: usize = 32;
 /// Keeps a published value valid until it is dropped or the process ends.
 #[must_use]
 pub(crate) struct Publication {
-    _locked_file: File,
+    locked_file: File,
 }
 
 /// Publishes the PID of this process. The caller holds the directory's lock.
@@ -39,13 +40,26 @@ pub(crate) fn publish_api_address(
 
 /// Returns the API token, first replacing one that is absent or damaged.
 pub(crate) fn load_or_create_api_token(directory: &Path) -> io::Result<String> {
-    if let Ok(token) = read_api_token(directory)
-        && hex::decode_to_slice(&token, &mut [0; TOKEN_BYTES]).is_ok()
-    {
-        return Ok(token);
+    match read_api_token(directory) {
+        Ok(token) if hex::decode_to_slice(&token, &mut [0; TOKEN_BYTES]).is_ok() => {
+            return Ok(token);
+        }
+        Err(error)
+            if !matches!(
+                error.kind(),
+                io::ErrorKind::NotFound | io::ErrorKind::InvalidData
+            ) =>
+        {
+            return Err(error);
+        }
+        _ => {}
     }
     let token = hex::encode(rand::random::<[u8; TOKEN_BYTES]>());
-    publish_value(directory, API_TOKEN_FILE, &token).map(|_| token)
+    publish_value(directory, API_TOKEN_FILE, &token)?
+        .locked_file
+        .sync_all()?;
+    File::open(directory)?.sync_all()?;
+    Ok(token)
 }
 
 /// Reads the token of the HTTP API, which stays the same across restarts.
@@ -100,7 +114,13 @@ impl Marker {
     /// Sets or clears the flag durably. Blocks.
     pub fn set_value(self, directory: &Path, is_set: bool) -> io::Result<()> {
         match (is_set, self.is_set(directory)?) {
-            (true, _) => drop(File::create(self.get_path(directory))?),
+            (true, _) => drop(
+                File::options()
+                    .create(true)
+                    .append(true)
+                    .mode(0o600)
+                    .open(self.get_path(directory))?,
+            ),
             (false, true) => std::fs::remove_file(self.get_path(directory))?,
             (false, false) => return Ok(()),
         }
@@ -131,7 +151,7 @@ fn publish_value(directory: &Path, name: &str, value: &str) -> io::Result<Public
     file.write_all(value.as_bytes())?;
     file.as_file().lock()?;
     Ok(Publication {
-        _locked_file: file.persist(directory.join(name))?,
+        locked_file: file.persist(directory.join(name))?,
     })
 }
 

@@ -30,7 +30,7 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Context as _;
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 use lumen_net::{WIRE_REVISION, WIRE_VERSION};
 use serde::Serialize;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -193,9 +193,20 @@ impl Context {
 
 /// Parses the arguments of this process and runs the command.
 pub fn run_command_line() -> ExitCode {
-    let outcome =
-        execute_command(CommandLine::parse()).unwrap_or_else(|error| report_error(&error));
+    let command_line = parse_command_line().unwrap_or_else(|error| error.exit());
+    let outcome = execute_command(command_line).unwrap_or_else(|error| report_error(&error));
     ExitCode::from(outcome as u8)
+}
+
+fn parse_command_line() -> Result<CommandLine, clap::Error> {
+    let matches = CommandLine::command().try_get_matches()?;
+    let mut command_line = CommandLine::from_arg_matches(&matches)?;
+    if let (Command::Run(arguments), Some((_, matches))) =
+        (&mut command_line.command, matches.subcommand())
+    {
+        arguments.resolve_network_choice(matches)?;
+    }
+    Ok(command_line)
 }
 
 fn execute_command(mut command_line: CommandLine) -> anyhow::Result<Outcome> {

@@ -161,3 +161,72 @@ async fn adopted_peer_outlives_its_handle_unless_it_is_killed() -> Result<()> {
     assert!(!peer.wait_for_exit(TIMEOUT).await?.success());
     Ok(())
 }
+
+#[tokio::test]
+async fn choice_of_the_network_follows_the_precedence_of_options() -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(1).await?, tempfile::tempdir()?);
+    let ticket = cluster.create_ticket().await?;
+    let cases = [
+        (
+            format!("LUMEN_JOIN={ticket}"),
+            "--new-network".into(),
+            false,
+        ),
+        (
+            "LUMEN_NEW_NETWORK=true".into(),
+            format!("--join={ticket}"),
+            true,
+        ),
+        (
+            "LUMEN_NEW_NETWORK=false".into(),
+            format!("--join={ticket}"),
+            true,
+        ),
+    ];
+    for (index, (variable, flag, is_join_expected)) in cases.into_iter().enumerate() {
+        let mut spec = PeerSpec::new(BINARY, directory.path().join(index.to_string()), "laptop");
+        spec.command_prefix = vec!["env".into(), variable.into()];
+        spec.extra_arguments = vec![flag];
+        let peer = PeerProcess::start(spec).await?;
+        let own_ticket: Ticket = peer.client().create_ticket().await?.parse()?;
+        assert_eq!(
+            own_ticket.secret == ticket.parse::<Ticket>()?.secret,
+            is_join_expected
+        );
+    }
+
+    std::fs::write(directory.path().join("config.toml"), "new_network = true")?;
+    let mut command = build_command(
+        directory.path(),
+        &["run", "--machine-id=laptop", "--listen=127.0.0.1:0"],
+    );
+    assert_failure(
+        command.env("LUMEN_NEW_NETWORK", "false"),
+        1,
+        "holds no peer",
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_the_owner_can_access_the_data_directory_and_its_files() -> Result<()> {
+    let cluster = TestCluster::start(1).await?;
+    cluster.build_command(0, &["pause"]).assert().success();
+    for name in [".", "paused"] {
+        let metadata = cluster.get_data_directory(0).join(name).metadata()?;
+        assert_eq!(metadata.permissions().mode() & 0o077, 0, "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn unreadable_api_token_is_not_replaced() -> Result<()> {
+    let mut cluster = TestCluster::start(1).await?;
+    cluster.peers[0].kill();
+    let path = cluster.get_data_directory(0).join("api-token");
+    std::fs::remove_file(&path)?;
+    std::os::unix::fs::symlink(&path, &path)?;
+    assert!(cluster.peers[0].restart().await.is_err());
+    assert!(path.is_symlink());
+    Ok(())
+}

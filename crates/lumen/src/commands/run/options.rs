@@ -1,5 +1,6 @@
 //! The options of `lumen run`. A flag overrides its variable, which overrides `config.toml`.
 
+use std::cmp::Ordering;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
@@ -9,6 +10,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
+use clap::parser::ValueSource;
 use lumen_peer::{NetworkChoice, PeerConfig};
 use serde::Deserialize;
 
@@ -22,11 +24,15 @@ const CONFIG_FILE: &str = "config.toml";
 pub(in crate::commands) struct Arguments {
     /// Found a new network, unless the data directory already belongs to one. If this peer reaches no
     /// other member of that one, form a ring with the new peers
-    #[arg(long, env = "LUMEN_NEW_NETWORK", value_parser = BoolishValueParser::new(), conflicts_with = "join")]
+    #[arg(long, env = "LUMEN_NEW_NETWORK", value_parser = BoolishValueParser::new())]
     #[serde(alias = "new-network")]
     new_network: bool,
+    /// Whether a flag or a variable has set `new_network`, to either value.
+    #[arg(skip)]
+    #[serde(skip)]
+    is_new_network_explicit: bool,
     /// The target number of machines that cover each address of a new network [default: 12]
-    #[arg(long, env = "LUMEN_REPLICATION", value_name = "N", requires = "new_network", conflicts_with = "join",
+    #[arg(long, env = "LUMEN_REPLICATION", value_name = "N", requires = "new_network",
         value_parser = clap::value_parser!(u8).range(i64::from(NetworkChoice::MIN_REPLICATION)..))]
     replication: Option<u8>,
     /// Join the network of this ticket, or add its contacts; may be repeated
@@ -100,6 +106,31 @@ pub(in crate::commands) struct Arguments {
 }
 
 impl Arguments {
+    /// Lets `--new-network` or `--join` override the other's variable. Fails if both are flags, or both
+    /// are variables.
+    pub fn resolve_network_choice(
+        &mut self,
+        matches: &clap::ArgMatches,
+    ) -> Result<(), clap::Error> {
+        let new_network_source = matches.value_source("new_network");
+        self.is_new_network_explicit = new_network_source > Some(ValueSource::DefaultValue);
+        if self.new_network && !self.join.is_empty() {
+            match new_network_source.cmp(&matches.value_source("join")) {
+                Ordering::Greater => self.join.clear(),
+                Ordering::Less => self.new_network = false,
+                Ordering::Equal => {
+                    let message =
+                        "the argument '--new-network' cannot be used with '--join <TICKET>'\n";
+                    return Err(clap::Error::raw(
+                        clap::error::ErrorKind::ArgumentConflict,
+                        message,
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces this process by one that has its tickets and relay URLs in variables, if any is an
     /// argument. Other users can read the arguments of a process, but not its environment.
     pub fn move_secrets_to_environment(&self) -> anyhow::Result<()> {
@@ -127,6 +158,9 @@ impl Arguments {
         if command.get_envs().len() == 0 {
             return Ok(());
         }
+        if self.is_new_network_explicit {
+            command.env("LUMEN_NEW_NETWORK", self.new_network.to_string());
+        }
         Err(command.exec()).context("cannot restart without --join and --relay in the arguments")
     }
 
@@ -146,10 +180,11 @@ impl Arguments {
         let (new_network, join) = if self.new_network || !self.join.is_empty() {
             (self.new_network, self.join)
         } else {
-            (file.new_network, file.join)
+            (file.new_network && !self.is_new_network_explicit, file.join)
         };
         Ok(Self {
             new_network,
+            is_new_network_explicit: self.is_new_network_explicit,
             join,
             replication: self.replication.or(file.replication),
             listen: self.listen.or(file.listen),
