@@ -17,7 +17,8 @@ that it lacked the writes of the meantime.
 The sender of a probe waits 10 s, which 768 seeks can exceed. After 5 s, the holder therefore requests the records, and the offer is repeated in a round.
 
 The simulator's checker had excused every disk that was damaged after a record's submission. For a deletion or a `leave`, it excuses only damage in the last 60 s,
-which may have followed the confirmation. The longer allowance remains for a deletion by a peer that has just restarted, whose time is unknown.
+which may have followed the confirmation. The longer allowance remains for a deletion by a peer that has just restarted, whose time is unknown,
+and by a peer whose own disk was damaged: in one seed, the checker took the scrub's removal of a damaged copy for a deletion.
 
 **Tests.** `store/verification.rs`, `peer_with_a_failed_disk_is_incomplete_and_confirms_nothing`, `holder_confirms_although_its_verification_outlasts_a_probe` and
 `leave_replaces_damaged_copies`, in which the checker reports the fault if verification is disabled.

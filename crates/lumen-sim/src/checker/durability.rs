@@ -64,11 +64,16 @@ pub(super) fn check_inspections(timeline: &Timeline, report: &mut Report) {
             continue;
         };
         let earliest_confirmation = match &event.observation {
-            // A deletion is inspected at the peer's next sample, which may follow a restart.
+            // A deletion is inspected at the peer's next sample, which may follow a restart. A
+            // damaged copy also leaves the index, without any confirmation.
             Observation::DeletionInspected { peer_id, .. } => {
                 let recent =
                     Interval::from_instant(event.time).extend_backward(MAX_CONFIRMATION_AGE);
-                match timeline.get_peer(peer_id).is_online_throughout(recent) {
+                let peer = timeline.get_peer(peer_id);
+                let since_submission = Interval::new(record.submitted_at, event.time);
+                match peer.is_online_throughout(recent)
+                    && !peer.has_lost_data_during(since_submission)
+                {
                     true => recent.start.max(record.submitted_at),
                     false => record.submitted_at,
                 }
