@@ -345,5 +345,8 @@ impl Peer {
         if let Err(error) = snapshot.await {
             tracing::warn!(%error, "the final index snapshot failed");
         }
+        if let Err(error) = self.slice.persist_state().await {
+            tracing::warn!(%error, "the final slice state was not stored");
+        }
     }
 }

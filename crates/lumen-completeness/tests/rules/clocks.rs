@@ -235,3 +235,23 @@ fn forged_time_does_not_stop_the_claim_clock() {
     peer.send_event(Event::ClaimTimeReceived(Timestamp::MAX));
     assert!(peer.machine.get_claim_time(2 * HOUR) > peer.machine.get_claim_time(HOUR));
 }
+
+#[test]
+#[should_panic(expected = "the image is not exposed")]
+fn known_issue_image_whose_clock_is_restored_with_it_outlives_its_evidence() {
+    let image = RingMap::from_iter([(FULL, create_claim(get_time(START), &[0]))]);
+    let mut restored = resume_founder(&image, START);
+    restored.now += 2 * HOUR;
+    restored.send_event(Event::Tick);
+    let claim = Claim {
+        gaps: restored.get_claim(0).gaps.clone(),
+        ..create_claim(get_time(START + HOUR), &[1, 2, 3])
+    };
+    let mut witness = start_process(1, &RingMap::from_iter([(FULL, claim)]), START + DAY);
+    connect_peers(&mut [(0, &mut restored), (1, &mut witness)]);
+    assert_eq!(
+        witness.get_state(0),
+        Some(ChunkState::Partial),
+        "the image is not exposed"
+    );
+}

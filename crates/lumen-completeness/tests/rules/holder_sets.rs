@@ -128,6 +128,10 @@ fn last_holder_ignores_a_network_time_that_one_clock_can_determine() {
         peer.get_claim(0).last_holders.recorded_at,
         Timestamp(3_600_000_000)
     );
+    assert_eq!(
+        peer.get_claim(0).last_holders.network_time,
+        Some(get_time(HOUR))
+    );
 }
 
 #[test]

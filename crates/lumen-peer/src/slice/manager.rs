@@ -401,3 +401,33 @@ fn create_view(neighborhood: &Neighborhood, has_version_conflict: bool) -> View 
         merged_rings: neighborhood.merged_rings.clone(),
     }
 }
+
+#[test]
+fn view_of_the_maximum_size_covers_only_its_known_range() {
+    use crate::membership::{MAX_REQUIRED_PEERS, PeerRecord};
+
+    let record = Arc::new(PeerRecord {
+        address: lumen_net::PeerAddress::new(lumen_core::PeerId([1; 32]), Vec::new()),
+        machine_id: "machine".into(),
+        version: 0,
+        max_slice_length: 0,
+        wire_revision: 0,
+        allowance_bytes: None,
+        slice: Slice::default(),
+    });
+    let neighborhood = Neighborhood {
+        is_known: true,
+        known_range: AddressRange::new(0, 1 << 30),
+        neighbors: vec![record; MAX_REQUIRED_PEERS],
+        epoch: 0,
+        merge_count: 0,
+        is_merging: false,
+        merged_rings: Vec::new(),
+        suspected_ids: Default::default(),
+        is_partition_suspected: false,
+    };
+    assert_eq!(
+        create_view(&neighborhood, false).known_range,
+        neighborhood.known_range
+    );
+}

@@ -60,11 +60,18 @@ pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
 
 /// A complete peer renews its claims every 5 minutes, which also stores the sizing timers.
 pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
+    let mut is_failing = false;
     loop {
         slice.persistence_request.notified().await;
-        if let Err(error) = slice.persist_state().await {
-            tracing::warn!(%error, "the slice state was not stored");
+        let result = slice.persist_state().await;
+        if let Err(error) = &result {
+            if !is_failing {
+                tracing::warn!(%error, "the slice state was not stored");
+            }
+            sleep(4 * UPDATE_INTERVAL).await;
+            slice.persistence_request.notify_one();
         }
+        is_failing = result.is_err();
         sleep(UPDATE_INTERVAL).await;
     }
 }

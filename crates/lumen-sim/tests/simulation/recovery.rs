@@ -224,3 +224,27 @@ fn rings_merge_after_churn_has_evicted_the_only_valid_addresses() {
         (simulation.wait_until("the rings merge", Duration::from_secs(520), has_merged)).await;
     });
 }
+
+#[test]
+fn holder_set_is_stored_after_a_failed_write() {
+    for is_shut_down in [false, true] {
+        run_simulation(1, async |simulation| {
+            let peer = simulation.add_peers(2).await.remove(0);
+            sleep(Duration::from_secs(20)).await;
+            peer.disk().fail_syncs(0, u64::MAX);
+            let joiner_id = add_peer_with_ticket(&simulation, &peer).await.peer_id();
+            sleep(Duration::from_secs(60)).await;
+            let is_joiner_stored = || {
+                let files = peer.disk().clone_image().read_files();
+                files["slice.state"].windows(32).any(|it| it == joiner_id.0)
+            };
+            assert!(!is_joiner_stored());
+            peer.disk().fail_syncs(0, 0);
+            match is_shut_down {
+                true => peer.shut_down().await,
+                false => sleep(Duration::from_secs(10)).await,
+            }
+            assert!(is_joiner_stored());
+        });
+    }
+}

@@ -1,0 +1,12 @@
+# Open: an old image whose clock is restored with it
+
+**Found by** the developer of the claim clock, a model, by reading. It was not run on real processes.
+
+All last holders return from old images, and their network time is also that of the images. The outage then measures 0, and the restored stores reuse
+the claim times of the true history. A store of that history exposes them while its claim is over 15 minutes ahead of theirs. After they have run
+that long, it does not, and records that only offline machines have are `not_found`.
+
+**Tried.** Periods that the claim clock skips became gaps, which covers the early return. A full fix needs a random ID per resumption, and a rule that joins the IDs of peers
+that resume together; [the options](bug-claims-ordered-by-wall-clock.md#options) say why that was not built.
+
+**Test.** `known_issue_image_whose_clock_is_restored_with_it_outlives_its_evidence`.
