@@ -11,8 +11,9 @@ then await every holder that churn removes meanwhile.
 
 `partial` holders record their holder set and period. Awaiting that set unconditionally would block nearly every peer that leaves during an outage and returns after
 churn. So complete stores inherit the periods, and a period that outlasts a set replaces it. Counting those periods as complete would have hidden the other side of a partition.
+A withdrawal drops a set whose holders are online, or a group that was once isolated would await it at its next growth.
 
-**Tests.** The last five of `tests/rules/lost_evidence.rs`. The seeds replay only on their own commits. Neither the model's nor the checker's facts include this
+**Tests.** The last six of `tests/rules/lost_evidence.rs`. The seeds replay only on their own commits. Neither the model's nor the checker's facts include this
 evidence, so they would not notice its loss.
 
 **Cost.** A stale machine that returns briefly after `lumen recover` makes the range wait until it is run again. A blocked holder repeats its checks with complete ones every 30 s.

@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use lumen_core::Timestamp;
+use lumen_core::{PeerId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::REFRESH_INTERVAL;
-use crate::{Gap, HolderSet};
+use crate::quorum::has_quorum;
+use crate::{Gap, HolderSet, View};
 
 /// Beyond this many, the oldest periods are joined.
 const MAX_PERIOD_COUNT: usize = 4;
@@ -90,6 +91,19 @@ impl PartialHistory {
         self.holder_sets.clear();
         *self = Self::merge([&*self]);
         self.apply_limits();
+    }
+
+    /// For a withdrawn range. Online holders pass their records on themselves, and would
+    /// otherwise be awaited when the slice grows again, after churn has removed them.
+    pub(crate) fn drop_if_holders_are_online(&mut self, view: &View, own_id: PeerId) {
+        let is_awaited = |set: &Arc<HolderSet>| {
+            let missing = (set.holders.iter())
+                .filter(|it| it.peer_id != own_id && view.find_neighbor(it.peer_id).is_none());
+            has_quorum(missing.map(|holder| &*holder.machine_id))
+        };
+        if !self.holder_sets.is_empty() && !self.iter_holder_sets().any(is_awaited) {
+            *self = Self::default();
+        }
     }
 
     pub(crate) fn apply_limits(&mut self) {

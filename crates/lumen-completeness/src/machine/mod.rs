@@ -296,7 +296,10 @@ impl Completeness {
             Vec::from_iter(claims.map(|(part, claim)| (part, claim.restrict_holders(part))));
         withdrawn.sort_by_key(|(_, claim)| std::cmp::Reverse(claim.last_holders.recorded_at));
         self.claims.remove(outside);
-        for (part, claim) in withdrawn.into_iter().take(MAX_WITHDRAWN_CLAIM_COUNT) {
+        for (part, mut claim) in withdrawn.into_iter().take(MAX_WITHDRAWN_CLAIM_COUNT) {
+            claim
+                .partial_history
+                .drop_if_holders_are_online(&self.view, self.own_id);
             self.claims.insert(part, claim);
         }
         self.statuses.resize(range);

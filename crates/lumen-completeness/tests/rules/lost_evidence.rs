@@ -171,3 +171,27 @@ fn partial_holder_awaits_nobody_if_its_source_outlasted_it_in_the_outage() {
     let (peer, _) = return_after_outage(wait_in_outage(5 * HOUR));
     assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
 }
+
+#[test]
+fn withdrawn_range_keeps_its_partial_holders_only_if_they_are_missing() {
+    let (_, source) = return_after_outage(Peer::start(
+        RingMap::default(),
+        5 * HOUR,
+        create_view(&[], ChunkState::Syncing),
+    ));
+    let view = create_view(&[8], ChunkState::Complete);
+    for (numbers, expected) in [
+        (&[1, 2, 3][..], ChunkState::Complete),
+        (&[], ChunkState::Partial),
+    ] {
+        let mut peer = wait_in_outage(3 * HOUR);
+        peer.send_event(Event::ViewChanged(create_view(
+            numbers,
+            ChunkState::Partial,
+        )));
+        peer.send_event(Event::SliceResized(AddressRange::EMPTY));
+        let mut peer = Peer::start(peer.machine.claims().clone(), 6 * HOUR, view.clone());
+        peer.finish_round(8, source.get_remote_claim(), None);
+        assert_eq!(peer.get_state(0), Some(expected));
+    }
+}
