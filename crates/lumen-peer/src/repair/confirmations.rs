@@ -2,9 +2,28 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix};
 use lumen_sync::IndexEntry;
+
+/// The age up to which confirmations count. Their holders can have lost the records since.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_mins(5);
+
+/// When a round started, or when its confirmations are used.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct EpochTime {
+    /// The membership epoch, which also advances after a suspend that stops the monotonic clock.
+    pub epoch: u64,
+    pub monotonic_time: Duration,
+}
+
+impl EpochTime {
+    /// Whether a confirmation from this time is too old at `now`.
+    pub fn has_expired(self, now: Self) -> bool {
+        self.epoch != now.epoch || now.monotonic_time > self.monotonic_time + CONFIRMATION_LIFETIME
+    }
+}
 
 pub(super) struct Confirmations {
     own_machine_id: Arc<str>,
@@ -14,6 +33,8 @@ pub(super) struct Confirmations {
     pub required_count: usize,
     /// The chunks in which a confirmation has counted.
     pub confirmed_ranges: Vec<AddressRange>,
+    /// The start of the first round in which a confirmation has counted.
+    pub first_round_time: Option<EpochTime>,
     /// In ID order.
     records: Vec<(IndexEntry, BTreeSet<Arc<str>>)>,
 }
@@ -30,6 +51,7 @@ impl Confirmations {
             min_state,
             required_count,
             confirmed_ranges: Vec::new(),
+            first_round_time: None,
             records: (entries.into_iter().map(|entry| (entry, BTreeSet::new()))).collect(),
         }
     }
@@ -42,16 +64,34 @@ impl Confirmations {
         unconfirmed.map(|(entry, _)| *entry).collect()
     }
 
+    /// The same records without confirmations, of which each needs `required_count`.
+    pub fn create_empty_copy(&self, required_count: usize) -> Self {
+        let entries = self.records.iter().map(|(entry, _)| *entry).collect();
+        Self::new(
+            entries,
+            self.own_machine_id.clone(),
+            self.min_state,
+            required_count,
+        )
+    }
+
     pub fn iter_confirmed(&self) -> impl Iterator<Item = &IndexEntry> {
         (self.records.iter())
             .filter(|(_, machine_ids)| machine_ids.len() >= self.required_count)
             .map(|(entry, _)| entry)
     }
 
+    /// Whether a confirmation is too old at `now` to justify a deletion or a departure.
+    pub fn has_expired(&self, now: EpochTime) -> bool {
+        self.first_round_time
+            .is_some_and(|time| time.has_expired(now))
+    }
+
     /// Counts a successful round in which a holder on `machine_id` had the states of `chunks`, and was
     /// offered the `offered` entries, which are in ID order.
     pub fn add_round(
         &mut self,
+        started_at: EpochTime,
         machine_id: &Arc<str>,
         offered: &[IndexEntry],
         chunks: &[Chunk],
@@ -70,6 +110,7 @@ impl Confirmations {
                 && !declined_ids.contains(&entry.id)
             {
                 machine_ids.insert(machine_id.clone());
+                self.first_round_time.get_or_insert(started_at);
                 if !self.confirmed_ranges.contains(&chunk.range) {
                     self.confirmed_ranges.push(chunk.range);
                 }
@@ -77,13 +118,15 @@ impl Confirmations {
         }
     }
 
-    /// The parts of `range` in which every record has a confirmation.
+    /// The parts of `range` in which every record has its confirmations.
     pub fn list_delivered_ranges(&self, range: AddressRange) -> Vec<AddressRange> {
         let mut delivered = lumen_core::RingMap::from_iter([(range, ())]);
+        let is_unconfirmed =
+            |(_, machine_ids): &(_, BTreeSet<_>)| machine_ids.len() < self.required_count;
         for run in
-            (self.records).chunk_by(|first, second| first.1.is_empty() == second.1.is_empty())
+            (self.records).chunk_by(|first, second| is_unconfirmed(first) == is_unconfirmed(second))
         {
-            if run[0].1.is_empty() {
+            if is_unconfirmed(&run[0]) {
                 let (first, last) = (run[0].0.id.address(), run[run.len() - 1].0.id.address());
                 delivered.remove(AddressRange::new(first, u64::from(last - first) + 1));
             }
@@ -98,6 +141,13 @@ mod tests {
 
     use super::*;
 
+    fn create_time(epoch: u64, minutes: u64) -> EpochTime {
+        EpochTime {
+            epoch,
+            monotonic_time: Duration::from_mins(minutes),
+        }
+    }
+
     #[test]
     fn only_offered_and_accepted_records_count_once_per_other_complete_machine() {
         let entries = [10u128, 20, 30, 40].map(|address| IndexEntry {
@@ -111,7 +161,13 @@ mod tests {
             Confirmations::new(entries.to_vec(), "own".into(), ChunkState::Complete, 2);
         let mut add_round = |machine_id: &str, state, offered_count, declined_ids: &[IdPrefix]| {
             let (offered, chunks) = (&entries[..offered_count], [Chunk { range, state }]);
-            confirmations.add_round(&machine_id.into(), offered, &chunks, declined_ids);
+            confirmations.add_round(
+                create_time(1, 0),
+                &machine_id.into(),
+                offered,
+                &chunks,
+                declined_ids,
+            );
         };
         add_round("own", ChunkState::Complete, 4, &[]);
         add_round("a", ChunkState::Partial, 4, &[]);
@@ -122,7 +178,15 @@ mod tests {
             Vec::from_iter(confirmations.iter_confirmed()),
             [&entries[0]]
         );
+        assert!(!confirmations.has_expired(create_time(1, 5)));
+        assert!(confirmations.has_expired(create_time(1, 6)));
+        assert!(confirmations.has_expired(create_time(2, 0)));
         assert_eq!(confirmations.list_unconfirmed(range), entries[1..]);
+        assert_eq!(
+            confirmations.list_delivered_ranges(range),
+            [(0, 20), (41, 9)].map(|(start, length)| AddressRange::new(start, length))
+        );
+        confirmations.required_count = 1;
         assert_eq!(
             confirmations.list_delivered_ranges(range),
             [(0, 20), (21, 19), (41, 9)].map(|(start, length)| AddressRange::new(start, length))

@@ -10,14 +10,14 @@ use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
 
 use super::Repair;
-use super::confirmations::Confirmations;
+use super::confirmations::{Confirmations, EpochTime};
 use super::queue::{Job, Progress, Task};
 use super::saves::get_first_id;
 use crate::holder_selection::rank_holders;
 use crate::membership::{Freshness, Holders, PeerRecord};
 use crate::placement::HANDOFF_MACHINE_COUNT;
 use crate::replication::{MAX_PROBE_RECORD_COUNT, RoundKind, run_round};
-use crate::slice::is_deliverable_replica;
+use crate::slice::{SliceManager, is_deliverable_replica};
 
 /// The records of a handoff's first attempt. All other jobs fit in a probe.
 const MAX_HANDOFF_RECORD_COUNT: usize = 16_384;
@@ -69,16 +69,35 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     let machine_id = repair.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
     let peers = order_holders(repair, job.task, &holders, first_address);
-    offer_records(repair, range, peers, &mut confirmations, &mut progress).await;
+    let mut deliveries = (job.task == Task::Handoff).then(|| confirmations.create_empty_copy(1));
+    offer_records(
+        repair,
+        range,
+        peers,
+        &mut confirmations,
+        deliveries.as_mut(),
+        &mut progress,
+    )
+    .await;
     progress.has_failed = !confirmations.list_unconfirmed(range).is_empty();
-    if job.task == Task::Handoff {
-        (repair.slice).record_delivery(&confirmations.list_delivered_ranges(range));
+    if confirmations.has_expired(get_epoch_time(&repair.slice)) {
+        // The holders have the records by now, so the retry is short.
+        progress.has_failed = true;
+    } else if let Some(deliveries) = deliveries {
+        (repair.slice).record_delivery(&deliveries.list_delivered_ranges(range));
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
     } else if confirmations.required_count == HANDOFF_MACHINE_COUNT {
         let saves = &mut repair.state.lock().saves;
         (confirmations.iter_confirmed()).for_each(|entry| saves.remove_id(&entry.id));
     }
     progress
+}
+
+fn get_epoch_time(slice: &SliceManager) -> EpochTime {
+    EpochTime {
+        epoch: slice.membership.get_neighborhood().epoch,
+        monotonic_time: slice.get_monotonic_time(),
+    }
 }
 
 /// The first records of `job`, in ID order, and whether its range may have more.
@@ -182,11 +201,15 @@ fn order_holders(
 }
 
 /// Holders whose confirmations do not count receive the records too, so that the records are on some holder.
+///
+/// A handoff has `deliveries`, which end its announcements. A holder that names no machine counts only
+/// for those, and not for a deletion.
 async fn offer_records(
     repair: &Repair,
     range: AddressRange,
     peers: Vec<Arc<PeerRecord>>,
     confirmations: &mut Confirmations,
+    mut deliveries: Option<&mut Confirmations>,
     progress: &mut Progress,
 ) {
     for peer in peers {
@@ -199,6 +222,7 @@ async fn offer_records(
         snapshot.insert_batch(&offered);
         let kind = RoundKind::Handoff(snapshot);
         let _permit = (repair.network.load().acquire_permit(Priority::Maintenance)).await;
+        let started_at = get_epoch_time(&repair.slice);
         let Ok(outcome) = run_round(&repair.replication, &peer, range, kind).await else {
             continue;
         };
@@ -208,7 +232,16 @@ async fn offer_records(
             confirmations.required_count = HANDOFF_MACHINE_COUNT;
         }
         let (chunks, declined_ids) = (&outcome.remote_chunks, &outcome.declined_ids);
-        confirmations.add_round(&peer.machine_id, &offered, chunks, declined_ids);
+        let machine_id = outcome
+            .remote_machine_id
+            .as_ref()
+            .unwrap_or(&peer.machine_id);
+        if let Some(deliveries) = &mut deliveries {
+            deliveries.add_round(started_at, machine_id, &offered, chunks, declined_ids);
+        }
+        if deliveries.is_none() || outcome.remote_machine_id.is_some() {
+            confirmations.add_round(started_at, machine_id, &offered, chunks, declined_ids);
+        }
     }
 }
 
@@ -221,14 +254,24 @@ async fn finish_handoff(repair: &Repair, confirmations: &Confirmations, version:
         )
     };
     let (own_ids, replica_ids) = (list_ids(Origin::Own), list_ids(Origin::Replica));
-    if let Some(departure) = repair.get_departure() {
-        departure.add_handed_off_ids(&own_ids);
+    let now = get_epoch_time(&repair.slice);
+    if let Some(departure) = repair.get_departure()
+        && !confirmations.has_expired(now)
+    {
+        departure.add_handed_off_ids(&own_ids, now.epoch);
     }
     if replica_ids.is_empty() {
         return !own_ids.is_empty();
     }
     let ranges = &confirmations.confirmed_ranges;
-    let result = (repair.slice.delete_replicas(replica_ids, ranges, version)).await;
+    let confirmed_at = confirmations.first_round_time;
+    let has_expired = move |slice: &SliceManager| {
+        confirmed_at.is_none_or(|time| time.has_expired(get_epoch_time(slice)))
+    };
+    let result = (repair
+        .slice
+        .delete_replicas(replica_ids, ranges, version, has_expired))
+    .await;
     match &result {
         Ok(deleted_count) => tracing::debug!(deleted_count, "handed off"),
         Err(error) => tracing::warn!(%error, "handed-off records were not deleted"),

@@ -7,19 +7,24 @@ use std::time::Duration;
 use lumen_core::{AddressRange, IdPrefix};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::RwLockReadGuard;
 use tokio::time::{Instant, sleep};
 
 use super::Repair;
 use super::queue::{MIN_INTERVAL, Task};
 use crate::slice::SliceManager;
 
-/// What remains before a peer can leave. Both counts are zero once it can.
+/// What remains before a peer can leave. It equals the default once the peer has left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaveProgress {
     /// Own records that are not yet saved.
     pub pending_write_count: u64,
     /// Replicas and saved own records that 4 other machines have not yet confirmed.
     pub pending_handoff_count: u64,
+    /// Whether the peer still needs other holders to take over its slice.
+    pub is_slice_retained: bool,
+    /// The bytes of the log that return read errors, and may hold records that the counts omit.
+    pub unreadable_bytes: u64,
 }
 
 /// Shared by the running calls of [`Repair::leave_network`]. The last one restores the slice unless
@@ -33,6 +38,8 @@ pub(super) struct Departure {
 struct DepartureState {
     /// The own records that 4 other machines have confirmed during this departure.
     handed_off_ids: BTreeSet<IdPrefix>,
+    /// The membership epoch of those confirmations.
+    epoch: u64,
     is_finished: bool,
 }
 
@@ -41,8 +48,22 @@ impl Departure {
         self.state.lock().handed_off_ids.contains(id)
     }
 
-    pub fn add_handed_off_ids(&self, ids: &[IdPrefix]) {
-        self.state.lock().handed_off_ids.extend(ids);
+    /// Adds own records that were confirmed in the membership epoch `epoch`.
+    pub fn add_handed_off_ids(&self, ids: &[IdPrefix], epoch: u64) {
+        self.discard_earlier_epochs(epoch);
+        let mut state = self.state.lock();
+        if state.epoch == epoch {
+            state.handed_off_ids.extend(ids);
+        }
+    }
+
+    /// A suspend or an isolation can outlast every holder that has confirmed a record.
+    fn discard_earlier_epochs(&self, epoch: u64) {
+        let mut state = self.state.lock();
+        if state.epoch < epoch {
+            state.epoch = epoch;
+            state.handed_off_ids.clear();
+        }
     }
 }
 
@@ -61,21 +82,29 @@ impl Repair {
         let departure = self.start_departure();
         loop {
             self.slice.set_leaving(true);
-            // Until the withdrawal, this peer acknowledges further writes.
-            let is_withdrawn = self.slice.get_slice().range().is_empty();
-            let progress = self.measure_progress(&departure, is_withdrawn).await;
-            let is_finished = progress == LeaveProgress::default();
-            if is_finished && !is_withdrawn {
-                // The store is empty now, so the next iteration withdraws the slice.
-                continue;
-            }
+            let is_finished = self.measure_progress(&departure).await == LeaveProgress::default();
+            let has_timed_out = started_at.elapsed() >= timeout;
             // An announcement that outlived this process would veto misses until it expires.
-            if (is_finished && !self.slice.is_announcing()) || started_at.elapsed() >= timeout {
-                departure.state.lock().is_finished |= is_finished;
-                return progress;
+            if (is_finished && !self.slice.is_announcing()) || has_timed_out {
+                // Only a measurement during which no client can append a record is final.
+                let mut has_left = self.has_left.write().await;
+                let progress = self.measure_progress(&departure).await;
+                *has_left |= progress == LeaveProgress::default();
+                if *has_left {
+                    departure.state.lock().is_finished = true;
+                    return LeaveProgress::default();
+                } else if has_timed_out {
+                    return progress;
+                }
             }
             sleep(MIN_INTERVAL / 20).await;
         }
+    }
+
+    /// Keeps a departure from finishing while the caller appends own records. `None` once one has
+    /// finished, because the data directory may then be deleted.
+    pub async fn acquire_append_guard(&self) -> Option<RwLockReadGuard<'_, bool>> {
+        Some(self.has_left.read().await).filter(|has_left| !**has_left)
     }
 
     pub(super) fn get_departure(&self) -> Option<Arc<Departure>> {
@@ -98,11 +127,10 @@ impl Repair {
         departure
     }
 
-    async fn measure_progress(
-        &self,
-        departure: &Arc<Departure>,
-        is_withdrawn: bool,
-    ) -> LeaveProgress {
+    async fn measure_progress(&self, departure: &Arc<Departure>) -> LeaveProgress {
+        // Until the withdrawal, this peer acknowledges further writes.
+        let is_withdrawn = self.slice.is_withdrawn();
+        departure.discard_earlier_epochs(self.membership.get_neighborhood().epoch);
         let statistics = self.store.get_statistics();
         let handed_off_count = if is_withdrawn {
             departure.state.lock().handed_off_ids.len() as u64
@@ -113,6 +141,8 @@ impl Repair {
             pending_write_count: statistics.pending_write_count,
             pending_handoff_count: (statistics.record_count - statistics.pending_write_count)
                 .saturating_sub(handed_off_count),
+            is_slice_retained: !is_withdrawn,
+            unreadable_bytes: statistics.unreadable_bytes,
         };
         if progress == LeaveProgress::default() {
             // The counts mislead if the store has lost a record that was handed off.

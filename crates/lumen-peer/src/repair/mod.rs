@@ -19,7 +19,7 @@ use lumen_core::{IdPrefix, Problem};
 use parking_lot::Mutex;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, RwLock};
 use tokio::time::Instant;
 
 use self::leave::Departure;
@@ -63,6 +63,8 @@ pub(crate) struct Repair {
     state: Mutex<State>,
     /// Wakes the driver after a change of `state`.
     state_changed: Notify,
+    /// Whether a departure has finished. Each append of own records holds the read lock.
+    has_left: RwLock<bool>,
 }
 
 deref_to_services!(Repair);
@@ -93,6 +95,7 @@ impl Repair {
             replication,
             state: Mutex::new(state),
             state_changed: Notify::new(),
+            has_left: RwLock::default(),
         });
         (repair.executor()).spawn_detached(driver::run_driver(repair.clone()));
         repair

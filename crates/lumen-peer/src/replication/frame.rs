@@ -1,5 +1,6 @@
 //! The frames of a sync stream.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -97,6 +98,9 @@ pub struct Acceptance {
     /// The responder's claim clock.
     #[serde(default)]
     pub claim_time: Option<Timestamp>,
+    /// The machine that confirms the records of a handoff. Only in a handoff.
+    #[serde(default)]
+    pub machine_id: Option<Arc<str>>,
 }
 
 /// Why a responder declines a round.

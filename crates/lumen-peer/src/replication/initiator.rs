@@ -31,12 +31,13 @@ const EXPECTED_PROBE_RESPONSE_BYTES: usize = 600;
 /// The offer of this many records fits in a request.
 pub(crate) const MAX_PROBE_RECORD_COUNT: usize = 768;
 
-/// The chunks, the claims, the time bound and the declined IDs of a [`RoundOutcome`].
+/// The chunks, the claims, the time bound, the declined IDs and the machine ID of a [`RoundOutcome`].
 type RemoteState = (
     Vec<Chunk>,
     Vec<(AddressRange, Claim)>,
     Timestamp,
     Vec<IdPrefix>,
+    Option<Arc<str>>,
 );
 
 /// What a probe has shown.
@@ -139,6 +140,7 @@ impl Initiator<'_> {
                 remote_claims: Vec::new(),
                 time_bound: Timestamp::MAX,
                 declined_ids: declined_entries.map(|entry| entry.id).collect(),
+                remote_machine_id: acceptance.machine_id.clone(),
             }))
         };
         let result = probe.await.transpose();
@@ -223,6 +225,7 @@ impl Initiator<'_> {
             remote_claims: self.clip_claims(&acceptance.claims, round.covered_ranges()),
             time_bound: round.time_bound(),
             declined_ids: Vec::new(),
+            remote_machine_id: None,
         };
         let compare_sets = |round: &Round| match round.is_agreed() {
             true => Comparison::Equal(create_outcome(round)),
@@ -311,13 +314,14 @@ impl Initiator<'_> {
                 .reconcile_range(&mut stream, true, &mut round_trips)
                 .await;
         }
-        let (remote_chunks, remote_claims, time_bound, declined_ids) = result?;
+        let (remote_chunks, remote_claims, time_bound, declined_ids, remote_machine_id) = result?;
         Ok(RoundOutcome {
             report: self.create_report(&meter, round_trips),
             remote_chunks,
             remote_claims,
             time_bound,
             declined_ids,
+            remote_machine_id,
         })
     }
 
@@ -524,6 +528,7 @@ impl Initiator<'_> {
             self.clip_claims(&acceptance.claims, &covered_ranges),
             time_bound,
             declined_ids,
+            None,
         ))
     }
 
@@ -547,6 +552,7 @@ impl Initiator<'_> {
             Vec::new(),
             Timestamp::MAX,
             end.own.declined_ids,
+            acceptance.machine_id,
         ))
     }
 }

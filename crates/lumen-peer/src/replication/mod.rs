@@ -108,6 +108,8 @@ pub(crate) struct RoundOutcome {
     pub time_bound: Timestamp,
     /// The records that the remote peer declined, and so still lacks.
     pub declined_ids: Vec<IdPrefix>,
+    /// The machine that the remote peer named in a handoff.
+    pub remote_machine_id: Option<Arc<str>>,
 }
 
 /// What a round does.

@@ -129,6 +129,7 @@ async fn serve_round(
     let claim_time = replication.slice.get_claim_time();
     let mut acceptance = Acceptance {
         holder_indices: Vec::new(),
+        machine_id: is_handoff.then(|| replication.config.machine_id.clone()),
         chunks: session.get_chunks_since(version),
         claims: match request.purpose {
             Purpose::CatchUp | Purpose::CrossCheck { .. } => {

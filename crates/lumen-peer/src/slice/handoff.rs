@@ -3,16 +3,29 @@
 use std::sync::Arc;
 
 use lumen_completeness::{Event, MergeLevel, Version};
-use lumen_core::{AddressRange, IdPrefix, PeerId, Timestamp};
+use lumen_core::{AddressRange, ChunkState, IdPrefix, PeerId, Timestamp};
 use lumen_store::{Origin, Store, StoreError};
 use lumen_sync::IndexEntry;
 
 use super::SliceManager;
+use super::manager::SliceState;
 use super::resizing::resize_now;
 
 /// A replica beyond `timestamp_limit` would fail the round of its whole batch.
 pub(crate) fn is_deliverable_replica(entry: &IndexEntry, timestamp_limit: Timestamp) -> bool {
     Store::get_origin(entry) == Origin::Replica && { entry.timestamp } <= timestamp_limit
+}
+
+/// Whether a part of the slice has been complete and is not. If damage has emptied the store, its claim
+/// may be the only evidence that the range has records.
+fn may_have_lost_records(state: &SliceState) -> bool {
+    let slice = state.completeness.build_slice();
+    let range = match state.is_sized {
+        true => slice.range(),
+        false => AddressRange::FULL,
+    };
+    (state.completeness.iter_stored_ranges(range))
+        .any(|stored| slice.get_lowest_state(stored) != Some(ChunkState::Complete))
 }
 
 impl SliceManager {
@@ -60,11 +73,13 @@ impl SliceManager {
     /// Deletes replicas that were outside the slice at `version`, and returns their number. Deletes
     /// nothing if the slice has grown since: this peer may then have confirmed the same records to a
     /// peer that it relies on. `confirmed_ranges` have complete holders, and contain all `ids`.
+    /// Deletes nothing either if `has_expired` returns true when the disk job starts.
     pub async fn delete_replicas(
         self: &Arc<Self>,
         ids: Vec<IdPrefix>,
         confirmed_ranges: &[AddressRange],
         version: Version,
+        has_expired: impl FnOnce(&Self) -> bool + Send + 'static,
     ) -> Result<usize, StoreError> {
         // After a crash, the stored state must not claim a range whose records are gone.
         for range in confirmed_ranges {
@@ -81,11 +96,20 @@ impl SliceManager {
         // The job also runs if the caller is canceled.
         let manager = self.clone();
         let delete_records = move |store: &Store| {
-            let result = store.delete_records(&ids);
+            let result = match has_expired(&manager) {
+                true => Ok(0),
+                false => store.delete_records(&ids),
+            };
             manager.lock_state().running_deletion_count -= 1;
             result
         };
         self.run_store_job(delete_records).await
+    }
+
+    /// Whether the peer acknowledges no write, and waits for no other holder to take over a range.
+    pub fn is_withdrawn(&self) -> bool {
+        let state = self.lock_state();
+        state.completeness.range().is_empty() && !may_have_lost_records(&state)
     }
 
     /// A leaving peer advertises a `max_slice_length` of 0, so that its neighbors grow and it can
@@ -96,7 +120,11 @@ impl SliceManager {
             state.sizing.sizer = Default::default();
         }
         // An empty store waits for no other holder, but must stop acknowledging writes.
-        if is_leaving && state.is_sized && self.store.get_index().is_empty() {
+        if is_leaving
+            && state.is_sized
+            && self.store.get_index().is_empty()
+            && !may_have_lost_records(&state)
+        {
             self.set_length(&mut state, 0);
         }
         drop(state);

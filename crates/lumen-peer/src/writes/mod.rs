@@ -113,6 +113,9 @@ pub enum WriteError {
         /// When a retry may be admitted.
         retry_after: Duration,
     },
+    /// The request was refused and nothing was stored, because `leave` has finished.
+    #[error("the peer has left the network and stores no further record")]
+    PeerLeft,
     /// The own store failed.
     #[error(transparent)]
     Store(#[from] StoreError),

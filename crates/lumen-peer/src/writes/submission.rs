@@ -85,12 +85,14 @@ async fn save_records(
         return Err(FULL_QUEUE_ERROR);
     }
     let verified = verify_records(writes, records.clone()).await;
+    let append_guard = (writes.repair.acquire_append_guard().await).ok_or(WriteError::PeerLeft)?;
     // Waiters are added before the append, after which the retry loop may save the records.
     let mut waiters = Waiters::register(writes, verified.iter().map(|result| result.as_ref().ok()));
     let ingested = writes
         .ingest
         .accept_records(verified, IngestSource::Client)
         .await?;
+    drop(append_guard);
     waiters.remove_if(|waiter| ingested[waiter.result_index].is_err());
     let mut results: Vec<WriteResult> = ingested
         .into_iter()

@@ -30,6 +30,7 @@ pub async fn accept_round(
         claims: Vec::new(),
         is_low_on_space: false,
         holder_indices: Vec::new(),
+        machine_id: None,
         claim_time: None,
         chunks: create_complete_slice().chunks().to_vec(),
         message: step.unwrap_or_default().message.unwrap_or_default().into(),

@@ -1,11 +1,12 @@
 //! `leave` succeeds only once 4 other machines have confirmed every record, own ones included.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lumen_core::{ChunkState, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::repair::LeaveProgress;
-use lumen_peer::writes::WriteStatus;
+use lumen_peer::writes::{WriteError, WriteStatus};
 use lumen_sim::{Direction, SimulatedPeer, Simulation, run_simulation};
 use tokio::time::sleep;
 
@@ -265,5 +266,117 @@ fn departure_cancels_its_announcements_before_it_ends() {
             let result = peers[0].peer().read_record(record.id()).await;
             assert_eq!(result, Err(ReadError::NotFound));
         }
+    });
+}
+
+#[test]
+fn every_write_that_a_leaving_peer_accepts_is_handed_off() {
+    run_simulation(1, async |simulation| {
+        let mut others = simulation.add_peers(6).await;
+        let author = others.remove(5);
+        author.process().set_disk_latency(Duration::from_secs(1));
+        let (handle, records) = (author.peer(), simulation.create_records(2, 100));
+        let write_record = |index: usize| {
+            handle.write_records(vec![records[index].bytes().clone()], Duration::ZERO)
+        };
+        // The store is still empty when the departure starts.
+        let leave = async {
+            sleep(Duration::from_millis(20)).await;
+            assert!(!author.has_record(records[0].id()));
+            assert_eq!(
+                handle.leave_network(TIMEOUT).await,
+                LeaveProgress::default()
+            );
+            assert!(count_copies(&others, &records[0]) >= 4);
+        };
+        let (result, ()) = tokio::join!(biased; write_record(0), leave);
+        assert_eq!(result.unwrap()[0].status, WriteStatus::Pending);
+        assert!(matches!(write_record(1).await, Err(WriteError::PeerLeft)));
+        assert!(!author.has_record(records[1].id()));
+    });
+}
+
+#[test]
+fn last_holder_whose_store_damage_has_emptied_cannot_leave() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        peers[0]
+            .save_records(&simulation.create_records(1, 100))
+            .await;
+        sleep(Duration::from_secs(60)).await;
+        peers[..4].iter().for_each(SimulatedPeer::kill);
+        peers[4].disk().flip_bits("records-0000000.log", 120, 1);
+        let handle = peers[4].peer();
+        handle.scrub_store().await.unwrap();
+        assert_eq!(handle.get_status().record_count, 0);
+        let progress = handle.leave_network(Duration::from_secs(2)).await;
+        assert!(progress.is_slice_retained);
+        let progress = peers[4]
+            .start()
+            .await
+            .leave_network(Duration::from_secs(60))
+            .await;
+        assert!(progress.is_slice_retained);
+    });
+}
+
+/// The disk delays the deletion until after the suspend.
+#[test]
+fn confirmations_from_before_a_suspend_delete_no_replica() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let mut others = simulation.add_peers(16).await;
+        let source = others.remove(15);
+        sleep(Duration::from_secs(60)).await;
+        let mut records = simulation.create_records(20, 100);
+        records.retain(|record| !source.peer().get_status().slice.contains(record.address()));
+        append_records(std::slice::from_ref(&source), &records[..1]);
+        source.process().set_disk_latency(Duration::from_secs(3));
+        while count_copies(&others, &records[0]) < 4 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+        source.suspend();
+        assert!(source.has_record(records[0].id()));
+        others.iter().for_each(SimulatedPeer::erase_disk);
+        sleep(Duration::from_secs(60)).await;
+        source.resume();
+        sleep(Duration::from_secs(60)).await;
+        assert!(source.has_record(records[0].id()));
+    });
+}
+
+/// Slow disks stretch the job, during which a holder restarts with the machine ID of the source.
+#[test]
+fn confirmation_counts_for_the_machine_that_gave_it() {
+    run_simulation(3, async |simulation| {
+        simulation.set_replication(5);
+        let mut holders = simulation.add_peers(16).await;
+        let source = holders.remove(15);
+        sleep(Duration::from_secs(60)).await;
+        let status = source.peer().get_status();
+        let mut records = simulation.create_records(20, 100);
+        records.retain(|record| !status.slice.contains(record.address()));
+        let id = records[0].id();
+        holders.retain(|peer| peer.peer().get_status().slice.contains(id.address()));
+        for holder in &holders {
+            holder.process().set_disk_latency(Duration::from_secs(4));
+        }
+        append_records(std::slice::from_ref(&source), &records[..1]);
+        while count_copies(&holders, &records[0]) == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        for holder in holders.iter().filter(|peer| !peer.has_record(id)) {
+            holder.configure(|config| config.machine_id = status.machine_id.clone());
+            holder.start().await;
+        }
+        // Other peers grow, because the address has too few machines.
+        (simulation.wait_until("the deletion", TIMEOUT, || !source.has_record(id))).await;
+        let peers = simulation.get_online_peers();
+        let copies = peers.iter().filter(|peer| peer.has_record(id));
+        let mut machine_ids =
+            BTreeSet::from_iter(copies.map(|peer| peer.peer().get_status().machine_id));
+        machine_ids.remove(&status.machine_id);
+        assert!(machine_ids.len() >= 4, "{machine_ids:?}");
     });
 }

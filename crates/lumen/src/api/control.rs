@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use lumen_core::ChunkState;
 use lumen_peer::PeerStatus;
+use lumen_peer::repair::LeaveProgress;
 use lumen_peer::replication::{SyncError, SyncReport};
 use lumen_peer::slice::RecoveryReport;
 use lumen_store::{ScrubReport, StoreError};
@@ -183,10 +184,11 @@ pub(super) async fn leave_network(
     state: SharedState,
     Parameters(parameters): Parameters<TimeoutParameters>,
 ) -> Result<impl IntoResponse, ApiError> {
-    // A separate task, so that a client that disconnects does not leave the slice withdrawn.
+    // A client that disconnects drops this future, which cancels the departure.
+    let progress = state.peer.leave_network(parameters.get_timeout()).await;
+    // A finished departure refuses writes, so the exit must not depend on the client.
     let task = tokio::spawn(async move {
-        let progress = state.peer.leave_network(parameters.get_timeout()).await;
-        let has_left = progress.pending_write_count == 0 && progress.pending_handoff_count == 0;
+        let has_left = progress == LeaveProgress::default();
         if has_left {
             let directory = state.data_directory.clone();
             let storing = move || Marker::Left.set_value(&directory, true);

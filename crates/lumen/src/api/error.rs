@@ -108,6 +108,7 @@ impl From<WriteError> for ApiError {
             WriteError::Overloaded { retry_after } => Self::WriteOverloaded {
                 retry_seconds: retry_after.as_secs() + 1,
             },
+            WriteError::PeerLeft => Self::Unavailable(error.to_string()),
             WriteError::Store(error) => Self::Store(error),
         }
     }

@@ -47,6 +47,11 @@ fn format_result(result: &LeaveResult) -> String {
                 deleting the data directory."
             .into();
     }
+    if result.pending_write_count == 0 && result.pending_handoff_count == 0 {
+        return "The peer keeps running: its store is partly unreadable, or is empty and may have \
+                lost records. `lumen status` shows the cause."
+            .into();
+    }
     format!(
         "The peer keeps running: {} writes are not saved and {} records are not handed off. Try \
          again when more machines are online.",

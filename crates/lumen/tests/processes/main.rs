@@ -13,6 +13,7 @@ mod import_log;
 mod import_quota;
 mod import_scope;
 mod invalid_input;
+mod leave_cancellation;
 mod metrics;
 mod promises;
 mod put_outcomes;
