@@ -48,7 +48,7 @@ check_rule "a reader compares lineages" 6,3,1,1:FounderImage absence.rs '.all(is
 check_rule "write quorum of a read" 6,1,1,1:Slowness absence.rs 'self.iter_silent_holders()' 'self.iter_silent_holders().take(0)'
 check_rule "a veto overrides confirmations" 7,2,1,1:Departure absence.rs 'if veto.applies_to_all_holders()' 'if false'
 check_rule "announcements are ordered" 6,2,1,1:Departure announcements.rs '> latest.sequence_number' '!= latest.sequence_number'
-check_rule "pending handoff" 6,2,1,1:Departure machine/queries.rs 'announcement.range.overlaps(range)' 'false'
+check_rule "pending handoff" 6,2,1,1:Departure announcements.rs 'announcement.range.overlaps(range)' 'false'
 check_rule "suspected partition" 7,1,0,1 machine/queries.rs 'if self.view.is_partition_suspected' 'if false'
 check_rule "unstored record" 6,0,1,1:FullDisk machine/mod.rs 'is_lagging = true' 'is_lagging = false'
 check_rule "merge rounds" 6,1,1,1:Partition machine/queries.rs 'Some(Veto::Merge)

@@ -11,6 +11,8 @@ use crate::{Lineage, WRITE_QUORUM, intersects_every_quorum};
 
 /// An answer with more lineages prevents the proof, because comparing them takes quadratic time.
 const MAX_LINEAGE_COUNT: usize = 64;
+/// A reader does not follow a referral to more peers.
+pub(crate) const MAX_ANNOUNCER_COUNT: usize = 64;
 
 /// A reason why a peer's lack of a record does not show that the record is absent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,6 +74,35 @@ pub struct Answer {
     /// The machines of holders that have recently left without a handoff.
     #[serde(default)]
     pub lost_machine_count: usize,
+    /// How a reader can resolve [`Veto::PendingHandoff`]. Without it, the veto is final.
+    #[serde(default)]
+    pub referral: Option<Referral>,
+}
+
+/// The peers that have announced replicas in a range.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Referral {
+    /// The senders of the announcements.
+    pub announcer_ids: BTreeSet<PeerId>,
+    /// The holder's conclusion about all other records.
+    pub verdict: Verdict,
+}
+
+impl Answer {
+    fn get_referral(&self) -> Option<&Referral> {
+        self.referral.as_ref().filter(|referral| {
+            self.verdict == Verdict::Vetoed(Veto::PendingHandoff)
+                && referral.announcer_ids.len() <= MAX_ANNOUNCER_COUNT
+        })
+    }
+
+    /// Whether the responder, as an announcer, has shown every record that it stores in the range.
+    pub fn covers_own_store(&self) -> bool {
+        !matches!(
+            self.verdict,
+            Verdict::Vetoed(Veto::Unreadable | Veto::Unknown)
+        )
+    }
 }
 
 impl Answer {
@@ -86,6 +117,9 @@ pub struct Tally {
     holders: BTreeMap<PeerId, (Arc<str>, Option<Answer>)>,
     /// The silent holders that no proof may omit.
     required_ids: BTreeSet<PeerId>,
+    /// The announcers that had answered before any holder was asked. A later answer proves nothing:
+    /// a handoff can move a record from the announcer to holders that have already answered.
+    pub answered_announcer_ids: BTreeSet<PeerId>,
 }
 
 impl Tally {
@@ -129,12 +163,33 @@ impl Tally {
             })
     }
 
-    /// Whether the holders that answered together have every saved record of the range.
+    /// The answer of `peer_id`, unless it is silent.
+    pub fn get_answer(&self, peer_id: PeerId) -> Option<&Answer> {
+        self.holders.get(&peer_id)?.1.as_ref()
+    }
+
+    /// The announcers that the answers name, without [`Self::answered_announcer_ids`].
+    pub fn list_unanswered_announcers(&self) -> BTreeSet<PeerId> {
+        (self.iter_answers())
+            .filter_map(|(_, answer)| answer.get_referral())
+            .flat_map(|referral| &referral.announcer_ids - &self.answered_announcer_ids)
+            .collect()
+    }
+
+    /// Whether the peers that answered together have every saved record of the range.
     pub fn is_proven(&self) -> bool {
+        self.is_proven_except_for_announcers() && self.list_unanswered_announcers().is_empty()
+    }
+
+    /// Whether the proof needs no answer of a further holder.
+    pub fn is_proven_except_for_announcers(&self) -> bool {
         let mut confirmations = Vec::new();
         let mut required_count = 1;
         for (machine_id, answer) in self.iter_answers() {
-            match answer.verdict {
+            match answer
+                .get_referral()
+                .map_or(answer.verdict, |it| it.verdict)
+            {
                 _ if answer.lineages.len() > MAX_LINEAGE_COUNT => return false,
                 Verdict::Confirmed {
                     recorded_machine_count,
@@ -186,6 +241,7 @@ mod tests {
                     recorded_machine_count: 1,
                 },
                 lineages: vec![lineage; lineage_count],
+                referral: None,
                 lost_machine_count: 0,
             };
             let (mut tally, peer_id) = (Tally::default(), PeerId([0; 32]));

@@ -21,7 +21,7 @@ mod quorum;
 mod statuses;
 mod view;
 
-pub use absence::{Answer, Tally, Verdict, Veto};
+pub use absence::{Answer, Referral, Tally, Verdict, Veto};
 pub use announcements::{ANNOUNCEMENT_LIFETIME, Announcement};
 pub use claim::{Claim, Gap, Holder, HolderSet, Lineage, OpenClaim, TIME_RESOLUTION};
 pub use evidence::{Duties, Obstacle};

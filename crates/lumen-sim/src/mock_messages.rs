@@ -40,6 +40,7 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
                 recorded_machine_count: 1,
             },
             lineages: Vec::new(),
+            referral: None,
             lost_machine_count: 0,
         },
     };

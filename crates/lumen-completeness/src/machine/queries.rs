@@ -140,7 +140,9 @@ impl Completeness {
                 recorded_machine_count,
             },
         };
+        let (verdict, referral) = self.announcements.apply_to_verdict(now, range, verdict);
         Answer {
+            referral,
             verdict,
             lineages,
             lost_machine_count: self.count_lost_machines(now, range),
@@ -171,8 +173,9 @@ impl Completeness {
     pub fn revise_answer(&self, answer: &mut Answer, range: AddressRange, version: Version) {
         let is_intact =
             self.statuses.range.contains_range(range) && !self.has_reset_since(range, version);
-        if !is_intact && matches!(answer.verdict, Verdict::Confirmed { .. }) {
-            answer.verdict = Verdict::Vetoed(Veto::Incomplete);
+        let verdict = (answer.referral.as_mut()).map_or(&mut answer.verdict, |it| &mut it.verdict);
+        if !is_intact && matches!(verdict, Verdict::Confirmed { .. }) {
+            *verdict = Verdict::Vetoed(Veto::Incomplete);
         }
     }
 
@@ -226,16 +229,13 @@ impl Completeness {
         self.announcements.iter_current(now).collect()
     }
 
-    /// The one function that decides whether this store has every saved record of `range`. The
-    /// vetoes that apply to all holders come first.
+    /// The one function that decides whether this store has every saved record of `range`, apart
+    /// from announced ones. The vetoes that apply to all holders come first.
     fn find_veto(&self, now: Duration, range: AddressRange) -> Option<Veto> {
         let holds_everywhere = |predicate: fn(&Status) -> bool| {
             subtract_ranges(vec![range], self.statuses.list_ranges(range, predicate)).is_empty()
         };
-        let mut announcements = self.announcements.iter_current(now);
-        if announcements.any(|(_, announcement, _)| announcement.range.overlaps(range)) {
-            Some(Veto::PendingHandoff)
-        } else if let Some(veto) = self.find_view_veto() {
+        if let Some(veto) = self.find_view_veto() {
             Some(veto)
         } else if self.awaits_partial_holders(range) {
             Some(Veto::PartialHolders)

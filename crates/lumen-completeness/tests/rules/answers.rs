@@ -53,6 +53,7 @@ fn absence_needs_three_machines_unless_the_holder_set_is_smaller() {
             recorded_machine_count,
         },
         lineages: Vec::new(),
+        referral: None,
     };
     assert!(is_proven(&[confirm(12), confirm(12), confirm(12)]));
     assert!(is_proven(&[confirm(2), confirm(1)]));
@@ -95,4 +96,48 @@ fn announcement_applies_until_it_expires_or_its_own_process_cancels_it() {
     assert!(is_vetoed(&peer));
     peer.now += lumen_completeness::ANNOUNCEMENT_LIFETIME;
     assert!(!is_vetoed(&peer));
+}
+
+fn announce_range(peer: &mut Peer, sender_id: PeerId, process_id: u64, range: AddressRange) {
+    let announcement = Announcement {
+        process_id,
+        sequence_number: 0,
+        range,
+    };
+    peer.send_event(Event::HandoffAnnounced(sender_id, announcement));
+}
+
+fn is_proven_with_announcers(answer: Answer, announcer_ids: &[PeerId]) -> bool {
+    let mut tally = Tally::default();
+    tally.answered_announcer_ids.extend(announcer_ids);
+    tally.add_holder(get_id(0), &get_machine_id(0));
+    tally.set_answer(get_id(0), answer);
+    tally.is_proven()
+}
+
+#[test]
+fn proof_needs_every_announcer_and_an_intact_holder() {
+    let (mut peer, ids) = (Peer::found_network(), [get_id(1), get_id(2)]);
+    for id in ids {
+        announce_range(&mut peer, id, 0, FIRST_HALF);
+    }
+    assert!(!is_proven_with_announcers(peer.get_answer(), &ids[..1]));
+    assert!(is_proven_with_announcers(peer.get_answer(), &ids));
+    peer.send_event(Event::RecordsDamaged(FIRST_HALF));
+    assert!(!is_proven_with_announcers(peer.get_answer(), &ids));
+}
+
+#[test]
+fn announcement_survives_300_further_senders_until_it_expires() {
+    for range in [FIRST_HALF, AddressRange::EMPTY] {
+        let mut peer = Peer::found_network();
+        announce_range(&mut peer, get_id(1), 0, FIRST_HALF);
+        peer.now += Duration::from_secs(1);
+        for process_id in 0..300 {
+            announce_range(&mut peer, get_id(2), process_id, range);
+        }
+        assert!(!is_proven_with_announcers(peer.get_answer(), &[get_id(2)]));
+        peer.now += lumen_completeness::ANNOUNCEMENT_LIFETIME;
+        assert!(is_proven_with_announcers(peer.get_answer(), &[]));
+    }
 }

@@ -88,6 +88,7 @@ fn required_answer_is_never_omitted() {
         lost_machine_count: 0,
         verdict,
         lineages: Vec::new(),
+        referral: None,
     };
     let mut tally = Tally::default();
     for number in [0, 1] {

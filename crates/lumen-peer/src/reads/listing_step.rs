@@ -16,6 +16,7 @@ use lumen_net::{NetError, Priority};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
+use super::announcers::Announcers;
 use super::coverage::get_last_unknown_address;
 use super::hedging::ask_hedged;
 use super::id_summary::IdSummary;
@@ -156,6 +157,13 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
         has_complete_holder,
     };
     (comparison.compare_holders(group, &holders, &mut tally, &mut scan)).await;
+    let mut announcers = Announcers::default();
+    while let Some(peers) = announcers.start_pass(reads, &tally).await {
+        (comparison.compare_announcers(group, &peers, &mut announcers, &mut scan)).await;
+        tally = create_tally(reads, &holders, address);
+        tally.answered_announcer_ids = announcers.answered_ids.clone();
+        (comparison.compare_holders(group, &holders, &mut tally, &mut scan)).await;
+    }
     for (peer_id, _) in tally.iter_silent_holders().filter(|(id, _)| *id != own_id) {
         report_failure(reads, peer_id, &NetError::Timeout);
     }
@@ -164,6 +172,7 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
     } else if last_address.is_none()
         || group.awaits_live_holder(&tally)
         || !tally.has_enough_answers()
+        || !tally.list_unanswered_announcers().is_empty()
     {
         Proof::Unanswered
     } else if tally.is_proven() {
@@ -251,6 +260,25 @@ struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
+    /// Adds the answers of `peers` and the own store to `announcers`, and their records to `scan`.
+    async fn compare_announcers(
+        &self,
+        group: &RequestGroup<'_>,
+        peers: &[Arc<PeerRecord>],
+        announcers: &mut Announcers,
+        scan: &mut Scan,
+    ) {
+        let mut tally = create_tally(group.reads, peers, self.query.scope.first_id.address());
+        let peer_ids = Vec::from_iter(tally.iter_silent_holders().map(|(peer_id, _)| peer_id));
+        peer_ids.iter().for_each(|id| tally.require_answer(*id));
+        self.compare_holders(group, peers, &mut tally, scan).await;
+        for peer_id in peer_ids {
+            if let Some(answer) = tally.get_answer(peer_id) {
+                announcers.record_answer(peer_id, answer);
+            }
+        }
+    }
+
     /// Adds the answers of the stores that are silent in `tally` to it, and their records to `scan`.
     async fn compare_holders(
         &self,
@@ -284,7 +312,10 @@ impl Comparison<'_> {
                 TRANSFER_HEDGE_DELAY
             } else if group.awaits_live_holder(tally) {
                 REQUEST_TIMEOUT
-            } else if tally.is_proven() && transfers.is_empty() && !tally.may_omit_last_replicas() {
+            } else if tally.is_proven_except_for_announcers()
+                && transfers.is_empty()
+                && !tally.may_omit_last_replicas()
+            {
                 LAST_ANSWERS_TIMEOUT
             } else {
                 COMPARISON_TIMEOUT

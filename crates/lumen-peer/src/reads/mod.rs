@@ -1,5 +1,6 @@
 //! Verified reads, the network-wide listing and the coverage walk.
 
+mod announcers;
 mod coverage;
 mod hedging;
 mod id_summary;

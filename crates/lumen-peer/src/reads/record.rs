@@ -15,6 +15,7 @@ use lumen_net::NetError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Reads;
+use super::announcers::Announcers;
 use super::hedging::ask_hedged;
 use super::is_future_record;
 use super::message::{Absence, GetResponse, REQUEST_TIMEOUT, Request};
@@ -147,15 +148,65 @@ async fn ask_one_holder(
     }
 }
 
+/// Asks every holder, and every announcer that they name.
+async fn ask_all_holders(
+    group: &RequestGroup<'_>,
+    id: RecordId,
+    mut cached_holders: Vec<Arc<PeerRecord>>,
+) -> Result<Record, ReadError> {
+    let (reads, mut announcers) = (group.reads, Announcers::default());
+    loop {
+        let cached_holders = std::mem::take(&mut cached_holders);
+        let tally = match collect_answers(group, id, cached_holders, &announcers).await? {
+            Ok(record) => return Ok(record),
+            Err(tally) => tally,
+        };
+        let Some(peers) = announcers.start_pass(reads, &tally).await else {
+            tracing::debug!(?id, ?tally, "the absence is not proven");
+            let range = AddressRange::new(id.address(), 1);
+            reads.slice.handle_event(Event::ProofFailed(range, tally));
+            return Err(ReadError::Unavailable);
+        };
+        if let Some(record) = ask_announcers(group, id, peers, &mut announcers).await {
+            return Ok(record);
+        }
+    }
+}
+
+async fn ask_announcers(
+    group: &RequestGroup<'_>,
+    id: RecordId,
+    peers: Vec<Arc<PeerRecord>>,
+    announcers: &mut Announcers,
+) -> Option<Record> {
+    let own_id = group.reads.identity.peer_key.peer_id();
+    let local_read = read_local_record(group.reads, id).map(move |result| (own_id, Some(result)));
+    let mut requests = FuturesUnordered::from_iter([local_read.left_future()]);
+    for peer in peers {
+        requests.push(
+            async move { (peer.peer_id(), ask_holder(group, &peer, id).await) }.right_future(),
+        );
+    }
+    loop {
+        match requests.next().await? {
+            (_, Some(Ok(record))) => return Some(record),
+            (peer_id, Some(Err(absence))) => announcers.record_answer(peer_id, &absence.answer),
+            (_, None) => {}
+        }
+    }
+}
+
 /// Asks every holder, because after a healed partition 3 complete holders from one side can lack
 /// an old record of the other side.
 ///
 /// `cached_holders` are asked during the fresh look-up, which decides whose answers count.
-async fn ask_all_holders(
+/// Returns the tally if it proves no absence.
+async fn collect_answers(
     group: &RequestGroup<'_>,
     id: RecordId,
     cached_holders: Vec<Arc<PeerRecord>>,
-) -> Result<Record, ReadError> {
+    announcers: &Announcers,
+) -> Result<Result<Record, Tally>, ReadError> {
     let reads = group.reads;
     let version = reads.slice.get_version();
     let start_request = |holder: Arc<PeerRecord>| {
@@ -198,8 +249,9 @@ async fn ask_all_holders(
         requests.push(request.right_future());
     }
     drop(early_requests);
-    let is_not_found = |tally: &Tally| {
-        tally.is_proven()
+    tally.answered_announcer_ids = announcers.answered_ids.clone();
+    let is_absent_at_holders = |tally: &Tally| {
+        tally.is_proven_except_for_announcers()
             && !group.awaits_live_holder(tally)
             && reads.slice.is_view_intact_since(version)
     };
@@ -207,7 +259,7 @@ async fn ask_all_holders(
     let mut settled_positions = BTreeSet::new();
     let mut proven_at = None;
     loop {
-        let next = if is_not_found(&tally) {
+        let next = if is_absent_at_holders(&tally) {
             let mut deadline = silence_deadline;
             let proven_at = *proven_at.get_or_insert_with(Instant::now);
             if !tally.may_omit_last_replicas()
@@ -225,19 +277,16 @@ async fn ask_all_holders(
             requests.next().await
         };
         match next {
-            Some((_, Some(Ok(record)))) => return Ok(record),
+            Some((_, Some(Ok(record)))) => return Ok(Ok(record)),
             Some((peer_id, Some(Err(absence)))) => {
                 settled_positions.extend(absence.settled_holders.into_keys());
                 tally.set_answer(peer_id, absence.answer);
             }
             Some((_, None)) => {}
-            None if is_not_found(&tally) => return Err(ReadError::NotFound),
-            None => {
-                tracing::debug!(?id, ?tally, "the absence is not proven");
-                let range = AddressRange::new(id.address(), 1);
-                reads.slice.handle_event(Event::ProofFailed(range, tally));
-                return Err(ReadError::Unavailable);
+            None if is_absent_at_holders(&tally) && tally.is_proven() => {
+                return Err(ReadError::NotFound);
             }
+            None => return Ok(Err(tally)),
         }
     }
 }

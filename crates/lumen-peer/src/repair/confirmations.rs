@@ -75,6 +75,11 @@ impl Confirmations {
         )
     }
 
+    /// The IDs of all records, in ascending order.
+    pub fn list_ids(&self) -> Vec<IdPrefix> {
+        self.records.iter().map(|(entry, _)| entry.id).collect()
+    }
+
     pub fn iter_confirmed(&self) -> impl Iterator<Item = &IndexEntry> {
         (self.records.iter())
             .filter(|(_, machine_ids)| machine_ids.len() >= self.required_count)

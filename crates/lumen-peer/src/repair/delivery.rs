@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use lumen_completeness::Version;
-use lumen_core::{Address, AddressRange, ChunkState, IdPrefix};
+use lumen_completeness::{Version, WRITE_QUORUM};
+use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
@@ -69,7 +69,8 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     let machine_id = repair.config.machine_id.clone();
     let mut confirmations = Confirmations::new(entries, machine_id, min_state, required_count);
     let peers = order_holders(repair, job.task, &holders, first_address);
-    let mut deliveries = (job.task == Task::Handoff).then(|| confirmations.create_empty_copy(1));
+    let mut deliveries =
+        (job.task == Task::Handoff).then(|| confirmations.create_empty_copy(WRITE_QUORUM));
     offer_records(
         repair,
         range,
@@ -84,7 +85,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
         // The holders have the records by now, so the retry is short.
         progress.has_failed = true;
     } else if let Some(deliveries) = deliveries {
-        (repair.slice).record_delivery(&deliveries.list_delivered_ranges(range));
+        record_deliveries(repair, &deliveries, range).await;
         progress.has_repaired |= finish_handoff(repair, &confirmations, version).await;
     } else if confirmations.required_count == HANDOFF_MACHINE_COUNT {
         let saves = &mut repair.state.lock().saves;
@@ -243,6 +244,24 @@ async fn offer_records(
             confirmations.add_round(started_at, machine_id, &offered, chunks, declined_ids);
         }
     }
+}
+
+/// Ends the announcement of `range`, except for undelivered replicas and those that the job omitted.
+async fn record_deliveries(repair: &Repair, deliveries: &Confirmations, range: AddressRange) {
+    let (index, ids) = (repair.store.get_index(), deliveries.list_ids());
+    let ranges = deliveries.list_delivered_ranges(range);
+    let remove_omitted = move || {
+        let mut delivered = RingMap::from_iter(ranges.into_iter().map(|part| (part, ())));
+        for entry in index.iter_range(range) {
+            if Store::get_origin(&entry) == Origin::Replica && ids.binary_search(&entry.id).is_err()
+            {
+                delivered.remove(AddressRange::new(entry.id.address(), 1));
+            }
+        }
+        Vec::from_iter(delivered.iter_range(range).map(|(part, ())| part))
+    };
+    let ranges = repair.executor().run_compute_job(remove_omitted).await;
+    repair.slice.record_delivery(&ranges);
 }
 
 /// Deletes the confirmed replicas. Returns whether any record was confirmed.

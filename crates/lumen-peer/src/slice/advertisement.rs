@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lumen_core::Slice;
+use lumen_core::{AddressRange, Chunk, ChunkState, RING_LENGTH, Slice};
 use tokio::time::sleep;
 
 use super::SliceManager;
@@ -21,6 +21,31 @@ pub(super) fn is_partial_promotion(advertised: &Slice, current: &Slice) -> bool 
             .all(|chunk| current.get_lowest_state(chunk.range) >= Some(chunk.state))
 }
 
+/// Adds the rest of `range` to `slice` as `syncing`, if `range` contains it. Readers ask a holder in any state.
+pub(super) fn extend_slice(slice: &Slice, range: AddressRange) -> Slice {
+    let inner = slice.range();
+    if inner.is_empty() {
+        return Slice::with_state(range, ChunkState::Syncing);
+    } else if !range.contains_range(inner) {
+        return slice.clone();
+    }
+    let start = if range.length() == RING_LENGTH {
+        inner.start()
+    } else {
+        range.start()
+    };
+    let prefix = AddressRange::new(start, inner.start().wrapping_sub(start).into());
+    let suffix = AddressRange::new(
+        inner.end(),
+        range.length() - prefix.length() - inner.length(),
+    );
+    let [prefix, suffix] = [prefix, suffix].map(|range| Chunk {
+        range,
+        state: ChunkState::Syncing,
+    });
+    Slice::from_chunks([&[prefix], slice.chunks(), &[suffix]].concat())
+}
+
 /// Advertises the partial promotions together. The delay lets a usual catch-up finish first.
 pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
     let mut changes = slice.watch_slice();
@@ -29,7 +54,10 @@ pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
         let state = slice.lock_state();
         let current = changes.borrow_and_update().clone();
         if state.is_sized {
-            (slice.membership).advertise_slice(current, state.max_slice_length);
+            (slice.membership).advertise_slice(
+                extend_slice(&current, state.unannounced_range),
+                state.max_slice_length,
+            );
         }
     }
 }
@@ -37,7 +65,6 @@ pub(super) async fn run_advertisement_loop(slice: Arc<SliceManager>) {
 #[cfg(test)]
 mod tests {
     use lumen_core::ChunkState::{Complete, Partial, Syncing};
-    use lumen_core::{AddressRange, Chunk, ChunkState};
 
     use super::*;
 
@@ -46,6 +73,25 @@ mod tests {
             range: AddressRange::new(10 * index, 10),
             state,
         }))
+    }
+
+    #[test]
+    fn unannounced_range_is_advertised_as_syncing() {
+        let slice = Slice::with_state(AddressRange::new(10, 10), Complete);
+        let range = AddressRange::new(0, 30);
+        assert_eq!(
+            extend_slice(&slice, range),
+            create_slice(&[Syncing, Complete, Syncing])
+        );
+        assert_eq!(
+            extend_slice(&Slice::default(), range),
+            create_slice(&[Syncing; 3])
+        );
+        assert_eq!(extend_slice(&slice, AddressRange::EMPTY), slice);
+        assert_eq!(
+            extend_slice(&slice, AddressRange::FULL).range().length(),
+            RING_LENGTH
+        );
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Tells holders where this peer has replicas pending handoff that they may all lack.
 //!
-//! Readers ask only holders. Without an announcement, a record that was saved in another ring would
-//! be `not_found` from the withdrawal of its address until its handoff.
+//! Readers ask the holders and the announcers that those name. Without an announcement, a record
+//! that the remaining holders lack would be `not_found` from the withdrawal of its address until its handoff.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -10,22 +10,27 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
-use lumen_core::{Address, AddressRange, PeerId, Timestamp};
+use lumen_core::ranges::split_at_boundaries;
+use lumen_core::{Address, AddressRange, PeerId};
+use lumen_store::{Origin, Store};
 use lumen_sync::RegionIndex;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::SliceManager;
-use super::handoff::is_deliverable_replica;
 use super::protocol::{request_handoff_state, send_announcement};
 use super::resizing::UPDATE_INTERVAL;
 use crate::membership::{Freshness, PeerRecord};
-use lumen_completeness::{ANNOUNCEMENT_LIFETIME, Announcement, Event};
+use lumen_completeness::{ANNOUNCEMENT_LIFETIME, Announcement, Event, WRITE_QUORUM};
 use lumen_core::RingMap;
 use rand::RngExt;
 
 /// How often the holders are looked up again and every announcement is repeated.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(ANNOUNCEMENT_LIFETIME.as_secs() / 3);
+/// The pause after a failed look-up, or after too few holders have acknowledged an announcement.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the timeouts in one group of addresses, so that a pass ends before its announcements expire.
+const MAX_FAILED_LOOKUP_COUNT: usize = 3;
 const CONCURRENT_LOOKUP_COUNT: usize = 16;
 const CONCURRENT_REQUEST_COUNT: usize = 64;
 /// The age at which a holder may verify an announcement, and the pause between two verifications.
@@ -39,6 +44,20 @@ struct Announcer {
     process_id: u64,
     sequence_number: AtomicU64,
     recipients: Mutex<Recipients>,
+    renewed_at: Mutex<Instant>,
+}
+
+impl Announcer {
+    /// Once per [`RENEWAL_INTERVAL`], marks every announcement as unacknowledged and returns true.
+    fn start_renewal_if_due(&self) -> bool {
+        let mut renewed_at = self.renewed_at.lock();
+        let is_due = renewed_at.elapsed() >= RENEWAL_INTERVAL;
+        if is_due {
+            *renewed_at = Instant::now();
+            (self.recipients.lock().values_mut()).for_each(|(_, range)| *range = None);
+        }
+        is_due
+    }
 }
 
 impl SliceManager {
@@ -53,6 +72,7 @@ pub(super) async fn run_announcement_loop(slice: Arc<SliceManager>) {
         process_id: slice.environment.with_rng(|rng| rng.random()),
         sequence_number: AtomicU64::default(),
         recipients: Mutex::default(),
+        renewed_at: Mutex::new(Instant::now()),
     };
     let request = &slice.announcement_request;
     request.notified().await;
@@ -103,7 +123,7 @@ pub(super) async fn has_undelivered_replicas(slice: &SliceManager, range: Addres
     };
     let index = slice.store.get_index();
     let find_replica = move || {
-        iter_replica_addresses(&index, &ranges, range, Timestamp::MAX)
+        iter_replica_addresses(&index, &ranges, range)
             .next()
             .is_some()
     };
@@ -111,91 +131,129 @@ pub(super) async fn has_undelivered_replicas(slice: &SliceManager, range: Addres
 }
 
 async fn announce_until_delivered(slice: &SliceManager, announcer: &Announcer) {
-    // Network time can be wrong directly after a start, so only renewals apply the timestamp limit.
-    let mut addresses = list_undelivered_addresses(slice, Timestamp::MAX).await;
+    let withdrawal_count = slice.lock_state().withdrawal_count;
+    let mut addresses = list_undelivered_addresses(slice).await;
+    let (mut is_announced, mut previous_input) = (false, None);
     loop {
-        let renewal_time = Instant::now() + RENEWAL_INTERVAL;
-        let group_length = addresses.len().div_ceil(CONCURRENT_LOOKUP_COUNT).max(1);
-        let mut holders = stream::SelectAll::new();
-        for group in addresses.chunks(group_length) {
-            holders.push(stream_holders(slice, group).boxed());
+        if announcer.start_renewal_if_due() {
+            addresses = list_undelivered_addresses(slice).await;
+            (is_announced, previous_input) = (false, None);
         }
-        send_announcements(slice, announcer, holders.boxed(), &addresses).await;
-        let mut announced_count = None;
-        loop {
-            {
-                let undelivered_ranges = slice.lock_state().undelivered_ranges.clone();
-                addresses.retain(|&address| undelivered_ranges.get(address).is_some());
-            }
-            if announced_count.replace(addresses.len()) != Some(addresses.len()) {
-                let holders = Vec::from_iter(
-                    announcer
-                        .recipients
-                        .lock()
-                        .values()
-                        .map(|(peer, _)| peer.clone()),
-                );
-                send_announcements(slice, announcer, stream::iter(holders), &addresses).await;
-            }
-            if addresses.is_empty() {
-                return announcer.recipients.lock().clear();
-            }
-            sleep(UPDATE_INTERVAL).await;
-            if Instant::now() >= renewal_time {
-                break;
+        let undelivered_ranges = slice.lock_state().undelivered_ranges.clone();
+        addresses.retain(|&address| undelivered_ranges.get(address).is_some());
+        if !is_announced && announce_to_holders(slice, announcer, &addresses).await {
+            is_announced = true;
+            let mut state = slice.lock_state();
+            if state.withdrawal_count == withdrawal_count && !state.unannounced_range.is_empty() {
+                state.unannounced_range = AddressRange::EMPTY;
+                slice.publish_slice(&state);
             }
         }
-        for (_, acknowledged_range) in announcer.recipients.lock().values_mut() {
-            *acknowledged_range = None;
+        // Deliveries narrow the ranges, and neighbors that join or grow become holders.
+        let neighborhood = slice.membership.get_neighborhood();
+        let is_unchanged = (previous_input.replace((addresses.len(), neighborhood.clone())))
+            .is_some_and(|(count, previous)| {
+                count == addresses.len() && Arc::ptr_eq(&previous, &neighborhood)
+            });
+        if !is_unchanged {
+            let mut peers = neighborhood.neighbors.clone();
+            peers.extend((announcer.recipients.lock().values()).map(|(peer, _)| peer.clone()));
+            send_announcements(slice, announcer, stream::iter(peers), &addresses).await;
         }
-        addresses = list_undelivered_addresses(slice, slice.membership.get_timestamp_limit()).await;
+        if addresses.is_empty() {
+            return announcer.recipients.lock().clear();
+        }
+        sleep(if is_announced {
+            UPDATE_INTERVAL
+        } else {
+            RETRY_INTERVAL
+        })
+        .await;
     }
 }
 
-/// The addresses of the replicas to announce, in ascending order.
-async fn list_undelivered_addresses(
+/// Looks up the holders of the ascending `addresses` and sends them their announcements. Returns
+/// whether every proof of absence would include a holder that has one.
+async fn announce_to_holders(
     slice: &SliceManager,
-    timestamp_limit: Timestamp,
-) -> Vec<Address> {
+    announcer: &Announcer,
+    addresses: &[Address],
+) -> bool {
+    let group_length = addresses.len().div_ceil(CONCURRENT_LOOKUP_COUNT).max(1);
+    let mut lookups = stream::SelectAll::new();
+    for group in addresses.chunks(group_length) {
+        lookups.push(stream_holders(slice, group).boxed());
+    }
+    let (mut holders, mut has_lookup_failed) = (BTreeMap::new(), false);
+    let peers = lookups.flat_map(|result| {
+        has_lookup_failed |= result.is_none();
+        let peers = result.unwrap_or_default();
+        holders.extend(peers.iter().map(|peer| (peer.peer_id(), peer.clone())));
+        stream::iter(peers)
+    });
+    send_announcements(slice, announcer, peers.boxed(), addresses).await;
+    let recipients = announcer.recipients.lock();
+    let (informed, uninformed): (Vec<_>, Vec<_>) = (holders.values()).partition(|peer| {
+        (recipients.get(&peer.peer_id())).is_some_and(|(_, range)| range.is_some())
+    });
+    let has_informed_quorum = |part: AddressRange| {
+        let covering = informed
+            .iter()
+            .filter(|peer| peer.slice.range().overlaps(part));
+        compute_enclosing_range(addresses, part).is_empty()
+            || BTreeSet::from_iter(covering.map(|peer| &peer.machine_id)).len() >= WRITE_QUORUM
+    };
+    let boundaries = informed.iter().map(|peer| peer.slice.range());
+    !has_lookup_failed
+        && (uninformed.iter())
+            .map(|peer| compute_enclosing_range(addresses, peer.slice.range()))
+            .filter(|range| !range.is_empty())
+            .flat_map(|range| split_at_boundaries(range, boundaries.clone()))
+            .all(has_informed_quorum)
+}
+
+/// The addresses of the replicas to announce, in ascending order.
+async fn list_undelivered_addresses(slice: &SliceManager) -> Vec<Address> {
     let ranges = slice.lock_state().undelivered_ranges.clone();
     let index = slice.store.get_index();
-    let list_addresses = move || {
-        iter_replica_addresses(&index, &ranges, AddressRange::FULL, timestamp_limit).collect()
-    };
+    let list_addresses =
+        move || iter_replica_addresses(&index, &ranges, AddressRange::FULL).collect();
     slice.executor().run_compute_job(list_addresses).await
 }
 
-/// The addresses of the deliverable replicas that lie in both `ranges` and `bounds`.
+/// The addresses of the replicas that lie in both `ranges` and `bounds`. Their timestamps do not
+/// matter, because this peer's network time may be wrong.
 fn iter_replica_addresses(
     index: &RegionIndex,
     ranges: &RingMap<()>,
     bounds: AddressRange,
-    timestamp_limit: Timestamp,
 ) -> impl Iterator<Item = Address> {
     (ranges.iter_range(bounds))
         .flat_map(|(range, ())| index.iter_range(range))
-        .filter(move |entry| is_deliverable_replica(entry, timestamp_limit))
+        .filter(|entry| Store::get_origin(entry) == Origin::Replica)
         .map(|entry| entry.id.address())
 }
 
 /// Yields the holders of the ascending `addresses`, and some of their neighbors. A failed look-up
-/// leaves the remaining addresses to the next renewal.
+/// yields `None`, and skips a part of the addresses.
 fn stream_holders(
     slice: &SliceManager,
     addresses: &[Address],
-) -> impl Stream<Item = Arc<PeerRecord>> {
-    let results = stream::unfold(0, move |index| async move {
-        let lookup = (slice.membership).find_holders(*addresses.get(index)?, Freshness::Cached);
-        let holders = lookup.await.ok()?;
+) -> impl Stream<Item = Option<Vec<Arc<PeerRecord>>>> {
+    stream::unfold(0, move |index| async move {
+        // A cached look-up could name only holders that are withdrawing too.
+        let lookup = (slice.membership).find_holders(*addresses.get(index)?, Freshness::Fresh);
+        let Ok(holders) = lookup.await else {
+            return Some((
+                None,
+                index + addresses.len().div_ceil(MAX_FAILED_LOOKUP_COUNT),
+            ));
+        };
         let covered_count = (addresses[index + 1..].iter())
             .take_while(|&&address| holders.range.contains(address))
             .count();
-        Some((
-            stream::iter(holders.peers.clone()),
-            index + 1 + covered_count,
-        ))
-    });
-    results.flatten()
+        Some((Some(holders.peers.clone()), index + 1 + covered_count))
+    })
 }
 
 /// Sends each of `holders` the range of the `addresses` in its slice, unless it has that range.

@@ -64,7 +64,7 @@ impl SliceManager {
         state.completeness.list_merge_rounds(state.surplus_range)
     }
 
-    /// Records that a complete holder on another machine has each replica of `ranges`.
+    /// Records that complete holders on 3 other machines have each replica of `ranges`.
     pub fn record_delivery(&self, ranges: &[AddressRange]) {
         let undelivered_ranges = &mut self.lock_state().undelivered_ranges;
         (ranges.iter()).for_each(|range| undelivered_ranges.remove(*range));

@@ -17,15 +17,11 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::advertisement::is_partial_promotion;
+use super::advertisement::{extend_slice, is_partial_promotion};
 use super::persistence::{PersistedState, Sizing};
 use crate::membership::Neighborhood;
 use crate::placement::{align_outward, compute_chunk_length, round_outward};
 use crate::services::{Services, deref_to_services};
-
-/// How long after a restart, epoch or merge the store may have records that no other holder has:
-/// the 10 minutes for which a merge can delay a withdrawal, and 10 minutes for convergence.
-const DIVERGENCE_DURATION: Duration = Duration::from_mins(20);
 
 /// A point in the history of the slice.
 #[derive(Clone, Copy, Debug)]
@@ -47,10 +43,12 @@ pub(crate) struct SliceState {
     pub running_deletion_count: usize,
     /// The addresses that are withdrawn as soon as that is safe, and possibly uncovered ones.
     pub surplus_range: AddressRange,
-    /// The ranges outside the slice whose replicas may be on no holder.
+    /// The ranges outside the slice whose replicas may be on too few holders.
     pub undelivered_ranges: RingMap<()>,
-    /// The time of the last restart, epoch or merge at which the store had records.
-    reconnected_at: Option<Instant>,
+    /// The slice before the withdrawals that are not announced yet. It stays advertised.
+    pub unannounced_range: AddressRange,
+    /// The number of withdrawals that have needed an announcement.
+    pub withdrawal_count: u64,
     /// The latest value of [`Store::has_disk_failed`].
     has_disk_failed: bool,
     /// What `completeness` was last told, with whether there was a version conflict.
@@ -101,7 +99,8 @@ impl SliceManager {
             running_deletion_count: 0,
             surplus_range: AddressRange::EMPTY,
             undelivered_ranges: RingMap::default(),
-            reconnected_at: None,
+            unannounced_range: AddressRange::EMPTY,
+            withdrawal_count: 0,
             has_disk_failed: false,
             view: None,
         };
@@ -270,15 +269,7 @@ impl SliceManager {
             Arc::ptr_eq(known, &neighborhood) && *had_conflict == has_conflict
         };
         if !state.view.as_ref().is_some_and(is_unchanged) {
-            let previous = state.view.replace((neighborhood.clone(), has_conflict));
-            let is_reconnecting = previous.is_none_or(|(previous, _)| {
-                !previous.is_known
-                    || (previous.epoch, previous.merge_count)
-                        != (neighborhood.epoch, neighborhood.merge_count)
-            });
-            if is_reconnecting && !self.store.get_index().is_empty() {
-                state.reconnected_at = Some(Instant::now());
-            }
+            state.view = Some((neighborhood.clone(), has_conflict));
             self.apply_event(
                 &mut state,
                 Event::ViewChanged(create_view(&neighborhood, has_conflict)),
@@ -312,9 +303,12 @@ impl SliceManager {
         } else {
             AddressRange::FULL
         };
-        if (state.reconnected_at).is_some_and(|time| time.elapsed() < DIVERGENCE_DURATION) {
-            for withdrawn_range in previous_range.subtract(range) {
+        // Holders that advertise `complete` can lack records that this peer has acknowledged.
+        for withdrawn_range in previous_range.subtract(range) {
+            if self.has_replica(withdrawn_range) {
                 state.undelivered_ranges.insert(withdrawn_range, ());
+                state.unannounced_range = self.membership.get_own_record().slice.range();
+                state.withdrawal_count += 1;
                 self.announcement_request.notify_one();
             }
         }
@@ -346,7 +340,7 @@ impl SliceManager {
         };
         let slice = limit_states(state.completeness.build_slice());
         let mut advertised_slice = match state.is_sized {
-            true => slice.clone(),
+            true => extend_slice(&slice, state.unannounced_range),
             false => state
                 .sizing
                 .to_initial_slice(self.identity.peer_key.peer_id()),

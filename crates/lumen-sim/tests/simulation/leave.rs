@@ -254,7 +254,6 @@ fn departure_cancels_its_announcements_before_it_ends() {
         peers[0].save_records(saved_records).await;
         sleep(Duration::from_secs(60)).await;
         for peer in &peers[9..] {
-            // Only a peer that has recently returned announces its replicas.
             peer.start().await;
             simulation.wait_until_complete().await;
             let progress = peer.peer().leave_network(TIMEOUT).await;

@@ -1,5 +1,6 @@
 //! Tests that run in the deterministic simulator.
 
+mod announcements;
 mod campaign;
 mod catch_up;
 mod checker;
