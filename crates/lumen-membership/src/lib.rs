@@ -48,7 +48,7 @@ use lumen_net::{NetError, Network, NetworkSecret, Service, Stream, Task, Ticket}
 use lumen_store::StoreError;
 use parking_lot::Mutex;
 pub use persistence::try_write_contacts;
-pub use record::{MAX_MACHINE_ID_BYTES, PeerRecord, create_connected_address};
+pub use record::{MAX_MACHINE_ID_BYTES, MachineHash, PeerRecord, create_connected_address};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
@@ -415,6 +415,24 @@ impl Membership {
             state.partition.dismiss_suspicion();
             (state.contacts.suspicion, state.has_changed) = (None, true);
             state.contacts.expected_machines.clear();
+        });
+        persistence::write_contacts(self).await;
+    }
+
+    /// The machines behind the suspected partition.
+    pub fn list_missing_machines(&self) -> Vec<MachineHash> {
+        let missing =
+            self.update_state(|state| state.partition.list_missing_outside(AddressRange::EMPTY));
+        missing.into_keys().collect()
+    }
+
+    /// Like [`Self::dismiss_suspicion`], but only for `machines`.
+    pub async fn dismiss_machines(&self, machines: &[MachineHash]) {
+        self.update_state(|state| {
+            state.partition.dismiss_machines(machines);
+            state.contacts.suspicion = state.partition.export_suspicion(state.now);
+            state.has_changed = true;
+            (state.contacts.expected_machines).retain(|machine, _| !machines.contains(machine));
         });
         persistence::write_contacts(self).await;
     }

@@ -199,6 +199,16 @@ impl PartitionDetector {
         self.recent_losses.clear();
     }
 
+    /// Stops waiting for `machines`. The suspicion ends unless the others are a mass loss too.
+    pub fn dismiss_machines(&mut self, machines: &[MachineHash]) {
+        self.recent_losses
+            .retain(|machine, _| !machines.contains(machine));
+        self.suspicion.take_if(|(suspicion, _)| {
+            (suspicion.missing_machines).retain(|machine, _| !machines.contains(machine));
+            suspicion.is_resolved()
+        });
+    }
+
     /// The current suspicion and its remaining lifetime.
     pub fn export_suspicion(&self, now: Instant) -> Option<(Suspicion, Duration)> {
         let (suspicion, expires_at) = self.suspicion.clone()?;

@@ -61,9 +61,10 @@ impl PeerRecord {
 
 /// A 64-bit hash of a machine ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct MachineHash([u8; 8]);
+pub struct MachineHash([u8; 8]);
 
 impl MachineHash {
+    /// Hashes `machine_id`.
     pub fn from_machine_id(machine_id: &str) -> Self {
         let hash = blake3::hash(machine_id.as_bytes());
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))

@@ -9,10 +9,12 @@ use serde::{Deserialize, Serialize};
 use super::SliceManager;
 use super::announcer::has_undelivered_replicas;
 use super::resizing::estimate_density;
-use crate::membership::PeerRecord;
+use crate::membership::{MachineHash, PeerRecord};
 use crate::services::REQUEST_TIMEOUT;
 
 const MAX_REQUEST_BYTES: usize = 1024;
+/// This many machines fit in a request.
+const MAX_DISMISSED_MACHINE_COUNT: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -22,8 +24,11 @@ enum Request {
     PendingHandoff(Announcement),
     /// Answered with whether the receiver may have undelivered replicas in this range.
     HandoffState(AddressRange),
-    /// The sender's operator has declared the missing peers gone for good. Answered with `true`.
+    /// Answered with `false` and ignored, because it does not say which machines are gone.
     DismissSuspicion,
+    /// The sender's operator has declared these machines gone for good. Answered with whether the
+    /// sender is a neighbor, and otherwise ignored.
+    DismissMachines(Vec<MachineHash>),
 }
 
 pub(super) async fn request_density(
@@ -59,8 +64,12 @@ pub(super) async fn request_handoff_state(
 pub(super) async fn request_dismissal(
     slice: &SliceManager,
     peer: &PeerRecord,
-) -> Result<bool, NetError> {
-    send_request(slice, peer, Request::DismissSuspicion).await
+    machines: &[MachineHash],
+) -> Result<(), NetError> {
+    for part in machines.chunks(MAX_DISMISSED_MACHINE_COUNT) {
+        send_request::<bool>(slice, peer, Request::DismissMachines(part.to_vec())).await?;
+    }
+    Ok(())
 }
 
 async fn send_request<Response: DeserializeOwned>(
@@ -93,9 +102,15 @@ pub(crate) async fn handle_stream(
             slice.handle_event(Event::HandoffAnnounced(stream.remote_id, announcement));
             stream.sender.send_message(&true).await
         }
-        Request::DismissSuspicion => {
-            slice.membership.dismiss_suspicion().await;
-            stream.sender.send_message(&true).await
+        Request::DismissSuspicion => stream.sender.send_message(&false).await,
+        Request::DismissMachines(machines) => {
+            let neighborhood = slice.membership.get_neighborhood();
+            let is_neighbor =
+                (neighborhood.neighbors.iter()).any(|peer| peer.peer_id() == stream.remote_id);
+            if is_neighbor {
+                slice.membership.dismiss_machines(&machines).await;
+            }
+            stream.sender.send_message(&is_neighbor).await
         }
         Request::HandoffState(range) => {
             let is_pending = has_undelivered_replicas(slice, range).await;

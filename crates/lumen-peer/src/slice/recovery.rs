@@ -1,5 +1,7 @@
 //! An operator's declaration that missing holders are gone for good.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use lumen_completeness::Event;
 use lumen_core::AddressRange;
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SliceManager;
 use super::protocol::request_dismissal;
+use crate::membership::{MachineHash, Neighborhood};
 
 /// What the declaration changed. It serializes to the response of `POST /v1/recover`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,7 @@ pub(crate) async fn accept_missing_holders(
     let neighborhood = slice.membership.get_neighborhood();
     let list_awaited_ranges = || get_incomplete_ranges(&slice.watch_reported_slice().borrow());
     let awaited_ranges = list_awaited_ranges();
+    let missing_machines = list_missing_machines(slice, &neighborhood);
     slice.handle_event(Event::LossAccepted);
     let completed_ranges = subtract_ranges(awaited_ranges, list_awaited_ranges());
     slice.persist_state().await?;
@@ -35,11 +39,27 @@ pub(crate) async fn accept_missing_holders(
         neighborhood
             .neighbors
             .iter()
-            .map(|peer| request_dismissal(slice, peer)),
+            .map(|peer| request_dismissal(slice, peer, &missing_machines)),
     )
     .await;
     Ok(RecoveryReport {
         completed_ranges,
         was_partition_suspected: neighborhood.is_partition_suspected,
     })
+}
+
+/// The machines that this peer waits for: those behind a suspected partition, and the offline last
+/// holders of its slice.
+fn list_missing_machines(slice: &SliceManager, neighborhood: &Neighborhood) -> Vec<MachineHash> {
+    let mut machines = BTreeSet::from_iter(slice.membership.list_missing_machines());
+    let mut online_ids =
+        BTreeSet::from_iter(neighborhood.neighbors.iter().map(|peer| peer.peer_id()));
+    online_ids.insert(slice.identity.peer_key.peer_id());
+    let completeness = &slice.lock_state().completeness;
+    for (_, claim) in completeness.claims().iter_range(completeness.range()) {
+        let offline =
+            (claim.last_holders.holders.iter()).filter(|it| !online_ids.contains(&it.peer_id));
+        machines.extend(offline.map(|holder| MachineHash::from_machine_id(&holder.machine_id)));
+    }
+    machines.into_iter().collect()
 }
