@@ -1,0 +1,65 @@
+"""Tests of open bugs. Each asserts the promised behavior, and is expected to fail.
+
+`--control` leaves out each trigger, and the tests must then pass.
+"""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+from expected_failures import skip_failed_setup
+from hosts import Host
+from importer import Importer
+from internet import Internet
+
+ENABLING_VARIABLES = {"slow": "LUMEN_SLOW_TESTS", "large": "LUMEN_LARGE_TESTS"}
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--control", action="store_true", help="run the tests without their triggers")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    if config.getoption("control"):
+        config.option.runxfail = True
+        items[:] = [item for item in items if "is_control" in item.fixturenames]
+    for item in items:
+        for marker, variable in ENABLING_VARIABLES.items():
+            if item.get_closest_marker(marker) and not os.environ.get(variable):
+                item.add_marker(pytest.mark.skip(reason=f"{variable} is not set"))
+    # The long tests, which have their own timeout, start first and on different workers.
+    items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
+
+
+pytest_runtest_setup = pytest_runtest_call = skip_failed_setup
+
+
+@pytest.fixture
+def is_control(pytestconfig: pytest.Config) -> bool:
+    return pytestconfig.getoption("control")
+
+
+@pytest.fixture
+def local_host(tmp_path: Path) -> Iterator[Host]:
+    """Depends on `tmp_path`, so that the processes end before that directory is removed."""
+    with contextlib.ExitStack() as exit_stack:
+        yield Host(exit_stack)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path, local_host: Host) -> Cluster:
+    return Cluster(tmp_path, local_host)
+
+
+@pytest.fixture
+def internet(local_host: Host) -> Internet:
+    return Internet(local_host.exit_stack)
+
+
+@pytest.fixture
+def importer(cluster: Cluster) -> Importer:
+    return Importer(cluster)
