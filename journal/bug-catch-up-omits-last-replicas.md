@@ -7,7 +7,8 @@
 **Fix.** Each peer remembers the holders that it has lost without a handoff for 10 minutes, and a source sends them. They count as omitted until they are back with their stores.
 
 Counting every returned holder without a recent claim failed the tests with 2 stalling holders. It also caught peers that had handed off, or had crashed before their first claim.
-Both are exempt, so an image from the last 15 minutes, or from before the store held the range, still counts as intact.
+Both are exempt, so an image from the last 15 minutes, or from before the store held the range, still counts as intact
+(`known_issue_image_from_the_last_minutes_counts_as_intact`).
 
 A view of 256 neighbors also counted as the whole ring, so an address beyond it could complete with no holder checked. Such an address stays `syncing` until it is withdrawn.
 That was found by reading; `view_of_the_maximum_size_covers_only_its_known_range` tests it.

@@ -90,7 +90,8 @@ impl Model for Network {
 #[test]
 fn promises_hold_in_every_execution() {
     let custom_bounds = std::env::var("LUMEN_MODEL_BOUNDS").ok();
-    let bounds = (custom_bounds.as_deref()).unwrap_or("5,3,0,2 6,1,1,2 7,2,0,2");
+    let bounds = (custom_bounds.as_deref())
+        .unwrap_or("5,3,0,2 6,1,1,2 7,2,0,2 6,0,2,0:LostStore+Damage+Slowness");
     let mut discoveries = BTreeSet::new();
     for bounds in bounds.split_whitespace() {
         let (numbers, fault_names) = bounds.split_once(':').unwrap_or((bounds, ""));

@@ -66,3 +66,27 @@ fn holders_that_the_source_has_lost_count_as_omitted() {
     }
     assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
 }
+
+#[test]
+#[should_panic(expected = "the image counts as a replica")]
+fn known_issue_image_from_the_last_minutes_counts_as_intact() {
+    let image = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0, 4, 5, 6]))]);
+    let mut peer = Peer::start(
+        image,
+        HOUR + Duration::from_mins(12),
+        create_remaining_view(),
+    );
+    let claim = Claim {
+        lost_holders: create_claim(Timestamp::MAX, &[0])
+            .last_holders
+            .holders
+            .clone()
+            .into(),
+        ..create_claim(Timestamp::MAX, &[])
+    };
+    assert_eq!(
+        omit_two_holders(&mut peer, claim),
+        Some(ChunkState::Partial),
+        "the image counts as a replica"
+    );
+}
