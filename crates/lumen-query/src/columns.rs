@@ -5,13 +5,12 @@ use std::borrow::Cow;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
+use crate::decimal::Decimal;
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS};
 use crate::{Members, QueryError, encode_object, get_cell_text, parse_finite_number};
 
 /// The most columns that can be chosen.
 pub const MAX_COLUMN_COUNT: usize = 256;
-/// Up to this magnitude, an `f64` represents every integer.
-const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// The type of a column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,11 +52,7 @@ impl ColumnType {
         match self {
             Self::Boolean => (text.trim().to_ascii_lowercase().parse().ok()).map(Cell::Boolean),
             Self::Integer => (text.trim().parse().ok())
-                .or_else(|| {
-                    let number = parse_finite_number(&text)?;
-                    (number.fract() == 0.0 && number.abs() < MAX_EXACT_INTEGER)
-                        .then_some(number as i64)
-                })
+                .or_else(|| Decimal::parse(&text)?.to_integer())
                 .map(Cell::Integer),
             Self::Number => parse_finite_number(&text).map(Cell::Number),
             Self::Text => (!text.is_empty()).then_some(Cell::Text(text)),

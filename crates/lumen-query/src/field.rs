@@ -54,6 +54,13 @@ impl Field {
         &path[usize::from(is_alias)..]
     }
 
+    /// Whether both have the same paths, ignoring ASCII case, spaces and underscores.
+    pub fn is_spelling_of(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len()
+            && std::iter::zip(&self.0, &other.0)
+                .all(|(path, name)| strip_name(path, name) == Some(""))
+    }
+
     pub fn check_paths(&self) -> Result<(), QueryError> {
         for path in &self.0 {
             let cause = if path.is_empty() {
@@ -82,7 +89,7 @@ impl Field {
     }
 }
 
-fn find_in_members<'a, T>(
+pub(crate) fn find_in_members<'a, T>(
     members: &Members<'a>,
     path: &str,
     map_value: &impl Fn(&'a RawValue) -> Option<T>,

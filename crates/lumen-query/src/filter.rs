@@ -1,4 +1,6 @@
 //! Conditions on the fields of a payload, in the form that is sent to holders.
+//!
+//! Their evaluation is part of the wire version: a reader discards a page with a record that it would not select.
 
 use std::cell::LazyCell;
 use std::sync::Arc;
@@ -76,9 +78,7 @@ impl Condition {
             Predicate::Equals { text, quantity } => {
                 *normalized == *text || (quantity.is_some() && *cell_quantity == *quantity)
             }
-            Predicate::StartsWithWords(words) => normalized
-                .strip_prefix(words.as_str())
-                .is_some_and(|remainder| remainder.is_empty() || remainder.starts_with(' ')),
+            Predicate::StartsWithWords(words) => starts_with_words(&normalized, words),
             Predicate::InRange { min, max } => {
                 number.is_some_and(|number| (*min..=*max).contains(&number))
             }
@@ -141,6 +141,11 @@ impl<'de> Deserialize<'de> for Filter {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::new(Vec::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
+}
+
+pub(crate) fn starts_with_words(text: &str, words: &str) -> bool {
+    text.strip_prefix(words)
+        .is_some_and(|remainder| remainder.is_empty() || remainder.starts_with(' '))
 }
 
 /// Removes differences in case, in whitespace and in the encoding of accents.

@@ -1,7 +1,11 @@
 //! Infers the narrowest type that represents every value of a column.
 
-use crate::ColumnType;
-use crate::number::parse_quantity;
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use crate::decimal::Decimal;
+use crate::number::{MAX_EXACT_DIGIT_COUNT, SIGNS, is_code, is_json_number, parse_quantity};
+use crate::{ColumnType, get_cell_text, parse_finite_number};
 
 /// In a column of numbers or booleans, these stand for a missing value.
 const PLACEHOLDERS: [&str; 4] = ["na", "n/a", "nan", "null"];
@@ -21,24 +25,55 @@ pub struct TypeInference {
     has_ambiguous_comma: bool,
 }
 
+/// How a part of a column affects the type of the whole column, beyond its own type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TypeHint {
+    /// Every cell is blank or a placeholder, so the part fits any type.
+    MissingValues,
+    /// The part is numeric if another part has a decimal comma.
+    AmbiguousComma,
+    /// The part has a comma that can only be a decimal mark.
+    DecimalComma,
+}
+
+/// Whether `text` is a number that an `f64` represents without the loss of a digit.
+fn is_float(text: &str) -> bool {
+    let is_short = text.len() <= MAX_EXACT_DIGIT_COUNT;
+    parse_finite_number(text).is_some_and(|number| {
+        (is_short && number.is_normal())
+            || (text.contains(['.', ',', 'e', 'E'])
+                && Decimal::parse(text).is_some_and(|number| number.fits_float()))
+    })
+}
+
 impl TypeInference {
+    /// Adds one cell. A JSON number is never a code.
+    pub fn add_value(&mut self, value: &RawValue) {
+        self.add_cell(&get_cell_text(value), !is_json_number(value));
+    }
+
     /// Adds the text of one cell.
     pub fn add_text(&mut self, text: &str) {
+        self.add_cell(text, true);
+    }
+
+    fn add_cell(&mut self, text: &str, may_be_code: bool) {
         let text = text.trim();
         if self.has_text || text.is_empty() {
             return;
         }
         let is_word = |word: &str| word.eq_ignore_ascii_case(text);
         let is_integer = text.parse::<i64>().is_ok();
-        let is_quantity = parse_quantity(text).is_some();
         // Digits in several groups are as often a code as a number.
         let has_groups = || text.matches([',', '.']).count() > 1 || text.contains([' ', '\'', '’']);
-        let flag = match text.trim_start_matches('-').split_once(',') {
-            _ if is_integer && is_quantity => &mut self.has_integer,
-            _ if is_integer && !text.starts_with('0') => &mut self.has_long_integer,
+        let flag = match text.trim_start_matches(SIGNS).split_once(',') {
             _ if PLACEHOLDERS.into_iter().any(is_word) => &mut self.has_placeholder,
             _ if is_word("true") || is_word("false") => &mut self.has_boolean,
-            _ if !is_quantity || has_groups() => &mut self.has_text,
+            _ if may_be_code && is_code(text) => &mut self.has_text,
+            _ if is_integer && parse_quantity(text).is_some() => &mut self.has_integer,
+            _ if is_integer => &mut self.has_long_integer,
+            _ if !is_float(text) || has_groups() => &mut self.has_text,
             Some((whole, fraction)) if whole != "0" && whole.len() <= 3 && fraction.len() == 3 => {
                 &mut self.has_ambiguous_comma
             }
@@ -46,6 +81,21 @@ impl TypeInference {
             None => &mut self.has_fraction,
         };
         *flag = true;
+    }
+
+    /// `None` if the type alone suffices to join this part of a column with others.
+    pub fn get_hint(&self) -> Option<TypeHint> {
+        let with_decimal_comma = Self {
+            has_decimal_comma: true,
+            ..*self
+        };
+        match self.get_type() {
+            Some(ColumnType::Number) if self.has_decimal_comma => Some(TypeHint::DecimalComma),
+            _ if with_decimal_comma.get_type() != Some(ColumnType::Number) => None,
+            _ if self.has_ambiguous_comma => Some(TypeHint::AmbiguousComma),
+            None | Some(ColumnType::Text) => Some(TypeHint::MissingValues),
+            _ => None,
+        }
     }
 
     /// `None` if every cell was blank.

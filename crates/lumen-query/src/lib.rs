@@ -1,6 +1,7 @@
 //! Filters and column choices for JSON payloads. This crate performs no I/O.
 //!
-//! Holders evaluate a [`Filter`]. [`Columns`] apply only after the signature, which covers the whole
+//! Holders evaluate a [`Filter`], and the reader applies an [`ExactFilter`] to its matches.
+//! [`Columns`] apply only after the signature, which covers the whole
 //! payload, is verified.
 //!
 //! ```
@@ -15,6 +16,8 @@
 //! ```
 
 mod columns;
+mod decimal;
+mod exact_filter;
 mod field;
 mod filter;
 mod inference;
@@ -23,8 +26,9 @@ mod number;
 mod options;
 
 pub use columns::{Cell, ColumnType, Columns, MAX_COLUMN_COUNT};
+pub use exact_filter::ExactFilter;
 pub use filter::{Filter, MAX_FILTER_PATH_COUNT, MAX_FILTER_TEXT_BYTES, MAX_FILTER_VALUE_COUNT};
-pub use inference::TypeInference;
+pub use inference::{TypeHint, TypeInference};
 pub use members::{Members, encode_object, get_cell_text};
 pub use number::{parse_finite_number, parse_number};
 pub use options::FilterOptions;

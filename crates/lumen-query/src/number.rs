@@ -1,16 +1,26 @@
 //! Numbers as tables spell them.
 
+use serde_json::value::RawValue;
+
+/// With a plus sign, this many digits may be a telephone number.
+const MIN_TELEPHONE_DIGIT_COUNT: usize = 7;
+pub(crate) const SIGNS: [char; 3] = ['+', '-', '−'];
 const THOUSANDS_SEPARATORS: [char; 5] = [',', '.', ' ', '\'', '’'];
 /// The decimal digits that survive a conversion to `f64`.
-const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
+pub(crate) const MAX_EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 
 /// Parses a number with optional thousands separators. A single comma or period is a decimal mark.
 pub fn parse_number(text: &str) -> Option<f64> {
-    let parse_decimal = |text: &str| {
-        text.parse()
-            .or_else(|_| text.replace(',', ".").parse())
-            .ok()
-    };
+    parse_number_with(text, |literal| literal.parse().ok())
+}
+
+/// Like [`parse_number`], for any type. `parse_literal` accepts the syntax of `f64`.
+pub(crate) fn parse_number_with<T>(
+    text: &str,
+    parse_literal: impl Fn(&str) -> Option<T>,
+) -> Option<T> {
+    let parse_decimal =
+        |text: &str| parse_literal(text).or_else(|| parse_literal(&text.replace(',', ".")));
     parse_decimal(text).or_else(|| {
         let separator = text.matches(THOUSANDS_SEPARATORS).next()?;
         let mut groups = text.split(separator).skip(1);
@@ -36,8 +46,26 @@ pub fn parse_finite_number(text: &str) -> Option<f64> {
 /// leading zero or only digits and a letter, as in `007` and `1E5`, or with more digits than `f64` distinguishes.
 pub(crate) fn parse_quantity(text: &str) -> Option<f64> {
     let number = parse_finite_number(text)?;
-    let is_identifier = matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..])
-        || (text.contains(['e', 'E']) && text.chars().all(char::is_alphanumeric))
-        || number.abs() >= 10_f64.powi(MAX_EXACT_DIGIT_COUNT as i32);
+    let is_identifier =
+        is_unsigned_code(text) || number.abs() >= 10_f64.powi(MAX_EXACT_DIGIT_COUNT as i32);
     (!is_identifier).then_some(number)
+}
+
+fn is_unsigned_code(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..])
+        || (text.contains(['e', 'E']) && text.chars().all(char::is_alphanumeric))
+}
+
+/// Whether the number `text` is spelled like a code: `007`, `-007`, `1E5` or `+32470123456`.
+pub(crate) fn is_code(text: &str) -> bool {
+    let Some(digits) = text.strip_prefix(SIGNS) else {
+        return is_unsigned_code(text);
+    };
+    let is_telephone_number = text.starts_with('+') && digits.len() >= MIN_TELEPHONE_DIGIT_COUNT;
+    digits.bytes().all(|byte| byte.is_ascii_digit())
+        && (is_unsigned_code(digits) || is_telephone_number)
+}
+
+pub(crate) fn is_json_number(value: &RawValue) -> bool {
+    matches!(value.get().as_bytes(), [b'-' | b'0'..=b'9', ..])
 }

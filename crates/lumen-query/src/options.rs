@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::decimal::Decimal;
+use crate::exact_filter::{ComparedValue, ExactCondition, ExactPredicate};
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS};
-use crate::filter::{Condition, Predicate, normalize_text};
-use crate::{Filter, MAX_FILTER_VALUE_COUNT, QueryError, parse_finite_number};
+use crate::filter::normalize_text;
+use crate::{ExactFilter, Filter, MAX_FILTER_VALUE_COUNT, QueryError};
 
 /// A filter as the command line and the HTTP API take it. A record must match each field that is
 /// named, with any of the values or ranges given for that field.
@@ -21,8 +23,15 @@ pub struct FilterOptions {
 }
 
 impl FilterOptions {
-    /// `None` if no option is set.
+    /// The filter for holders; `None` if no option is set.
     pub fn build_filter(&self) -> Result<Option<Filter>, QueryError> {
+        Ok(self
+            .build_exact_filter()?
+            .map(|filter| filter.get_holder_filter()))
+    }
+
+    /// `None` if no option is set.
+    pub fn build_exact_filter(&self) -> Result<Option<ExactFilter>, QueryError> {
         let value_count = self.species.len() + self.equalities.len() + self.ranges.len();
         if value_count > MAX_FILTER_VALUE_COUNT {
             return Err(QueryError(format!(
@@ -40,10 +49,11 @@ impl FilterOptions {
             add_option(&mut conditions, "range", text, parse_range)?;
         }
         if let Some(text) = &self.area {
-            conditions.extend(parse_area(text).map_err(|error| name_option("area", text, error))?);
+            let area = parse_area(text).map_err(|error| name_option("area", text, error))?;
+            conditions.extend(area.map(|condition| vec![condition]));
         }
         (!conditions.is_empty())
-            .then(|| Filter::new(conditions))
+            .then(|| ExactFilter::new(conditions))
             .transpose()
     }
 }
@@ -55,30 +65,45 @@ fn name_option(option: &str, text: &str, cause: QueryError) -> QueryError {
 
 /// Adds the predicate of `text` to the condition on its field.
 fn add_option(
-    conditions: &mut Vec<Condition>,
+    groups: &mut Vec<Vec<ExactCondition>>,
     option: &str,
     text: &str,
-    parse_option: fn(&str) -> Result<(Field, Predicate), QueryError>,
+    parse_option: fn(&str) -> Result<(Field, ExactPredicate), QueryError>,
 ) -> Result<(), QueryError> {
     let (field, predicate) =
         parse_option(text).map_err(|error| name_option(option, text, error))?;
-    let Some(condition) = conditions.iter_mut().find(|other| other.field == field) else {
-        let predicates = vec![predicate];
-        conditions.push(Condition { field, predicates });
-        return Ok(());
-    };
     // The author of `year=2000..` and `year=..2010` expects their intersection.
-    let overlaps_predicate = |other: &Predicate| match (other, &predicate) {
-        (Predicate::InRange { min, max }, Predicate::InRange { min: from, max: to }) => {
+    let overlaps_predicate = |other: &ExactPredicate| match (other, &predicate) {
+        (ExactPredicate::InRange { min, max }, ExactPredicate::InRange { min: from, max: to }) => {
             min <= to && from <= max
         }
         _ => false,
     };
-    if condition.predicates.iter().any(overlaps_predicate) {
-        let cause = "it overlaps another range of the field; join both into one MIN..MAX";
-        return Err(name_option(option, text, QueryError(cause.into())));
+    let overlaps_condition =
+        |other: &ExactCondition| other.predicates.iter().any(overlaps_predicate);
+    if let Some(condition) = groups
+        .iter_mut()
+        .flatten()
+        .find(|other| other.field == field)
+    {
+        if overlaps_condition(condition) {
+            let cause = "it overlaps another range of the field; join both into one MIN..MAX";
+            return Err(name_option(option, text, QueryError(cause.into())));
+        }
+        condition.predicates.push(predicate);
+        return Ok(());
     }
-    condition.predicates.push(predicate);
+    let group = (groups.iter_mut()).find(|group| {
+        group[0].field.is_spelling_of(&field) && !group.iter().any(overlaps_condition)
+    });
+    let condition = ExactCondition {
+        field,
+        predicates: vec![predicate],
+    };
+    match group {
+        Some(group) => group.push(condition),
+        None => groups.push(vec![condition]),
+    }
     Ok(())
 }
 
@@ -88,10 +113,10 @@ fn check_option(is_valid: bool, cause: &str) -> Result<(), QueryError> {
         .ok_or_else(|| QueryError(cause.into()))
 }
 
-fn parse_species(name: &str) -> Result<(Field, Predicate), QueryError> {
+fn parse_species(name: &str) -> Result<(Field, ExactPredicate), QueryError> {
     let words = normalize_text(name);
     check_option(!words.is_empty(), "the name is empty")?;
-    let predicate = Predicate::StartsWithWords(words);
+    let predicate = ExactPredicate::StartsWithWords(words);
     Ok((Field::parse(SPECIES_ALIAS)?, predicate))
 }
 
@@ -103,15 +128,15 @@ fn split_assignment<'a>(text: &'a str, usage: &str) -> Result<(Field, &'a str), 
     Ok((Field::parse(name)?, value.trim()))
 }
 
-fn parse_equality(text: &str) -> Result<(Field, Predicate), QueryError> {
+fn parse_equality(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
     let usage = "expected FIELD=VALUE; to compare numbers, use range FIELD=MIN..MAX";
     let (field, value) = split_assignment(text, usage)?;
     check_option(!value.is_empty(), "the value is empty")?;
     check_option(parse_bounds(value).is_none(), usage)?;
-    Ok((field, Predicate::from_value(value)))
+    Ok((field, ExactPredicate::Equals(ComparedValue::parse(value))))
 }
 
-fn parse_range(text: &str) -> Result<(Field, Predicate), QueryError> {
+fn parse_range(text: &str) -> Result<(Field, ExactPredicate), QueryError> {
     let usage = "expected FIELD=MIN..MAX, FIELD=MIN.. or FIELD=..MAX, with numbers as bounds";
     let (field, value) = split_assignment(text, usage)?;
     let (min, max) = parse_bounds(value).ok_or_else(|| QueryError(usage.into()))?;
@@ -119,41 +144,46 @@ fn parse_range(text: &str) -> Result<(Field, Predicate), QueryError> {
         min <= max,
         "MIN is above MAX; to cross the antimeridian, use area",
     )?;
-    Ok((field, Predicate::InRange { min, max }))
+    Ok((field, ExactPredicate::InRange { min, max }))
 }
 
-fn parse_bounds(text: &str) -> Option<(f64, f64)> {
+fn parse_bounds(text: &str) -> Option<(Decimal, Decimal)> {
     let (min, max) = text
         .split_once("..")
         .filter(|_| text != ".." && !text.contains("..."))?;
-    let parse_bound = |text: &str, default| match text {
-        "" => Some(default),
-        _ => parse_finite_number(text),
+    let parse_bound = |text: &str, default: f64| match text {
+        "" => Decimal::parse(&format!("{default:e}")),
+        _ => Decimal::parse(text),
     };
     Some((parse_bound(min, f64::MIN)?, parse_bound(max, f64::MAX)?))
 }
 
-fn parse_area(text: &str) -> Result<[Condition; 2], QueryError> {
-    let bounds: Option<Vec<_>> = text.splitn(5, ',').map(parse_finite_number).collect();
-    let Some(&[west, south, east, north]) = bounds.as_deref() else {
+fn parse_area(text: &str) -> Result<[ExactCondition; 2], QueryError> {
+    let bounds: Option<Vec<_>> = text.splitn(5, ',').map(Decimal::parse).collect();
+    let Some([west, south, east, north]) = bounds.as_deref() else {
         let usage = "expected WEST,SOUTH,EAST,NORTH in degrees, as in 2.5,49.5,6.4,51.5";
         return Err(QueryError(usage.into()));
     };
     check_option(
-        west.abs().max(east.abs()) <= 180.0 && south.abs().max(north.abs()) <= 90.0,
+        west.rounded.abs().max(east.rounded.abs()) <= 180.0
+            && south.rounded.abs().max(north.rounded.abs()) <= 90.0,
         "in WEST,SOUTH,EAST,NORTH, longitudes are -180 to 180 and latitudes -90 to 90",
     )?;
     check_option(
         south <= north,
         "in WEST,SOUTH,EAST,NORTH, SOUTH is above NORTH",
     )?;
+    let (min_longitude, max_longitude) = parse_bounds("-180..180").expect("both are numbers");
     let longitudes = match west <= east {
         true => vec![(west, east)],
-        false => vec![(west, 180.0), (-180.0, east)],
+        false => vec![(west, &max_longitude), (&min_longitude, east)],
     };
-    let build_condition = |alias, ranges: Vec<(f64, f64)>| {
-        let build_predicate = |(min, max)| Predicate::InRange { min, max };
-        Ok(Condition {
+    let build_condition = |alias, ranges: Vec<(&Decimal, &Decimal)>| {
+        let build_predicate = |(min, max): (&Decimal, &Decimal)| ExactPredicate::InRange {
+            min: min.clone(),
+            max: max.clone(),
+        };
+        Ok(ExactCondition {
             field: Field::parse(alias)?,
             predicates: ranges.into_iter().map(build_predicate).collect(),
         })

@@ -7,7 +7,7 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use lumen_core::{Address, AddressRange, IdPrefix, Timestamp};
 use lumen_peer::reads::{self, ListQuery, MAX_KNOWN_ID_COUNT};
-use lumen_query::{Columns, FilterOptions};
+use lumen_query::{Columns, ExactFilter, FilterOptions};
 use serde_json::value::RawValue;
 
 use super::error::ApiError;
@@ -23,8 +23,9 @@ const DEFAULT_PAGE_RECORDS: usize = 1000;
 /// A page ends once its chosen columns have this size.
 const TARGET_COLUMN_BYTES: usize = 4 << 20;
 
-/// The parameters that affect only the encoding of a page.
+/// The parameters that apply after the holders have returned a page.
 struct PageLayout {
+    filter: Option<ExactFilter>,
     columns: Option<Columns>,
     copies_text: bool,
 }
@@ -104,17 +105,19 @@ fn parse_query(
         equalities: parameters.equalities,
         ranges: parameters.ranges,
     };
+    let filter = options.build_exact_filter()?;
     let query = ListQuery {
         since: parameters.since_us.map(Timestamp),
         until: parameters.until_us.map(Timestamp),
         author: parameters.author,
-        filter: options.build_filter()?,
+        filter: filter.as_ref().map(ExactFilter::get_holder_filter),
         known_ids: Vec::new(),
         cursor: parameters.cursor.unwrap_or(IdPrefix([0; 16])),
         last_address: parameters.last_address.unwrap_or(Address::MAX),
         max_record_count: limit,
     };
     let layout = PageLayout {
+        filter,
         columns: Columns::parse(&parameters.columns)?,
         copies_text: parameters.text_copies.unwrap_or(false),
     };
@@ -139,6 +142,10 @@ async fn read_page(
     };
     let mut page = state.peer.list_records(query).await?;
     let job = move || {
+        if let Some(filter) = &layout.filter {
+            page.records
+                .retain(|record| filter.matches_payload(record.payload()));
+        }
         if let Some(columns) = &layout.columns {
             truncate_page(&mut page, columns);
         }

@@ -67,11 +67,7 @@ fn escape_formula(text: Cow<'_, str>) -> Cow<'_, str> {
         visible_text
             .strip_prefix(['+', '-'])
             .is_some_and(|magnitude| {
-                magnitude.is_empty()
-                    || visible_text
-                        .replace(',', ".")
-                        .parse()
-                        .is_ok_and(f64::is_finite)
+                magnitude.is_empty() || lumen_query::parse_finite_number(visible_text).is_some()
             })
     };
     if visible_text.starts_with(FORMULA_PREFIXES) && !is_signed_number() {
@@ -92,7 +88,17 @@ mod tests {
         ] {
             assert_eq!(escape_formula(formula.into()), format!("'{formula}"));
         }
-        for text in ["-15,72184", "+3.5", "-1e-3", "-", "+", "a=b", ""] {
+        for text in [
+            "-15,72184",
+            "+3.5",
+            "-1,250.5",
+            "-5.5 ",
+            "-1e-3",
+            "-",
+            "+",
+            "a=b",
+            "",
+        ] {
             assert_eq!(escape_formula(text.into()), text);
         }
     }

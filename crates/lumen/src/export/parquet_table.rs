@@ -19,6 +19,7 @@ use super::table::{TIMESTAMP_COLUMN_INDEX, Table, append_column};
 
 /// A row group has about 32 MiB of records.
 const JOBS_PER_ROW_GROUP: usize = 128;
+const FIELDS_KEY: &str = "lumen.fields";
 const TEXT_COPIES_KEY: &str = "lumen.text_copies";
 
 /// Consecutive cells of one column. Only the values of its type are used.
@@ -104,7 +105,10 @@ pub(super) fn write_table(
             copied_indexes.push(index);
         }
         let value = serde_json::to_string(&copied_indexes)?;
-        metadata = Some(vec![KeyValue::new(TEXT_COPIES_KEY.into(), value)]);
+        metadata = Some(vec![
+            KeyValue::new(TEXT_COPIES_KEY.into(), value),
+            KeyValue::new(FIELDS_KEY.into(), table.describe_fields()),
+        ]);
     }
     let types = Vec::from_iter(header.values().copied());
     let fields = (header.iter().enumerate())

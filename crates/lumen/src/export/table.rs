@@ -123,8 +123,7 @@ impl Table {
                 has_capacity.then(|| self.columns.insert_full(name.into(), Column::default()).0)
             });
             if let Some(index) = index.filter(|_| infers_types) {
-                let text = lumen_query::get_cell_text(value);
-                self.columns[index].inference.add_text(&text);
+                self.columns[index].inference.add_value(value);
             }
         }
     }
@@ -178,6 +177,15 @@ impl Table {
                 column.declared_type.is_none() && column.inference.get_type()? != ColumnType::Text;
             is_converted.then_some((index, name.as_str()))
         })
+    }
+
+    /// The field name and type hint of each column after the metadata, as a JSON array.
+    pub(super) fn describe_fields(&self) -> String {
+        let fields = self.columns.iter().map(|(name, column)| {
+            let hint = (column.inference.get_hint()).filter(|_| column.declared_type.is_none());
+            serde_json::json!({"name": name, "hint": hint})
+        });
+        serde_json::Value::from_iter(fields).to_string()
     }
 
     /// Calls `use_row` with the text of each cell of the record `entry`, in the order of the header.

@@ -1,0 +1,220 @@
+//! The filter that decides a result. The reader applies it to the records that holders select.
+
+use std::cell::LazyCell;
+
+use serde_json::value::RawValue;
+
+use crate::decimal::Decimal;
+use crate::field::{Field, find_in_members, parse_array};
+use crate::filter::{Condition, Predicate, normalize_text, starts_with_words};
+use crate::number::{is_code, is_json_number, parse_quantity};
+use crate::{Filter, Members, QueryError, get_cell_text, parse_finite_number};
+
+/// An array below this path is a position of a GeoJSON line or polygon, and no list of alternatives.
+const GEOJSON_COORDINATE_PREFIX: &str = "geometry.coordinates.";
+
+/// A value in the form in which equality compares it.
+#[derive(Clone, Debug)]
+pub(crate) struct ComparedValue {
+    text: String,
+    quantity: Option<Decimal>,
+    /// Whether only normalization made `text` a number, as for `10²`.
+    has_digit_symbol: bool,
+}
+
+impl ComparedValue {
+    pub fn parse(value: &str) -> Self {
+        let text = normalize_text(value);
+        let is_digit_symbol = |character: char| {
+            character.is_numeric() && !matches!(character, '0'..='9' | '０'..='９')
+        };
+        let has_digit_symbol =
+            value.contains(is_digit_symbol) && parse_finite_number(&text).is_some();
+        let is_quantity = !has_digit_symbol && !is_code(&text) && parse_quantity(&text).is_some();
+        let quantity = is_quantity.then(|| Decimal::parse(&text)).flatten();
+        Self {
+            text,
+            quantity,
+            has_digit_symbol,
+        }
+    }
+}
+
+/// A test of one value.
+#[derive(Clone, Debug)]
+pub(crate) enum ExactPredicate {
+    Equals(ComparedValue),
+    /// The words are normalized.
+    StartsWithWords(String),
+    /// The bounds are inclusive.
+    InRange {
+        min: Decimal,
+        max: Decimal,
+    },
+}
+
+impl ExactPredicate {
+    /// Predicates of which at least one holds wherever this one does. The first counts against the
+    /// limits of a user's filter.
+    fn build_holder_predicates(&self) -> Vec<Predicate> {
+        match self {
+            Self::Equals(value) => {
+                let spellings = list_case_spellings(&value.text);
+                // `Predicate::Equals` takes the JSON number `1e5` for a code.
+                let range = (value.quantity.as_ref())
+                    .filter(|number| number.to_integer().is_some_and(|integer| integer >= 0))
+                    .map(|number| Predicate::InRange {
+                        min: number.rounded,
+                        max: number.rounded,
+                    });
+                spellings
+                    .iter()
+                    .map(|text| Predicate::from_value(text))
+                    .chain(range)
+                    .collect()
+            }
+            Self::StartsWithWords(words) => list_case_spellings(words)
+                .into_iter()
+                .map(Predicate::StartsWithWords)
+                .collect(),
+            // Rounding preserves the order of numbers.
+            Self::InRange { min, max } => vec![Predicate::InRange {
+                min: min.rounded,
+                max: max.rounded,
+            }],
+        }
+    }
+}
+
+/// The normalized `text`, and what its uppercase and lowercase forms normalize to. They differ for `ς` and `ß`.
+fn list_case_spellings(text: &str) -> Vec<String> {
+    let mut spellings = vec![text.to_owned()];
+    if text.contains(['σ', 'ς', 'ß']) {
+        let uppercase = text.to_uppercase();
+        for spelling in [
+            normalize_text(&uppercase),
+            normalize_text(&uppercase.to_lowercase()),
+        ] {
+            if !spellings.contains(&spelling) {
+                spellings.push(spelling);
+            }
+        }
+    }
+    spellings
+}
+
+/// Holds if any value of `field` satisfies any of the `predicates`.
+#[derive(Clone, Debug)]
+pub(crate) struct ExactCondition {
+    pub field: Field,
+    pub predicates: Vec<ExactPredicate>,
+}
+
+impl ExactCondition {
+    fn matches_members(&self, members: &Members) -> bool {
+        self.field.0.iter().any(|path| {
+            let map_value = |value| {
+                let elements =
+                    parse_array(value).filter(|_| !path.starts_with(GEOJSON_COORDINATE_PREFIX));
+                let mut values = elements.unwrap_or_else(|| vec![value]).into_iter();
+                values.find(|value| self.matches_scalar(value))
+            };
+            find_in_members(members, path, &map_value).is_some()
+        })
+    }
+
+    fn matches_scalar(&self, value: &RawValue) -> bool {
+        let text = get_cell_text(value);
+        let cell = LazyCell::new(|| ComparedValue::parse(&text));
+        let number = LazyCell::new(|| Decimal::parse(&text));
+        self.predicates.iter().any(|predicate| match predicate {
+            ExactPredicate::Equals(expected) => {
+                let quantity = if is_json_number(value) {
+                    &*number
+                } else {
+                    &cell.quantity
+                };
+                (quantity.is_some() && *quantity == expected.quantity)
+                    || (cell.has_digit_symbol == expected.has_digit_symbol
+                        && list_case_spellings(&expected.text).contains(&cell.text))
+            }
+            ExactPredicate::StartsWithWords(words) => (list_case_spellings(words).iter())
+                .any(|words| starts_with_words(&cell.text, words)),
+            ExactPredicate::InRange { min, max } => number
+                .as_ref()
+                .is_some_and(|number| (min..=max).contains(&number)),
+        })
+    }
+}
+
+/// Conditions that a payload must all satisfy. [`FilterOptions`](crate::FilterOptions) builds one.
+#[derive(Clone, Debug)]
+pub struct ExactFilter {
+    /// Each group has the conditions on the spellings of one field name.
+    groups: Vec<Vec<ExactCondition>>,
+    holder_filter: Filter,
+}
+
+impl ExactFilter {
+    pub(crate) fn new(groups: Vec<Vec<ExactCondition>>) -> Result<Self, QueryError> {
+        let build_conditions = |max_expansion: usize| {
+            Vec::from_iter(groups.iter().map(|group| {
+                Condition {
+                    field: Field(
+                        group
+                            .iter()
+                            .flat_map(|condition| condition.field.0.clone())
+                            .collect(),
+                    ),
+                    predicates: (group.iter().flat_map(|condition| &condition.predicates))
+                        .flat_map(|predicate| {
+                            predicate
+                                .build_holder_predicates()
+                                .into_iter()
+                                .take(max_expansion)
+                        })
+                        .collect(),
+                }
+            }))
+        };
+        Filter::new(build_conditions(1))?;
+        // Holders enforce the same limits on the expanded form. With fewer conditions, they select more.
+        let mut conditions = build_conditions(usize::MAX);
+        while Filter::new(conditions.clone()).is_err() {
+            conditions.sort_by_key(|condition| condition.predicates.len());
+            conditions.pop();
+        }
+        let holder_filter = Filter::new(conditions)?;
+        Ok(Self {
+            groups,
+            holder_filter,
+        })
+    }
+
+    /// The filter for holders, which matches every payload that this one does.
+    pub fn get_holder_filter(&self) -> Filter {
+        self.holder_filter.clone()
+    }
+
+    /// Whether `payload` is a JSON object that matches in every field. A missing field does not match.
+    pub fn matches_payload(&self, payload: &[u8]) -> bool {
+        Members::from_payload(payload).is_some_and(|members| {
+            self.groups
+                .iter()
+                .all(|group| matches_group(group, &members))
+        })
+    }
+}
+
+/// The spellings are alternatives, unless several are separate members, such as `n` and `N`.
+fn matches_group(group: &[ExactCondition], members: &Members) -> bool {
+    let mut exactly_named = group.iter().filter(|condition| {
+        (members.0.iter()).any(|(name, _)| condition.field.0.iter().any(|path| path == name))
+    });
+    match exactly_named.clone().count() {
+        0 | 1 => group
+            .iter()
+            .any(|condition| condition.matches_members(members)),
+        _ => exactly_named.all(|condition| condition.matches_members(members)),
+    }
+}
