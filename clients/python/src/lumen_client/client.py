@@ -1,5 +1,6 @@
 """A synchronous client of the HTTP API."""
 
+import contextlib
 import fcntl
 import functools
 import itertools
@@ -81,7 +82,9 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         """Returns the fields of `GET /v1/status`."""
-        return dict(self._send_request("GET", "/v1/status").json())
+        response = self._send_request("GET", "/v1/status")
+        with _convert_parse_errors():
+            return dict(response.json())
 
     def write_record(self, record: Record, timeout_s: float = 30.0) -> WriteResult:
         """Submits `record` and waits up to `timeout_s` for the save. Repeating it is harmless."""
@@ -100,13 +103,17 @@ class Client:
                 encode_record_stream(batch),
                 REQUEST_TIMEOUT_S + timeout_s,
             )
-            results += (_parse_write_result(json.loads(line)) for line in response.iter_lines())
+            with _convert_parse_errors():
+                # Unlike `str`, `bytes` does not split at U+2028, which JSON leaves unescaped.
+                for _, line in zip(batch, response.content.splitlines(), strict=True):
+                    results.append(_parse_write_result(json.loads(line)))
         return results
 
     def get_write_result(self, record_id: str) -> WriteResult | None:
         """Returns the state of an earlier write, or `None` if this peer never took the record."""
         response = self._get_by_id("/v1/writes", record_id)
-        return None if response is None else _parse_write_result(response.json())
+        with _convert_parse_errors():
+            return None if response is None else _parse_write_result(response.json())
 
     def read_record(self, record_id: str) -> Record | None:
         """Returns `None` for a confirmed absence. An unconfirmed one raises `unavailable`."""
@@ -190,7 +197,10 @@ class Client:
         def request_page(position: Parameters, known_ids: bytes) -> httpx.Response:
             method, path = ("POST", "/v1/new-records") if known_ids else ("GET", "/v1/records")
             parameters = {**query, **position}
-            return self._send_read_request(method, path, parameters, known_ids, media_type)
+            response = self._send_read_request(method, path, parameters, known_ids, media_type)
+            if response.headers.get("content-type") != media_type:
+                raise LumenError("invalid_response", f"the Content-Type is not {media_type}")
+            return response
 
         known_ids = IdList(b"") if cursor is None else cursor.start_listing(selection)
         return walk_ring(request_page, known_ids)
@@ -243,6 +253,8 @@ class Client:
                     headers={"Accept": media_type},
                     timeout=timeout_s,
                 )
+            except httpx.InvalidURL as error:
+                raise LumenError("invalid_request", f"{method} {path}: {error}") from error
             except httpx.RequestError as error:
                 raise LumenError("connection_failed", f"{method} {path}: {error}") from error
             if response.status_code != 429 or retry_count == MAX_OVERLOAD_RETRY_COUNT:
@@ -256,6 +268,14 @@ class Client:
         except (ValueError, KeyError, TypeError):
             api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")
         raise api_error
+
+
+@contextlib.contextmanager
+def _convert_parse_errors() -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, KeyError, TypeError) as error:
+        raise LumenError("invalid_response", f"cannot parse the body: {error!r}") from error
 
 
 def _check_hex_digits(name: str, value: object) -> None:

@@ -5,9 +5,10 @@ import fcntl
 import json
 import mmap
 import os
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from blake3 import blake3
 
@@ -40,52 +41,82 @@ class Cursor:
     """The records that earlier listings have returned. The file at `path` need not exist yet.
 
     The file changes only in `save`. Call that once the listed records are stored.
+    A listing locks the cursor until `save`, `close` or the deletion of this object.
     """
 
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).expanduser().resolve()
         self._selection_fields: dict[str, Any] | None = None
         self._new_ids: set[bytes] = set()
+        self._update_path = self.path.with_name(f"{self.path.name}.next")
+        self._lock: tuple[BinaryIO, Callable[[], object]] | None = None
 
     def start_listing(self, selection: Selection) -> IdList:
         """Returns the saved IDs, and discards those that were added since."""
-        self._selection_fields = selection.build_cursor_fields()
         self._new_ids = set()
-        return self._read_ids()
+        try:
+            self._acquire_lock()
+            self._selection_fields = selection.build_cursor_fields()
+            return self._read_ids()
+        except BaseException:
+            self.close()
+            raise
 
     def add_id(self, record_id: str) -> None:
         """Adds a record that the caller has received."""
+        # A listing can continue after `save` has released the lock.
+        self._acquire_lock()
         self._new_ids.add(bytes.fromhex(record_id[: 2 * ID_BYTES]))
 
     def save(self) -> None:
         """Makes later listings omit the records of the latest one. The update is atomic."""
         if self._selection_fields is None:
             raise LumenError("invalid_request", "the cursor was not used in a listing")
-        update_path = self.path.with_name(f"{self.path.name}.next")
-        with update_path.open("ab") as file:
-            try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                # Until the lock is taken, another export can rename the opened file to the cursor.
-                is_locked = os.path.samestat(os.fstat(file.fileno()), update_path.stat())
-            except (BlockingIOError, FileNotFoundError):
-                is_locked = False
-            if not is_locked:
-                raise self._build_error("another export is using it")
-            file.truncate(0)
-            hasher = blake3()
-            for part in self._encode_content():
-                hasher.update(part)
-                file.write(part)
-            file.write(hasher.digest())
-            file.flush()
-            os.fsync(file.fileno())
-            update_path.replace(self.path)
+        file = self._acquire_lock()
+        file.truncate(0)
+        hasher = blake3()
+        for part in self._encode_content():
+            hasher.update(part)
+            file.write(part)
+        file.write(hasher.digest())
+        file.flush()
+        os.fsync(file.fileno())
+        self._update_path.replace(self.path)
+        self.close()
         directory = os.open(self.path.parent, os.O_RDONLY)
         try:
             os.fsync(directory)
         finally:
             os.close(directory)
+
+    def close(self) -> None:
+        """Releases the lock, and discards the IDs that are not saved."""
         self._new_ids = set()
+        if self._lock is not None:
+            (_, close_file), self._lock = self._lock, None
+            close_file()
+
+    def _acquire_lock(self) -> BinaryIO:
+        """Returns the locked file that will replace the cursor."""
+        if self._lock is None:
+            if not self.path.parent.is_dir():
+                raise self._build_error("its directory does not exist")
+            try:
+                file = self._update_path.open("ab")
+            except OSError as error:
+                raise self._build_error(str(error)) from error
+            close_file = weakref.finalize(self, file.close)
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # Until the lock is taken, another export can rename the opened file to the cursor.
+                is_locked = os.path.samestat(os.fstat(file.fileno()), self._update_path.stat())
+            except (BlockingIOError, FileNotFoundError):
+                is_locked = False
+            if not is_locked:
+                close_file()
+                raise self._build_error("another export or unsaved Cursor is using it")
+            self._lock = file, close_file
+        return self._lock[0]
 
     def _encode_content(self) -> Iterator[bytes | memoryview]:
         yield FORMAT_LINE + json.dumps(self._selection_fields).encode() + b"\n"
@@ -101,8 +132,6 @@ class Cursor:
         try:
             file = self.path.open("rb")
         except FileNotFoundError:
-            if not self.path.parent.is_dir():
-                raise self._build_error("its directory does not exist") from None
             return IdList(b"")
         with file:
             if file.read(len(FORMAT_LINE)) != FORMAT_LINE:

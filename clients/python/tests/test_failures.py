@@ -1,0 +1,74 @@
+"""Cursors in use, pages that differ in their columns, and unusual responses."""
+
+import io
+import json
+
+import httpx
+import pyarrow.parquet
+import pytest
+from conftest import run_lumen
+from test_queries import save_payloads
+
+from lumen_client import AuthorKey, Client, Cursor, LumenError, ring_walk
+
+RECORD = AuthorKey.generate().sign_record(b"heron")
+
+
+def create_mock_client(content):
+    client = Client("127.0.0.1:1", "token")
+    transport = httpx.MockTransport(lambda _: httpx.Response(200, content=content))
+    client._http = httpx.Client(base_url="http://127.0.0.1:1", transport=transport)
+    return client
+
+
+def test_cursor_is_locked_from_the_listing_until_it_is_saved_or_closed(writer, tmp_path):
+    key = AuthorKey.generate()
+    save_payloads(writer, key, [{"n": 1}])
+    first, second = Cursor(tmp_path / "cursor"), Cursor(tmp_path / "cursor")
+    assert writer.read_table(author=key.author, cursor=first).num_rows == 1
+    with pytest.raises(LumenError, match="is using it"):
+        writer.read_table(author=key.author, cursor=second)
+    first.close()
+    assert writer.read_table(author=key.author, cursor=second).num_rows == 1
+    second.save()
+    assert writer.read_table(author=key.author, cursor=first).num_rows == 0
+
+
+def test_joined_pages_equal_the_parquet_export(writer, data_directories, monkeypatch):
+    monkeypatch.setattr(ring_walk, "PAGE_RECORD_COUNT", 1)
+    key = AuthorKey.generate()
+    payloads = [
+        {"record_id": "a", "n": "NA", "ok": "NA", "size": "-1,250", "code": "1,250", "no": "NA"},
+        {"record_id_": "b", "n": "1", "ok": True, "size": "2,5", "code": "2.5"},
+        {"n": " ", "size": "NA", "code": "NA"},
+    ]
+    save_payloads(writer, key, payloads)
+    content = run_lumen(data_directories[0], "export", "--author", key.author, "--format=parquet")
+    expected = pyarrow.parquet.read_table(io.BytesIO(content))
+    assert writer.read_table(author=key.author).to_pylist() == expected.to_pylist()
+
+
+@pytest.mark.parametrize("content", [b"<html></html>", b"", b"1"])
+def test_response_of_another_server_is_invalid(content):
+    client = create_mock_client(content)
+    for send_request in [
+        client.get_status,
+        client.read_table,
+        lambda: list(client.list_records()),
+        lambda: client.write_record(RECORD),
+        lambda: client.get_write_result(RECORD.id),
+    ]:
+        with pytest.raises(LumenError, match="invalid_response"):
+            send_request()
+
+
+def test_machine_id_may_contain_a_unicode_line_separator():
+    replicas = [{"peer_id": "0", "machine_id": "lab\u2028laptop"}]
+    result = {"id": RECORD.id, "status": "saved", "replicas": replicas}
+    client = create_mock_client(json.dumps(result, ensure_ascii=False).encode())
+    assert client.write_record(RECORD).status == "saved"
+
+
+def test_overlong_url_is_an_invalid_request():
+    with pytest.raises(LumenError, match="invalid_request"):
+        create_mock_client(b"").read_table([f"{index:0253}" for index in range(256)])
