@@ -1,6 +1,7 @@
 //! A typed client of the HTTP API. It connects directly, never through a proxy.
 
 mod imports;
+mod liveness;
 mod response;
 
 use std::net::SocketAddr;
@@ -38,7 +39,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_OVERLOAD_RETRY_COUNT: usize = 3600;
 
-/// A client of one peer. Clones share a connection pool. Requests have no client-side timeout.
+/// A client of one peer. Clones share a connection pool. A request waits as long as the peer
+/// answers health checks.
 #[derive(Clone)]
 pub struct Client {
     http: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
@@ -345,7 +347,12 @@ impl Client {
                 body.collect().await?.to_bytes(),
             ))
         };
-        exchange.await.map_err(ClientError::Connection)
+        let result = tokio::select! {
+            biased;
+            result = exchange => result,
+            error = self.wait_until_unresponsive() => Err(error),
+        };
+        result.map_err(ClientError::Connection)
     }
 
     async fn read_verified_record(
