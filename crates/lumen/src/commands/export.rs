@@ -69,12 +69,6 @@ pub(super) async fn run_command(
     context: &Context,
     arguments: Arguments,
 ) -> anyhow::Result<Outcome> {
-    if let (Some(since), Some(until)) = (arguments.since, arguments.until) {
-        anyhow::ensure!(
-            since < until,
-            "--since {since} must be before --until {until}, which is exclusive"
-        );
-    }
     let output = arguments.output.filter(|path| path != "-");
     let parse_extension = || {
         let extension = output.as_ref()?.extension()?.to_str()?;
@@ -105,6 +99,13 @@ pub(super) async fn run_command(
             .or_else(parse_extension)
             .unwrap_or(ExportFormat::Jsonl),
     };
+    if let Err(error) = query.check_options(output.as_deref()) {
+        clap::Error::raw(
+            clap::error::ErrorKind::ValueValidation,
+            format!("{error:#}\n"),
+        )
+        .exit();
+    }
     let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
     anyhow::ensure!(
         !(is_terminal && output.is_none() && query.format == ExportFormat::Parquet),
@@ -125,7 +126,7 @@ pub(super) async fn run_command(
                 true => indicatif::ProgressBar::hidden(),
                 false => create_progress_bar(RING_LENGTH),
             };
-            export_to_stream(&client, &query, std::io::stdout(), &progress).await?
+            export_to_stream(&client, &query, super::terminal::open_stdout(), &progress).await?
         }
     };
     match &output {

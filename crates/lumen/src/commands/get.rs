@@ -33,7 +33,7 @@ pub(super) async fn run_command(
     let mut stdout = std::io::stdout();
     if context.json {
         writeln!(
-            stdout,
+            super::terminal::open_stdout(),
             "{}",
             serde_json::to_string(&DecodedRecord::from(&*record))?
         )?;

@@ -33,9 +33,12 @@ pub(super) fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8
     Ok(content)
 }
 
-/// A date means midnight, and a time without an offset is UTC.
+/// A date means midnight, and a time without an offset or time zone is UTC.
 pub(super) fn parse_time(text: &str) -> anyhow::Result<jiff::Timestamp> {
     text.parse()
-        .or_else(|_| TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?))
+        .or_else(|_| match text.contains('[') {
+            true => Ok(text.parse::<jiff::ZonedDateTime>()?.timestamp()),
+            false => TimeZone::UTC.to_timestamp(text.parse::<DateTime>()?),
+        })
         .context("expected a time such as 2024-05-17 or 2024-05-17T06:30:00Z")
 }

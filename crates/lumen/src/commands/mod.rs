@@ -23,6 +23,7 @@ mod run;
 mod scrub;
 mod status;
 mod sync;
+mod terminal;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -187,7 +188,7 @@ impl Context {
         } else {
             format_text(result)
         };
-        Ok(writeln!(std::io::stdout(), "{text}")?)
+        Ok(writeln!(terminal::open_stdout(), "{text}")?)
     }
 }
 

@@ -46,10 +46,7 @@ pub async fn export_to_stream(
     output: impl Write + Send,
     progress: &ProgressBar,
 ) -> anyhow::Result<ExportReport> {
-    anyhow::ensure!(
-        query.cursor_path.is_none(),
-        "--cursor needs --output FILE, because the reader of a pipe may lose records that the cursor then skips"
-    );
+    query.refuse_cursor()?;
     let columns = query.parse_columns()?;
     let mut output = BufWriter::new(output);
     let mut table = Table::new(query.format, columns.clone())

@@ -101,6 +101,33 @@ pub struct ExportQuery {
 }
 
 impl ExportQuery {
+    /// Refuses options that are invalid for any peer. `output_path` is `None` for a stream.
+    pub(crate) fn check_options(&self, output_path: Option<&Path>) -> anyhow::Result<()> {
+        if let (Some(since_us), Some(until_us)) = (self.selection.since_us, self.selection.until_us)
+        {
+            ensure!(
+                since_us < until_us,
+                "--since {} must be before --until {}, which is exclusive",
+                jiff::Timestamp::from_microsecond(since_us)?,
+                jiff::Timestamp::from_microsecond(until_us)?
+            );
+        }
+        self.parse_columns()?;
+        match output_path {
+            Some(_) => Ok(()),
+            None => self.refuse_cursor(),
+        }
+    }
+
+    /// Refuses a cursor, which an export to a stream cannot use.
+    pub(super) fn refuse_cursor(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.cursor_path.is_none(),
+            "--cursor needs --output FILE, because the reader of a pipe may lose records that the cursor then skips"
+        );
+        Ok(())
+    }
+
     /// Also validates the filter, so that no invalid option creates a file.
     pub(super) fn parse_columns(&self) -> anyhow::Result<Option<Columns>> {
         self.selection.filter.build_filter()?;
