@@ -69,6 +69,16 @@ impl Shares {
         self.byte_count -= (self.by_number.remove(&number)).map_or(0, |share| share.byte_count);
     }
 
+    /// Evicts stalled connections until `byte_count` further bytes fit `max_bytes`. Returns whether they do.
+    fn free_capacity(&mut self, byte_count: u64, max_bytes: usize) -> bool {
+        while self.byte_count > 0 && self.byte_count + byte_count > max_bytes as u64 {
+            if self.evict_stalled_connection().is_none() {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Closes the stalled connection with the oldest share. `None` if there is none.
     fn evict_stalled_connection(&mut self) -> Option<()> {
         let (number, connection) = self.by_number.iter().find_map(|(number, share)| {
@@ -95,12 +105,8 @@ impl<const MAX_BYTES: usize> BodyBudget<MAX_BYTES> {
         may_exceed_budget: bool,
     ) -> Result<Reservation, ApiError> {
         let mut shares = self.0.lock();
-        while shares.byte_count > 0 && shares.byte_count + byte_count > MAX_BYTES as u64 {
-            match shares.evict_stalled_connection() {
-                Some(()) => {}
-                None if may_exceed_budget => break,
-                None => return Err(ApiError::Overloaded),
-            }
+        if !shares.free_capacity(byte_count, MAX_BYTES) && !may_exceed_budget {
+            return Err(ApiError::Overloaded);
         }
         let connection = CONNECTION.get();
         *connection.progress.lock() = (Instant::now(), 0);
@@ -118,6 +124,22 @@ impl<const MAX_BYTES: usize> BodyBudget<MAX_BYTES> {
             shares: self.0.clone(),
             number,
         })
+    }
+
+    /// Adds `byte_count` to `reservation`, and evicts stalled connections if needed.
+    pub fn extend_reservation(
+        &self,
+        reservation: &Reservation,
+        byte_count: u64,
+    ) -> Result<(), ApiError> {
+        let mut shares = self.0.lock();
+        if !shares.free_capacity(byte_count, MAX_BYTES) {
+            return Err(ApiError::Overloaded);
+        }
+        let share = shares.by_number.get_mut(&reservation.number);
+        share.ok_or(ApiError::Overloaded)?.byte_count += byte_count;
+        shares.byte_count += byte_count;
+        Ok(())
     }
 
     /// Charges the body of `response` until its last byte is written. A streamed body is exempt.

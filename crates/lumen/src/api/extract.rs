@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use lumen_core::RecordId;
 use serde::de::DeserializeOwned;
 
@@ -53,33 +53,39 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for IdSegme
 }
 
 /// Reads a body of at most `max_bytes`. A declared length beyond that is refused before any byte
-/// is read. The body counts against the API's memory bound until the reservation is dropped.
+/// is read. The body counts against the API's memory bound until the reservation is dropped:
+/// with its declared length, or else with the bytes that have arrived.
 pub(super) async fn read_body(
     state: &ApiState,
-    body: Body,
+    mut body: Body,
     max_bytes: usize,
 ) -> Result<(Bytes, Reservation), ApiError> {
-    let byte_count = body.size_hint().upper().unwrap_or(max_bytes as u64);
-    if byte_count > max_bytes as u64 {
+    let declared_bytes = body.size_hint().upper().unwrap_or(0);
+    if declared_bytes > max_bytes as u64 {
         return Err(ApiError::BodyTooLarge { max_bytes });
     }
-    let reservation = state
-        .body_budgets
-        .requests
-        .reserve_bytes(byte_count, false)?;
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-        Ok(Ok(collected)) => {
-            reservation.finish_transfer();
-            Ok((collected.to_bytes(), reservation))
+    let budget = &state.body_budgets.requests;
+    let reservation = budget.reserve_bytes(declared_bytes, false)?;
+    let mut content = Vec::with_capacity(declared_bytes as usize);
+    let reading = async {
+        while let Some(frame) = body.frame().await {
+            let frame = frame.map_err(|error| {
+                ApiError::InvalidRequest(format!("cannot read the request body: {error}"))
+            })?;
+            let chunk = frame.into_data().unwrap_or_default();
+            if content.len() + chunk.len() > max_bytes {
+                return Err(ApiError::BodyTooLarge { max_bytes });
+            }
+            if declared_bytes == 0 {
+                budget.extend_reservation(&reservation, chunk.len() as u64)?;
+            }
+            content.extend_from_slice(&chunk);
         }
-        Ok(Err(error)) if error.is::<LengthLimitError>() => {
-            Err(ApiError::BodyTooLarge { max_bytes })
-        }
-        Ok(Err(error)) => Err(ApiError::InvalidRequest(format!(
-            "cannot read the request body: {error}"
-        ))),
-        Err(_) => Err(ApiError::RequestTimeout),
-    }
+        Ok(())
+    };
+    (tokio::time::timeout(BODY_TIMEOUT, reading).await).map_err(|_| ApiError::RequestTimeout)??;
+    reservation.finish_transfer();
+    Ok((content.into_boxed_slice().into(), reservation))
 }
 
 /// Whether the `Accept` header names `media_type` explicitly.

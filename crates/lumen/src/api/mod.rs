@@ -18,6 +18,7 @@ mod recent_writes;
 mod regions;
 mod server;
 mod types;
+mod unknown_parameters;
 mod uploads;
 mod writes;
 
@@ -130,12 +131,16 @@ fn build_public_routes() -> OpenApiRouter<Arc<ApiState>> {
         .routes(routes!(page_sessions::start_page_session))
 }
 
-/// Builds the description on request, so that an idle peer does not keep it in memory.
-async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
-    let mut description = build_described_routes()
+fn build_description() -> utoipa::openapi::OpenApi {
+    build_described_routes()
         .merge(build_page_routes())
         .merge(build_public_routes())
-        .into_openapi();
+        .into_openapi()
+}
+
+/// Builds the description on request, so that an idle peer does not keep it in memory.
+async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
+    let mut description = build_description();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description
         .components
@@ -170,14 +175,20 @@ pub(crate) fn build_router(
     });
     tokio::spawn(imports::watch_imports(state.clone()));
     let page_access = middleware::from_fn_with_state(state.clone(), access::admit_page_request);
+    let parameter_check = middleware::from_fn(unknown_parameters::refuse_unknown_parameters);
     Router::from(build_described_routes())
         .route("/openapi.json", get(describe_api))
+        .route_layer(parameter_check.clone())
         .route_layer(middleware::from_fn_with_state(
             state.clone(),
             access::admit_request,
         ))
-        .merge(build_page_routes().route_layer(page_access))
-        .merge(build_public_routes())
+        .merge(
+            build_page_routes()
+                .route_layer(parameter_check.clone())
+                .route_layer(page_access),
+        )
+        .merge(build_public_routes().route_layer(parameter_check))
         .merge(page::build_page_file_routes())
         .fallback(async || ApiError::NotFound("the API has no such path".into()))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)

@@ -1,6 +1,7 @@
 //! Filters, columns, Parquet and incremental exports, through the command line and the HTTP API.
 
 mod export_resumption;
+mod requests;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -104,7 +105,7 @@ async fn filters_select_the_same_records_in_the_command_and_the_api() -> Result<
     ] {
         assert_failure(
             cluster.build_command(0, &["export"]).args(arguments),
-            1,
+            2,
             expected,
         );
     }
