@@ -8,6 +8,7 @@ use lumen_core::{Address, PeerId, Timestamp};
 use lumen_net::{PeerAddress, Ticket};
 use serde::{Deserialize, Serialize};
 
+use crate::network_time::ClockErrors;
 use crate::partition::{MachinePositions, Suspicion};
 use crate::public_contacts::{FIRST_PUBLIC_SEEDS, PublicContacts};
 use crate::record::truncate_address;
@@ -51,6 +52,9 @@ pub(super) struct Contacts {
     pub suspicion: Option<(Suspicion, Duration)>,
     /// The network time at which the neighborhood was last known.
     pub updated_at: Timestamp,
+    /// Stored after the other fields, from version 3 of the file on.
+    #[serde(skip)]
+    pub clock_errors: ClockErrors,
     /// The latest public socket address of this peer.
     pub own_socket_address: Option<SocketAddr>,
     /// The time online minus the time offline at that address, at `updated_at`.

@@ -15,8 +15,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_core::Timestamp;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::partition::MachinePositions;
 use super::pause_detector::PauseDetector;
 use super::record::MachineHash;
 use super::timing::{EVENT_LIFETIME, REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
@@ -56,6 +58,14 @@ fn find_median(sorted_offsets: &[i64], own_offset: i64) -> Option<i64> {
     (middle > 0).then(|| own_offset.clamp(sorted_offsets[middle - 1], sorted_offsets[middle]))
 }
 
+/// How far each clock was ahead of network time. The remaining clocks can thus continue network time
+/// when a restart, a jump or a new epoch has discarded the clocks behind a partition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ClockErrors {
+    own_us: i64,
+    by_machine_us: BTreeMap<MachineHash, i64>,
+}
+
 struct Sample {
     offset_us: i64,
     taken_at: Instant,
@@ -86,10 +96,14 @@ pub(super) struct NetworkTime {
     last_jump_at: Instant,
     jump: Option<Jump>,
     pause_detector: PauseDetector,
+    /// From before the start, or from when the clocks were last discarded.
+    earlier_errors: ClockErrors,
+    /// Whether `view_clocks` lacks a machine that is behind a suspected partition.
+    has_lost_votes: bool,
 }
 
 impl NetworkTime {
-    pub fn new(wall_time: Timestamp, now: Instant) -> Self {
+    pub fn new(wall_time: Timestamp, earlier_errors: ClockErrors, now: Instant) -> Self {
         Self {
             origin: now,
             own_offset_us: wall_time.0,
@@ -100,6 +114,8 @@ impl NetworkTime {
             last_jump_at: now,
             jump: None,
             pause_detector: PauseDetector::default(),
+            earlier_errors,
+            has_lost_votes: false,
         }
     }
 
@@ -119,6 +135,7 @@ impl NetworkTime {
             .saturating_add(self.pause_detector.poll_pause(now).unwrap_or_default());
         if length >= SLOW_ROUND_TRIP {
             if self.has_median() && !self.is_uncertain(now) {
+                self.retain_clock_errors();
                 self.jump = Some(Jump {
                     min_offset_us: self.compute_median_us(),
                     deadline: now + SUSPICION_TIMEOUT,
@@ -192,17 +209,23 @@ impl NetworkTime {
         Some(reading)
     }
 
-    /// Replaces the clocks of the view's other machines, except for those that satisfy `is_retained`.
+    /// Replaces the clocks of the view's other machines, except for those of `missing_machines`.
     /// The newest reading of each machine counts.
     pub fn set_view_clocks(
         &mut self,
         clocks: impl IntoIterator<Item = (MachineHash, ClockReading)>,
-        is_retained: impl Fn(MachineHash) -> bool,
+        missing_machines: &MachinePositions,
     ) {
-        let retained = (self.view_clocks.drain(..)).filter(|(machine, _)| is_retained(*machine));
+        let retained = (self.view_clocks.drain(..))
+            .filter(|(machine, _)| missing_machines.contains_key(machine));
         let mut clocks = Vec::from_iter(retained.chain(clocks));
         clocks.sort_unstable_by_key(|(machine, reading)| (*machine, Reverse(reading.read_at)));
         clocks.dedup_by_key(|(machine, _)| *machine);
+        self.has_lost_votes = (missing_machines.keys()).any(|missing| {
+            clocks
+                .binary_search_by_key(missing, |(machine, _)| *machine)
+                .is_err()
+        });
         let readings = clocks.iter().map(|(_, reading)| *reading);
         let mut offsets = Vec::from_iter(readings.map(|reading| self.get_offset_us(reading)));
         offsets.sort_unstable();
@@ -261,7 +284,69 @@ impl NetworkTime {
             })
     }
 
+    /// Call this before discarding the view's clocks.
+    pub fn retain_clock_errors(&mut self) {
+        self.earlier_errors = self.compute_clock_errors();
+    }
+
+    /// The present errors, or the earlier ones until there is a median.
+    pub fn compute_clock_errors(&self) -> ClockErrors {
+        if !self.has_median() {
+            return self.earlier_errors.clone();
+        }
+        let median_us = self.compute_median_us();
+        let relayed =
+            (self.view_clocks.iter()).map(|(machine, it)| (*machine, self.get_offset_us(*it)));
+        let sampled = (self.samples.iter()).map(|(machine, it)| (*machine, it.offset_us));
+        ClockErrors {
+            own_us: self.own_offset_us.saturating_sub(median_us),
+            by_machine_us: (relayed.chain(sampled))
+                .map(|(machine, offset_us)| (machine, offset_us.saturating_sub(median_us)))
+                .collect(),
+        }
+    }
+
+    /// The median of the own and the sampled clocks, each without its earlier error.
+    fn find_corrected_median_us(&self) -> Option<i64> {
+        let errors = &self.earlier_errors;
+        let mut offsets = Vec::from_iter(self.samples.iter().filter_map(|(machine, sample)| {
+            Some(
+                sample
+                    .offset_us
+                    .saturating_sub(*errors.by_machine_us.get(machine)?),
+            )
+        }));
+        offsets.sort_unstable();
+        find_median(&offsets, self.own_offset_us.saturating_sub(errors.own_us))
+    }
+
+    /// The time since the network time `start`, which precedes the start or the latest jump. Clocks
+    /// that were already fast then do not lengthen it.
+    pub fn measure_downtime(&self, start: Timestamp, now: Instant) -> Duration {
+        let corrected_time = self
+            .find_corrected_median_us()
+            .map_or(Timestamp::MAX, |offset_us| {
+                Timestamp(offset_us.saturating_add(self.get_elapsed_us(now)))
+            });
+        self.get_time(now)
+            .min(corrected_time)
+            .saturating_duration_since(start)
+    }
+
     fn compute_median_us(&self) -> i64 {
+        let (median_us, own_us) = (self.compute_present_median_us(), self.own_offset_us);
+        if self.has_lost_votes
+            && let Some(corrected_us) = self.find_corrected_median_us()
+            && corrected_us.abs_diff(median_us) > RELAY_TOLERANCE_US
+            && let [lowest_us, .., highest_us] = self.sample_offsets_us[..]
+        {
+            // If no clock is near it, the wrong ones have probably been set right since.
+            return corrected_us.clamp(lowest_us.min(own_us), highest_us.max(own_us));
+        }
+        median_us
+    }
+
+    fn compute_present_median_us(&self) -> i64 {
         let (offsets, own_offset_us) = (&self.sample_offsets_us, self.own_offset_us);
         let sample_median_us = find_median(offsets, own_offset_us).unwrap_or(own_offset_us);
         let outlier_count = offsets.len() / SAMPLES_PER_OUTLIER;
@@ -299,7 +384,7 @@ mod tests {
 
     /// Network time 0 from 20 correct samples, at a peer whose own clock is at `own_us`.
     fn create_sampled_time(own_us: i64, now: Instant) -> NetworkTime {
-        let mut time = NetworkTime::new(Timestamp(own_us), now);
+        let mut time = NetworkTime::new(Timestamp(own_us), ClockErrors::default(), now);
         (0..20).for_each(|index| add_sample(&mut time, index, 0, now));
         time
     }
@@ -307,7 +392,7 @@ mod tests {
     fn add_sample(time: &mut NetworkTime, machine_index: usize, clock_us: i64, now: Instant) {
         let machine = MachineHash::from_machine_id(&machine_index.to_string());
         time.add_sample(machine, Timestamp(clock_us), now, now);
-        time.set_view_clocks([], |_| false);
+        time.set_view_clocks([], &MachinePositions::new());
     }
 
     /// Each combination of a suspend, an own clock error before and after it, and one wrong sample.

@@ -17,7 +17,7 @@ use crate::timing::{EVENT_LIFETIME, TICK_INTERVAL};
 use crate::{Environment, Membership, Neighborhood};
 
 const CONTACTS_FILE: &str = "contacts";
-const FORMAT_VERSION: u16 = 2;
+const FORMAT_VERSION: u16 = 3;
 
 /// The value of a contacts file of version 1.
 #[derive(Deserialize)]
@@ -79,7 +79,13 @@ pub(super) async fn read_contacts(environment: &Environment) -> Result<Contacts,
                 let stored = files.read_value::<ContactsV1>(CONTACTS_FILE, 1)?;
                 Ok(stored.map(Contacts::from))
             }
-            result => result,
+            Err(StoreError::UnsupportedVersion { version: 2, .. }) => {
+                files.read_value(CONTACTS_FILE, 2)
+            }
+            result => Ok(result?.map(|(contacts, clock_errors)| Contacts {
+                clock_errors,
+                ..contacts
+            })),
         }
     });
     Ok(read.await?.unwrap_or_default())
@@ -105,7 +111,11 @@ pub async fn try_write_contacts(membership: &Membership) -> Result<(), StoreErro
     }
     let write = membership.environment.run_state_file_job(move |files| {
         let _guard = guard;
-        files.write_value(CONTACTS_FILE, FORMAT_VERSION, &contacts)
+        files.write_value(
+            CONTACTS_FILE,
+            FORMAT_VERSION,
+            &(&contacts, &contacts.clock_errors),
+        )
     });
     write.await
 }

@@ -108,8 +108,8 @@ impl State {
             table: RoutingTable::new(own.position),
             own,
             has_departed: false,
+            time: NetworkTime::new(wall_time, contacts.clock_errors.clone(), now),
             contacts,
-            time: NetworkTime::new(wall_time, now),
             partition: PartitionDetector::default(),
             merge: MergeDetector::default(),
             probes: ProbeScheduler::default(),
@@ -192,12 +192,16 @@ impl State {
         let clocks = (self.view.iter())
             .filter(|member| member.machine != self.own.machine)
             .map(|member| (member.machine, member.clock));
-        (self.time).set_view_clocks(clocks, |machine| self.partition.is_missing(machine));
+        let missing_machines = self.partition.list_missing_outside(AddressRange::EMPTY);
+        self.time.set_view_clocks(clocks, &missing_machines);
     }
 
     /// Starts an epoch with an empty view.
     pub fn restart_discovery(&mut self) {
         self.update_contacts();
+        if self.is_discovered {
+            self.time.retain_clock_errors();
+        }
         self.view = View::new(self.own.position);
         self.table = RoutingTable::new(self.own.position);
         self.links = Links::default();
@@ -246,8 +250,7 @@ impl State {
         self.ringless_member_ids.clear();
         let downtime = self
             .time
-            .get_time(self.now)
-            .saturating_duration_since(self.contacts.updated_at);
+            .measure_downtime(self.contacts.updated_at, self.now);
         self.partition
             .restore_suspicion(self.contacts.suspicion.take(), downtime, self.now);
         let mut missing = std::mem::take(&mut self.contacts.expected_machines);
@@ -304,6 +307,7 @@ impl State {
         self.contacts.own_uptime_seconds = self.own.uptime.get_seconds(self.now);
         self.contacts.expected_machines = self.list_machines(self.view.iter_online());
         self.contacts.suspicion = self.partition.export_suspicion(self.now);
+        self.contacts.clock_errors = self.time.compute_clock_errors();
         self.contacts.updated_at = self.time.get_time(self.now);
     }
 

@@ -6,7 +6,7 @@ use lumen_core::Timestamp;
 use lumen_sim::scale::{MembershipPeer, MembershipRing};
 use lumen_sim::{Direction, LinkProfile};
 
-use super::{DAY_US, create_ring, get_epoch, run_test, sleep_seconds};
+use super::{DAY_US, create_ring, get_epoch, is_partition_suspected, run_test, sleep_seconds};
 
 #[track_caller]
 fn assert_network_time(peer: &MembershipPeer, expected: Timestamp) {
@@ -192,4 +192,37 @@ fn short_suspends_add_up_to_an_epoch() {
             assert_eq!(get_epoch(&ring.peers[0]), expected_epoch);
         }
     });
+}
+
+#[test]
+fn restarts_beside_wrong_clocks_keep_network_time_and_the_suspicion() {
+    for offset_us in [DAY_US, -DAY_US] {
+        run_test(async |simulation| {
+            let mut ring = create_ring(&simulation, 11).await;
+            let machines = Vec::from_iter(ring.peers[..3].iter().map(|peer| peer.setup.machine));
+            let set_offsets = |offset_us| {
+                (machines[1..].iter())
+                    .for_each(|it| simulation.get_clock(*it).set_offset_us(offset_us));
+            };
+            set_offsets(offset_us);
+            sleep_seconds(60).await;
+            (simulation.network()).partition_machines(machines.clone(), Direction::Both);
+            sleep_seconds(60).await;
+            // The second pass follows a correction of both wrong clocks.
+            for _ in 0..2 {
+                for index in [0, 1, 2, 0] {
+                    let peer = ring.restart_peer(index).await;
+                    peer.wait_until_known().await;
+                    sleep_seconds(20).await;
+                    assert!(
+                        is_partition_suspected(&peer),
+                        "peer {index}, offset_us {offset_us}"
+                    );
+                    assert_network_time(&peer, simulation.get_true_time());
+                }
+                set_offsets(0);
+                sleep_seconds(60).await;
+            }
+        });
+    }
 }
