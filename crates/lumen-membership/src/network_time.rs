@@ -176,7 +176,16 @@ impl NetworkTime {
             .chain([self.own_offset_us])
             .find(|it| round_trip_time > 2 * SLOW_ROUND_TRIP && possible_offsets_us.contains(it))
             .unwrap_or_else(|| get_offset_us(sent_at + round_trip_time / 2));
-        if let Some(previous) = previous {
+        // A step that the machine announced long ago says nothing about a pause.
+        let is_announced = (self.view_clocks.iter()).any(|(other, reading)| {
+            *other == machine
+                && previous.is_some_and(|previous| previous.taken_at < reading.read_at)
+                && now - reading.read_at > SUSPICION_TIMEOUT
+                && self.get_offset_us(*reading).abs_diff(offset_us) <= RELAY_TOLERANCE_US
+        });
+        if let Some(previous) = previous
+            .filter(|it| !is_announced || it.offset_us.abs_diff(offset_us) <= RELAY_TOLERANCE_US)
+        {
             let step = Timestamp(*possible_offsets_us.start())
                 .saturating_duration_since(Timestamp(previous.offset_us))
                 .saturating_sub(previous.round_trip_time);
@@ -289,9 +298,9 @@ impl NetworkTime {
         self.earlier_errors = self.compute_clock_errors();
     }
 
-    /// The present errors, or the earlier ones until there is a median.
+    /// The present errors, or the earlier ones until enough machines are sampled.
     pub fn compute_clock_errors(&self) -> ClockErrors {
-        if !self.has_median() {
+        if !self.has_median() || self.jump.is_some() {
             return self.earlier_errors.clone();
         }
         let median_us = self.compute_median_us();

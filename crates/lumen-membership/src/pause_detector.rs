@@ -8,10 +8,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::record::MachineHash;
-use super::timing::{SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
+use super::timing::{REQUEST_TIMEOUT, SLOW_ROUND_TRIP, SUSPICION_TIMEOUT};
 
 /// This many machines decide a vote, either way. They outvote two clocks that were set.
 const DECIDING_MACHINE_COUNT: usize = 3;
+/// One pause gives equal steps, each measured with an error of up to two round trips.
+const MAX_STEP_DIFFERENCE: Duration = REQUEST_TIMEOUT.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct PauseDetector {
@@ -41,17 +43,22 @@ impl PauseDetector {
         self.steps.contains_key(&machine)
     }
 
-    /// Ends a decided vote, and returns the length of the pause that it found. At its deadline, the
-    /// machines that have answered decide.
+    /// Ends a decided or expired vote, and returns the length of the pause that it found.
     pub fn poll_pause(&mut self, now: Instant) -> Option<Duration> {
         let deadline = self.deadline?;
-        let (stepped, unchanged): (Vec<Duration>, Vec<_>) =
+        let (mut stepped, unchanged): (Vec<Duration>, Vec<_>) =
             (self.steps.values()).partition(|step| **step >= SLOW_ROUND_TRIP);
-        if stepped.len().max(unchanged.len()) < DECIDING_MACHINE_COUNT && now < deadline {
-            return None;
+        stepped.sort_unstable();
+        let pause = (stepped.windows(DECIDING_MACHINE_COUNT))
+            .find(|steps| {
+                steps
+                    .iter()
+                    .all(|step| *step - steps[0] <= MAX_STEP_DIFFERENCE)
+            })
+            .map(|steps| steps[0]);
+        if pause.is_some() || unchanged.len() >= DECIDING_MACHINE_COUNT || now >= deadline {
+            *self = Self::default();
         }
-        *self = Self::default();
-        let is_majority = stepped.len() > unchanged.len();
-        stepped.into_iter().min().filter(|_| is_majority)
+        pause
     }
 }
