@@ -5,11 +5,11 @@ use std::sync::Arc;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
+use crate::Membership;
 use crate::partition::MachinePositions;
 use crate::probes::merge_view;
 use crate::record::MachineHash;
 use crate::timing::{REFRESH_INTERVAL, TYPICAL_ROUND_TRIP};
-use crate::{Membership, PeerRecord};
 
 /// Repeats the look-ups at growing intervals, and at once when the set of machines changes.
 pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
@@ -37,11 +37,10 @@ pub(super) async fn run_lookup_loop(membership: Arc<Membership>) {
 }
 
 async fn look_up_machines(membership: &Arc<Membership>, mut machines: MachinePositions) {
-    let get_machine = |record: &PeerRecord| MachineHash::from_machine_id(&record.machine_id);
     let mut found = Vec::new();
     while let Some(&target) = machines.values().next() {
         if let Ok((range, mut records)) = membership.search_records(target).await {
-            records.retain(|it| machines.get(&get_machine(it)) == Some(&it.position()));
+            records.retain(|it| machines.values().any(|position| *position == it.position()));
             found.extend(records);
             machines.retain(|_, position| !range.contains(*position));
         }
@@ -55,7 +54,8 @@ async fn look_up_machines(membership: &Arc<Membership>, mut machines: MachinePos
     {
         membership.update_state(|state| {
             for record in &found {
-                (state.partition).record_return(get_machine(record), record.position());
+                let machine = MachineHash::from_machine_id(&record.machine_id);
+                state.partition.record_return(machine, record.position());
             }
             state.has_changed = true;
         });

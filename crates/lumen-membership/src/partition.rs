@@ -136,14 +136,14 @@ impl PartitionDetector {
         })
     }
 
-    /// Records that the peer at `position` on `machine` is online.
+    /// Records that the peer at `position` on `machine` is online. It can have had another machine ID.
     pub fn record_return(&mut self, machine: MachineHash, position: Address) {
-        self.recent_losses.remove(&machine);
+        (self.recent_losses).retain(|lost, loss| *lost != machine && loss.position != position);
         self.departures.remove(&machine);
         self.suspicion.take_if(|(suspicion, _)| {
-            if suspicion.missing_machines.get(&machine) == Some(&position) {
-                suspicion.missing_machines.remove(&machine);
-            } else if suspicion.missing_machines.contains_key(&machine) {
+            (suspicion.missing_machines)
+                .retain(|_, missing_position| *missing_position != position);
+            if suspicion.missing_machines.contains_key(&machine) {
                 self.reachable_machines.insert(machine);
             }
             suspicion.is_resolved()
@@ -225,12 +225,6 @@ impl PartitionDetector {
         self.suspicion = exported.and_then(|(suspicion, lifetime)| {
             Some((suspicion, now + lifetime.checked_sub(downtime)?))
         });
-    }
-
-    /// Whether `machine` is behind the suspected partition.
-    pub fn is_missing(&self, machine: MachineHash) -> bool {
-        (self.suspicion.as_ref())
-            .is_some_and(|(suspicion, _)| suspicion.missing_machines.contains_key(&machine))
     }
 
     pub fn is_partition_suspected(&self) -> bool {

@@ -261,6 +261,7 @@ impl State {
         let expected_count = missing.len();
         for member in self.view.iter_online() {
             (self.partition).record_return(member.machine, member.position);
+            missing.retain(|_, position| *position != member.position);
         }
         for machine in self.list_machines(self.view.iter_online()).into_keys() {
             missing.remove(&machine);

@@ -204,3 +204,21 @@ fn suspicion_outlasts_joins_on_the_own_side_and_ends_with_the_heal() {
         (simulation.wait_until("no suspicion", Duration::from_mins(3), is_resolved)).await;
     });
 }
+
+#[test]
+fn peers_that_return_under_other_machine_ids_are_not_missing() {
+    run_test(async |simulation| {
+        let mut ring = create_ring(&simulation, 12).await;
+        ring.peers[3..].iter().for_each(|peer| peer.process.kill());
+        sleep_seconds(60).await;
+        assert!(ring.peers[..3].iter().all(is_partition_suspected));
+        for index in 3..12 {
+            let setup = &mut ring.peers[index].setup;
+            setup.machine = simulation.allocate_machine();
+            setup.address = simulation.network().allocate_address();
+            ring.restart_peer(index).await;
+        }
+        ring.wait_until_exact(MERGE_TIMEOUT).await;
+        assert!(!ring.peers.iter().any(is_partition_suspected));
+    });
+}
