@@ -174,7 +174,7 @@ fn apply_zone<'a>(
 }
 
 /// An offset decides, whichever name follows it. Nothing else may follow it.
-fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
+pub fn parse_zone(text: &str, default_zone: &TimeZone) -> Option<TimeZone> {
     if text.is_empty() {
         return Some(default_zone.clone());
     }

@@ -21,6 +21,18 @@ impl SuspiciousRow {
     /// The surplus cell is blank, but the values before it may be in the wrong columns.
     pub const SURPLUS_CELL: &'static str =
         "one with an unquoted separator in a value, because it has more cells than other rows";
+    pub const OTHER_SEPARATOR: &'static str = "one with another separator than the header";
+    pub const MERGED_ROWS: &'static str = "two rows with ditto marks (see --quotes literal)";
+    pub const SPLIT_ROW: &'static str =
+        "the first part of a row with a line break in a cell without quotes";
+    /// These describe a malformed observation, whose private mark applies to no other row.
+    pub const SYNTAX_ERRORS: [&'static str; 4] = [
+        Self::SURPLUS_CELL,
+        Self::OTHER_SEPARATOR,
+        Self::MERGED_ROWS,
+        Self::SPLIT_ROW,
+    ];
+    pub const NOTE: &'static str = "a footer, note or heading";
 }
 
 #[derive(Default)]

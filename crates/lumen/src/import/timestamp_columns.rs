@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use jiff::civil::Time;
+use jiff::tz::TimeZone;
 use lumen_query::Members;
 
 use super::columns::Column;
-use super::dates::{split_time, strip_interval_end};
+use super::dates::{parse_timestamp, parse_zone, split_time, strip_interval_end};
 use super::json_filter::is_nested;
 use super::vocabulary::{is_listed, is_missing_value, split_words};
-use super::{Question, QuestionKind};
+use super::{DateOrder, Question, QuestionKind};
 
 /// What a column contributes, in the order of the joined text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +49,8 @@ const PART_WORDS: [(Part, &str); 8] = [
     (Part::Second, "second seconds sec seconde sekunde segundo"),
 ];
 
+const MONTH_OR_MINUTE_WORDS: &str = "m mm";
+
 pub struct TimestampColumn {
     pub name: String,
     part: Part,
@@ -66,18 +69,11 @@ pub fn parse_columns(
         true => vec![name.clone()],
         false => name.split(',').map(|part| part.trim().into()).collect(),
     };
-    let create_column = |name: String| {
-        let words = split_words(&name);
-        let is_named = |(_, list): &&(Part, &str)| words.iter().any(|word| is_listed(list, word));
-        TimestampColumn {
-            part: PART_WORDS
-                .iter()
-                .find(is_named)
-                .map_or(Part::Other, |(part, _)| *part),
-            name,
-            is_found: false,
-            has_compact_minutes: None,
-        }
+    let create_column = |name: String| TimestampColumn {
+        part: infer_part(&name),
+        name,
+        is_found: false,
+        has_compact_minutes: None,
     };
     let mut columns = Vec::from_iter(names.iter().flat_map(split_name).map(create_column));
     infer_remaining_parts(&mut columns);
@@ -121,11 +117,40 @@ pub fn parse_columns(
     Ok(columns)
 }
 
+fn infer_part(name: &str) -> Part {
+    let words = split_words(name);
+    let find_part = |word: &String| {
+        let entry = PART_WORDS
+            .iter()
+            .position(|(_, list)| is_listed(list, word));
+        entry.map(|index| (index, PART_WORDS[index].0))
+    };
+    // As in `Time (hh:mm)`.
+    let has_time = words
+        .iter()
+        .filter_map(find_part)
+        .any(|(_, part)| matches!(part, Part::Time | Part::Minute));
+    let words = words
+        .iter()
+        .filter(|word| !has_time || !is_listed(MONTH_OR_MINUTE_WORDS, word));
+    words
+        .filter_map(find_part)
+        .min()
+        .map_or(Part::Other, |(_, part)| part)
+}
+
 /// Resolves the names whose part follows from the other columns.
 fn infer_remaining_parts(columns: &mut [TimestampColumn]) {
     for index in 1..columns.len() {
         let name = columns[index].name.to_lowercase();
-        if columns[index - 1].part == Part::Time && ["m", "mm"].contains(&name.as_str()) {
+        let count_columns = |part| columns.iter().filter(|column| column.part == part).count();
+        // As in `time,m,d,y`.
+        let is_only_month = count_columns(Part::Year) > 0
+            && count_columns(Part::Month) + count_columns(Part::Other) == 1;
+        if columns[index - 1].part == Part::Time
+            && is_listed(MONTH_OR_MINUTE_WORDS, &name)
+            && !is_only_month
+        {
             columns[index].part = Part::Minute;
         }
     }
@@ -145,6 +170,7 @@ fn infer_remaining_parts(columns: &mut [TimestampColumn]) {
 pub fn join_cells(
     columns: &mut [TimestampColumn],
     cells: &[(&str, &str)],
+    default_zone: &TimeZone,
 ) -> anyhow::Result<String> {
     let mut joined = String::new();
     let (mut has_date, mut lacks_part) = (false, false);
@@ -192,18 +218,21 @@ pub fn join_cells(
     }
     Ok(match time_range {
         _ if !has_date => String::new(),
-        Some(range) => merge_times(&joined, range).unwrap_or(joined),
+        Some(range) => merge_times(&joined, range, default_zone).unwrap_or(joined),
         None => joined,
     })
 }
 
 /// Removes the time of the date in `joined` if it is midnight or repeats the time at `time_range`.
-fn merge_times(joined: &str, time_range: Range<usize>) -> Option<String> {
+fn merge_times(joined: &str, time_range: Range<usize>, default_zone: &TimeZone) -> Option<String> {
     let (date_text, date_time, date_zone) = split_time(&joined[..time_range.start])?;
     let date_time = date_time?;
     let (time_text, zone_text) = (&joined[time_range.clone()], &joined[time_range.end..]);
     let (_, time, time_zone) = split_time(time_text)?;
     let time = time?;
+    let date_and_time = &joined[..time_range.start];
+    let is_same_minute =
+        |other: Time| (other.hour(), other.minute()) == (time.hour(), time.minute());
     if date_time == Time::midnight() {
         // Exports append `T00:00:00Z` to a date whatever its zone is.
         let is_zone_replaced = date_zone == "Z" || !time_zone.is_empty() || !zone_text.is_empty();
@@ -213,12 +242,19 @@ fn merge_times(joined: &str, time_range: Range<usize>) -> Option<String> {
                 .trim_end()
                 .into(),
         )
-    } else {
-        ((date_time.hour(), date_time.minute()) == (time.hour(), time.minute())).then(|| {
-            format!("{} {time_zone}{zone_text}", &joined[..time_range.start])
+    } else if is_same_minute(date_time) {
+        Some(
+            format!("{date_and_time} {time_zone}{zone_text}")
                 .trim_end()
-                .into()
-        })
+                .into(),
+        )
+    } else {
+        // A date in UTC can have the same instant as a local time.
+        let zone = parse_zone(format!("{time_zone}{zone_text}").trim(), default_zone)
+            .filter(|_| !date_zone.is_empty())?;
+        let timestamp = parse_timestamp(date_and_time, DateOrder::DayFirst, default_zone)
+            .or_else(|_| parse_timestamp(date_and_time, DateOrder::MonthFirst, default_zone));
+        is_same_minute(zone.to_datetime(timestamp.ok()?).time()).then(|| date_and_time.into())
     }
 }
 

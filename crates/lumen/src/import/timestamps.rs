@@ -89,7 +89,7 @@ impl<'a> TimestampCollector<'a> {
                 })
                 .map(|(name, _)| name.to_string());
         }
-        let text = join_cells(&mut self.columns, cells)?;
+        let text = join_cells(&mut self.columns, cells, &self.time_zone)?;
         self.row_order = if text.is_empty() {
             self.declared_order
         } else {

@@ -7,6 +7,7 @@ use super::number_format::{NumberFormat, Section, Token};
 
 /// Spreadsheets show no more, so that 0.1 + 0.2 is 0.3.
 const SIGNIFICANT_DIGIT_COUNT: usize = 15;
+const MASK_CHARACTERS: &str = "*#-_.,/()[]–—…•·█■";
 /// Excel allows 255 characters.
 const MAX_FORMAT_CODE_BYTES: usize = 1024;
 /// A smaller serial date in a format without a date is a time beyond 24 hours.
@@ -74,6 +75,7 @@ impl CellFormatter {
             };
         };
         let section = format.select_section(number);
+        let positive_section = format.select_section(1.0);
         let is_time_token =
             |token: &Token| matches!(token, Token::DateTime(_) | Token::ElapsedTime);
         let is_time = matches!(value, DataRef::DateTime(_));
@@ -82,7 +84,10 @@ impl CellFormatter {
             self.format_serial_date(number, section)
         } else if section.shows_value() {
             Ok(format_number(number, section))
-        } else if number == 0.0 && format.select_section(1.0).shows_value() {
+        } else if number == 0.0
+            && (positive_section.shows_value()
+                || has_label(positive_section) && !has_label(section))
+        {
             // A dash or a blank for zero hides nothing.
             Ok(if is_time { "00:00" } else { "0" }.into())
         } else {
@@ -158,9 +163,14 @@ impl CellFormatter {
 fn has_background_color(style: &Style) -> Option<bool> {
     let get_channels = |color: &Color| [color.red, color.green, color.blue];
     let background = match &style.fill {
-        Some(fill) if fill.pattern != FillPattern::None => {
+        Some(fill) if fill.pattern == FillPattern::Solid => {
             get_channels(fill.foreground_color.as_ref()?)
         }
+        // The foreground color of any other pattern covers only its lines or dots.
+        Some(fill) if fill.pattern != FillPattern::None => fill
+            .background_color
+            .as_ref()
+            .map_or([u8::MAX; 3], get_channels),
         _ => [u8::MAX; 3],
     };
     let color = style.font.as_ref()?.color.as_ref();
@@ -179,10 +189,17 @@ fn format_text(value: &DataRef) -> String {
     }
 }
 
+/// Whether `section` displays a word or a symbol such as `♂`, and not only a mask such as `***`.
+fn has_label(section: &Section) -> bool {
+    section
+        .iter_literals()
+        .any(|character| !character.is_whitespace() && !MASK_CHARACTERS.contains(character))
+}
+
 /// Returns what `section` displays in place of the value, as in `"withheld"`.
 fn format_label(section: &Section) -> anyhow::Result<String> {
     ensure!(
-        section.iter_literals().any(char::is_alphanumeric),
+        has_label(section),
         "the format of the cell hides its value. Delete the value or show it"
     );
     Ok(section.iter_literals().collect())

@@ -39,7 +39,7 @@ pub fn read_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<Opti
     Ok(None)
 }
 
-fn read_any_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<Option<Row>> {
+pub fn read_any_row(lines: &mut LineReader, dialect: Dialect) -> anyhow::Result<Option<Row>> {
     let Some((line_number, mut remainder)) = lines.read_line()? else {
         return Ok(None);
     };

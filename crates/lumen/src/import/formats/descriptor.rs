@@ -45,7 +45,10 @@ pub struct Table {
 impl Table {
     /// Whether this extension is the uninterpreted version of one of `tables`, as GBIF names them.
     pub fn is_verbatim_version(&self, tables: &[Self]) -> bool {
-        let is_verbatim = |table: &Self| table.locations[0].to_lowercase().starts_with("verbatim");
+        let is_verbatim = |table: &Self| {
+            let path = table.locations[0].to_lowercase();
+            path.starts_with("verbatim") || path.ends_with("/verbatim.txt")
+        };
         let is_interpreted_version = |other: &Self| {
             !self.row_type.is_empty() && self.row_type == other.row_type && !is_verbatim(other)
         };

@@ -43,6 +43,11 @@ impl<'a> LineReader<'a> {
         }
     }
 
+    /// The number of the line that was read last.
+    pub fn get_line_number(&self) -> u64 {
+        self.line_number
+    }
+
     /// Returns the next line's number and its text with the terminator.
     pub fn read_line(&mut self) -> anyhow::Result<Option<(u64, &str)>> {
         if self.line_number == 0 {

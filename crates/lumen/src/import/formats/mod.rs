@@ -15,6 +15,7 @@ mod lines;
 mod number_format;
 mod row;
 mod row_classifier;
+mod row_shape;
 mod sheet_marks;
 mod sheet_reader;
 mod sheet_scan;

@@ -2,6 +2,13 @@
 
 use std::cmp::Ordering;
 
+use crate::import::vocabulary::is_listed;
+
+/// What follows the `G` of the general format in English, Chinese, Japanese and Korean.
+const GENERAL_SUFFIXES: [&str; 4] = ["eneral", "/通用格式", "/標準", "/표준"];
+/// The codes of localized Excel and of LibreOffice for weekdays, eras, years, quarters and weeks.
+const LOCALIZED_DATE_CODES: &str = "aaa aaaa nn nnn nnnn g gg ggg e ee r rr bb bbbb q qq ww";
+
 #[derive(Clone, Copy, PartialEq)]
 pub enum Token {
     /// `0`, `#` or `?`.
@@ -25,6 +32,8 @@ pub struct Section {
     pub tokens: Vec<Token>,
     /// The operator and the operand, as in `[>=5]`.
     condition: Option<(String, f64)>,
+    /// The literal ASCII letters without quotes or an escape, in lowercase.
+    unquoted_letters: String,
 }
 
 impl Section {
@@ -50,6 +59,12 @@ impl Section {
         })
     }
 
+    fn has_localized_date_codes(&self) -> bool {
+        let mut codes = self.unquoted_letters.as_bytes().chunk_by(u8::eq);
+        !self.unquoted_letters.is_empty()
+            && codes.all(|code| is_listed(LOCALIZED_DATE_CODES, &String::from_utf8_lossy(code)))
+    }
+
     fn test_condition(&self, number: f64) -> Option<bool> {
         let (operator, operand) = self.condition.as_ref()?;
         Some(operator.contains(match number.partial_cmp(operand)? {
@@ -69,6 +84,11 @@ impl NumberFormat {
         let (mut sections, mut section) = (Vec::new(), Section::default());
         while let Some(character) = characters.next() {
             let remainder = characters.as_str();
+            let general_suffix = GENERAL_SUFFIXES.into_iter().find(|suffix| {
+                remainder
+                    .get(..suffix.len())
+                    .is_some_and(|text| text.eq_ignore_ascii_case(suffix))
+            });
             let token = match character.to_ascii_lowercase() {
                 ';' => {
                     sections.push(std::mem::take(&mut section));
@@ -96,11 +116,9 @@ impl NumberFormat {
                 '\\' => characters.next().map(Token::Literal),
                 // The next character is padding.
                 '_' | '*' => characters.next().and(None),
-                'g' if remainder
-                    .get(..6)
-                    .is_some_and(|text| text.eq_ignore_ascii_case("eneral")) =>
-                {
-                    characters.nth(5).and(Some(Token::General))
+                'g' if general_suffix.is_some() => {
+                    characters = remainder[general_suffix.map_or(0, str::len)..].chars();
+                    Some(Token::General)
                 }
                 'e' if remainder.starts_with(['+', '-']) => Some(Token::Notation('e')),
                 '.' | ',' | '/' => Some(Token::Notation(character)),
@@ -108,11 +126,21 @@ impl NumberFormat {
                 '%' => Some(Token::Percent),
                 '@' => Some(Token::Text),
                 letter @ ('y' | 'm' | 'd' | 'h' | 's') => Some(Token::DateTime(letter)),
+                letter @ 'a'..='z' => {
+                    section.unquoted_letters.push(letter);
+                    Some(Token::Literal(character))
+                }
                 _ => Some(Token::Literal(character)),
             };
             section.tokens.extend(token);
         }
         sections.push(section);
+        for section in &mut sections {
+            // Beside digits, such letters are a unit, as in `0.0 g`.
+            if !section.shows_value() && section.has_localized_date_codes() {
+                section.tokens.push(Token::DateTime('d'));
+            }
+        }
         Self(sections)
     }
 

@@ -39,6 +39,21 @@ impl Row {
         });
     }
 
+    /// Returns a copy that has `replacement` at `column_index`.
+    pub fn replace_text(&self, column_index: usize, replacement: &str) -> Self {
+        let mut row = Self::with_capacity(self.line_number, self.text.len());
+        row.blank_line_count = self.blank_line_count;
+        for (index, (text, is_quoted)) in self.iter_cells().enumerate() {
+            row.text += if index == column_index {
+                replacement
+            } else {
+                text
+            };
+            row.end_cell(is_quoted);
+        }
+        row
+    }
+
     pub fn get_cell_count(&self) -> usize {
         self.cells.len()
     }

@@ -85,6 +85,46 @@ impl Profile {
         self.short_count += usize::from(row.get_cell_count() < header_width);
     }
 
+    /// Whether a value of `row` is of another type than its column, or `row` fits the columns too if
+    /// two adjacent cells are joined.
+    fn may_have_shifted_values(&self, row: &Row) -> bool {
+        let texts = Vec::from_iter(row.iter_cells().take(row.get_width()).map(|cell| cell.0));
+        let get_column = |index: usize| self.columns.get(index).copied().unwrap_or_default();
+        // The values in the column of the type of `text`, and those of the other type.
+        let count_types = |index: usize, text: &str| {
+            let ColumnProfile {
+                number_count,
+                text_count,
+            } = get_column(index);
+            match is_numeric(text) {
+                _ if is_missing_value(text) => (1, 0),
+                true => (number_count, text_count),
+                false => (text_count, number_count),
+            }
+        };
+        let can_join = |index: usize| {
+            let (left, right) = (texts[index - 1], texts[index]);
+            let is_value = get_column(index - 1).text_count > 0
+                || !is_numeric(left)
+                || right.is_empty()
+                || right.starts_with(' ')
+                || left.trim().parse::<i64>().is_ok() && right.starts_with(char::is_numeric);
+            // As in `Heron,3`, unless the column of the last value can be blank.
+            let is_word_and_number = left.ends_with(char::is_alphabetic)
+                && !right.starts_with(' ')
+                && is_numeric(right)
+                && get_column(texts.len() - 1).number_count == self.row_count;
+            is_value
+                && !is_word_and_number
+                && (index + 1..texts.len())
+                    .all(|index| !matches!(count_types(index - 1, texts[index]), (0, 1..)))
+        };
+        // Each further surplus cell could shift the values by one more column.
+        row.get_cell_count() > self.columns.len() + 1
+            || (0..texts.len()).any(|index| count_types(index, texts[index]).0 == 0)
+            || (1..texts.len()).any(can_join)
+    }
+
     /// Counts the cells of `row` that have text in a column of numbers.
     fn count_misplaced_texts(&self, row: &Row) -> usize {
         let is_misplaced = |(column, (text, _)): &(&ColumnProfile, (&str, bool))| {
@@ -185,6 +225,8 @@ pub struct RowClassifier {
     /// The sampled rows after the first one, which is judged by them.
     later_rows: Option<Profile>,
     earlier_rows: Profile,
+    /// The sampled rows with `cell_count` cells.
+    regular_rows: Profile,
     follows_other_header: bool,
     /// See [`MIN_VALUES_IN_DENSE_ROW`].
     is_dense: bool,
@@ -201,10 +243,18 @@ impl RowClassifier {
             .iter()
             .skip(1)
             .for_each(|row| later_rows.add_row(row, width));
+        let cell_count = infer_cell_count(layout.sample.iter(), layout.header.get_cell_count());
+        let mut regular_rows = Profile::default();
+        for row in &layout.sample {
+            if row.get_cell_count() == cell_count {
+                regular_rows.add_row(row, width);
+            }
+        }
         Self {
             header: layout.header.clone(),
             width,
-            cell_count: infer_cell_count(layout.sample.iter(), layout.header.get_cell_count()),
+            cell_count,
+            regular_rows,
             separator,
             later_rows: Some(later_rows),
             earlier_rows: Profile::default(),
@@ -314,7 +364,7 @@ impl RowClassifier {
             Some("a total")
         } else if deviation.is_note(self.is_dense, self.width) || starts_block && is_first_short_row
         {
-            Some("a footer, note or heading")
+            Some(SuspiciousRow::NOTE)
         } else {
             None
         }
@@ -336,18 +386,21 @@ impl RowClassifier {
             let other = char::from(*other as u8);
             other != separator && row.text.matches(other).count() + 1 >= self.width
         };
-        if row.get_cell_count() > self.cell_count && row.get_width() <= self.width {
+        if row.get_cell_count() > self.cell_count
+            && row.get_width() <= self.width
+            && self.regular_rows.may_have_shifted_values(row)
+        {
             Some(SuspiciousRow::SURPLUS_CELL)
         } else if row.get_cell_count() < self.width
             && Separator::value_variants().iter().any(is_complete_with)
         {
-            Some("one with another separator than the header")
+            Some(SuspiciousRow::OTHER_SEPARATOR)
         } else if row.iter_cells().any(is_merged) {
-            Some("two rows with ditto marks (see --quotes literal)")
+            Some(SuspiciousRow::MERGED_ROWS)
         } else if are_rows_complete
             && next_row.is_some_and(|next_row| row.is_continued_by(next_row, self.width))
         {
-            Some("the first part of a row with a line break in a cell without quotes")
+            Some(SuspiciousRow::SPLIT_ROW)
         } else {
             None
         }

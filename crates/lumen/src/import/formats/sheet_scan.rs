@@ -193,8 +193,13 @@ pub fn scan_sheet(
                     "row {row_number} has the invalid shared string index {text:?}"
                 );
                 // Each `&` ends the event, and the letter after it is a formatting code.
+                let code_length = if text.starts_with('K') {
+                    "KRRGGBB".len()
+                } else {
+                    1
+                };
                 if is_in_page_header
-                    && [text, text.get(1..).unwrap_or_default()]
+                    && [text, text.get(code_length..).unwrap_or_default()]
                         .into_iter()
                         .any(has_annotation_mark)
                 {

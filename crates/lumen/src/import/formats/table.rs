@@ -4,9 +4,9 @@ use anyhow::{Context, bail};
 
 use super::InputFile;
 use super::annotations::{BodyScanner, TitleScanner};
-use super::delimited::{Dialect, read_row};
+use super::delimited::{Dialect, read_any_row, read_row};
 use super::dialect::infer_dialect;
-use super::layout::Layout;
+use super::layout::{Layout, SAMPLE_ROW_COUNT};
 use super::row::Row;
 use super::row_classifier::RowClassifier;
 use super::text_kind::check_for_plain_text;
@@ -20,18 +20,40 @@ pub const ROW_LABEL_COLUMN: &str = "column_1";
 pub fn read_delimited_table(input: &InputFile, collector: &mut RowCollector) -> anyhow::Result<()> {
     let (dialect, layout) = infer_dialect(input, collector.options)?;
     let mut lines = input.read_lines_from(1)?;
-    let mut titles = TitleScanner::default();
-    for _ in 1..layout.header.line_number {
-        let (line_number, line) = lines.read_line()?.context("the file has changed")?;
-        // A title need not have valid quotes.
-        let mut row = Row::with_capacity(line_number, line.len());
-        for text in line.split(dialect.separator) {
+    let (mut titles, mut title_count) = (TitleScanner::default(), 0);
+    let header_line = layout.header.line_number;
+    while lines.get_line_number() + 1 < header_line {
+        let line_number = lines.get_line_number() + 1;
+        // A title need not have valid quotes. The distance bounds how often the file is reread.
+        let quote = dialect
+            .quote
+            .filter(|_| header_line - line_number <= SAMPLE_ROW_COUNT as u64);
+        let title = match read_any_row(&mut lines, Dialect { quote, ..dialect }) {
+            Ok(title) if lines.get_line_number() < header_line => title,
+            _ => {
+                lines = input.read_lines_from(line_number)?;
+                read_any_row(
+                    &mut lines,
+                    Dialect {
+                        quote: None,
+                        ..dialect
+                    },
+                )?
+            }
+        };
+        let title = title.context("the file has changed")?;
+        // Numbers the rows consecutively, although a quoted cell can span lines.
+        title_count += 1;
+        let mut row = Row::with_capacity(title_count, title.text.len());
+        for (text, _) in title.iter_cells() {
             row.text.push_str(text.trim().trim_matches('"'));
             row.end_cell(false);
         }
         titles.add_row(row, collector);
     }
-    titles.mark_column_groups(&layout.header, collector);
+    let mut header = layout.header.clone();
+    header.line_number = title_count + 1;
+    titles.mark_column_groups(&header, collector);
     read_row(&mut lines, dialect)?;
     let rows = std::iter::from_fn(|| read_row(&mut lines, dialect).transpose());
     read_table(&layout, Some(dialect), rows, |_| None, collector)
@@ -59,7 +81,7 @@ pub fn read_table(
         })?;
     collector.selection.match_lines(0, header.line_number);
     let names = Vec::from_iter(header.iter_cells().map(|(text, _)| text.trim()));
-    let mut annotations = BodyScanner::new(header);
+    let mut annotations = BodyScanner::new(layout);
     let mut classifier = RowClassifier::new(layout, dialect.map(|dialect| dialect.separator));
     let mut rows = rows.peekable();
     let mut is_at_end = false;
@@ -69,7 +91,7 @@ pub fn read_table(
         let next_row = rows.peek().and_then(|result| result.as_ref().ok());
         let is_kept = collector.options.keep_lines.contains(&line_number);
         let suspicion = classifier.describe_suspicious_row(&row, next_row, is_kept);
-        annotations.add_row(&row, suspicion.is_some(), collector);
+        let suspicion = annotations.add_row(&row, next_row, suspicion, collector);
         is_at_end = collector.selection.is_past_end(line_number + 1);
         if collector.selection.is_past_end(line_number) {
             continue;
@@ -82,7 +104,7 @@ pub fn read_table(
             collector.add_table_row(line_number, name_cells(&names, &row)?)
         })?;
     }
-    annotations.finish_table(collector);
+    annotations.apply_footer(collector);
     Ok(())
 }
 

@@ -18,7 +18,7 @@ use super::sheet_scan::{read_workbook_properties, scan_sheet};
 use super::table::read_table;
 use super::{InputFile, check_file_size};
 use crate::import::columns::Column;
-use crate::import::privacy::{DropList, has_explicit_mark};
+use crate::import::privacy::{ColumnRole, DropList, has_explicit_mark};
 use crate::import::rows::RowCollector;
 use crate::import::{PrivateColumns, format_names};
 
@@ -244,11 +244,15 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
         drop_list.match_column(name)
             || is_private && options.private_columns == Some(PrivateColumns::Drop)
     }));
+    let roles = Vec::from_iter(
+        (0..layout.header.get_width())
+            .map(|index| Column::from_name(get_column_name(&layout, index)).role),
+    );
     let table_index = collector.locations.iter_tables().count() - 1;
     let (mut legacy_cells, mut footer_mark) = (std::mem::take(&mut collector.legacy_cells), None);
-    let invisibility_marks = RefCell::new(BTreeMap::new());
+    let cell_marks = RefCell::new(BTreeMap::new());
     let check_cells = |sheet_row: anyhow::Result<SheetRow>| {
-        let SheetRow { row, anomalies } = sheet_row?;
+        let SheetRow { mut row, anomalies } = sheet_row?;
         let row_number = row.line_number;
         if is_past_end(row_number) || options.skip_lines.contains(&row_number) {
             if row.get_width() == 1
@@ -259,15 +263,30 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
             return Ok(row);
         }
         for (index, anomaly) in anomalies {
+            let name = get_column_name(&layout, index);
+            // A format can display a flag as a label in any language, so the stored value counts too.
+            if let Some(text) = &anomaly.legacy_text {
+                let role = roles.get(index).copied().unwrap_or(ColumnRole::Ordinary);
+                let label = row.get_text(index);
+                if role.marks_row(text) {
+                    let mark = format!("column {name:?} stores {:?}", format!("{text:.60}"));
+                    cell_marks.borrow_mut().insert(row_number, mark);
+                } else if text == "0"
+                    && role.marks_row(label)
+                    && !ColumnRole::AmbiguousFlag.marks_row(label)
+                {
+                    // `role` takes an unknown negation for a mark.
+                    row = row.replace_text(index, text);
+                }
+            }
             if is_column_dropped.get(index) == Some(&true) {
                 continue;
             } else if let Some(error) = anomaly.error {
                 bail!("row {row_number}, column {}: {error}", index + 1);
             }
-            let name = get_column_name(&layout, index);
             if anomaly.is_invisible {
                 let mark = format!("the text in column {name:?} has the color of its background");
-                invisibility_marks.borrow_mut().insert(row_number, mark);
+                cell_marks.borrow_mut().insert(row_number, mark);
             }
             if let Some(text) = anomaly.legacy_text {
                 let cells = legacy_cells.entry((table_index, row_number)).or_default();
@@ -281,7 +300,7 @@ fn read_sheet(mut reader: SheetReader, collector: &mut RowCollector) -> anyhow::
     let get_row_mark = |row_number: u64| {
         (scan.hidden_rows.contains(&(row_number as u32 - 1)))
             .then(|| "it is hidden".into())
-            .or(invisibility_marks.borrow_mut().remove(&row_number))
+            .or(cell_marks.borrow_mut().remove(&row_number))
             .or_else(|| get_comment_mark(row_number))
     };
     read_table(&layout, None, rows, get_row_mark, collector)?;

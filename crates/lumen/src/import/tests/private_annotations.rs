@@ -190,3 +190,92 @@ fn mark_in_an_omitted_line_counts_in_formats_without_a_header() {
         }
     }
 }
+
+#[test]
+fn note_of_several_cells_marks_other_rows() {
+    for note in [
+        "These records are confidential, do not publish",
+        "These records are confidential, do not publish,,",
+        "Status,confidential",
+        "Confidential - do not publish,Ann Smith,2024-06-01",
+    ] {
+        let content = format!("{HEADER}{ROWS}{note}\n");
+        for arguments in ["--skip-lines 4", "--last-line 3", "--private-rows drop"] {
+            assert_error(&content, arguments, "line 4 has the note");
+        }
+        let content = content + "Owl,50.3,4.3,3\n";
+        assert_error(
+            &content,
+            "--private-rows drop",
+            "line 4: the row looks like",
+        );
+        for (option, row_count) in [("--skip-lines", 2), ("--keep-lines", 3)] {
+            let preview = get_preview(&content, &format!("{option} 4 --private-rows drop"));
+            assert_eq!(preview.row_count, row_count, "{note} {option}");
+        }
+    }
+}
+
+#[test]
+fn line_after_a_footer_does_not_cancel_its_mark() {
+    for lines in [
+        "Confidential\nCompiled by,Ann Smith",
+        "Confidential\nDate,2024-06-01",
+        "Confidential\n\nsite,visits\nOak,3\nPond,4",
+        "Confidential\nsite,lat,lon,visits\nOak,50.1,4.1,3\nPond,50.2,4.2,4",
+        "Confidential\n\nOwl,50.3,4.3,3",
+        "The records above are confidential\nOwl,50.3,4.3,3",
+        "Publish,no\nCompiled by,Ann Smith",
+    ] {
+        let content = format!("{HEADER}{ROWS}{lines}\n");
+        assert_error(content, "--last-line 3", "line 4 has the note");
+    }
+}
+
+#[test]
+fn marks_of_a_later_table_do_not_apply_to_the_first() {
+    for table in [
+        "Confidential sites\nsite,count\nOak,3\nPond,4",
+        "site,count,private\nOak,3,yes\nPond,4,no",
+        "site,count,notes\nOak,3,private\nPond,4,do not publish",
+    ] {
+        let content = format!("{HEADER}{ROWS}\n{table}\n");
+        assert_eq!(get_preview(content, "--last-line 3").row_count, 2);
+    }
+}
+
+#[test]
+fn private_observation_marks_no_other_row() {
+    let header = "species,lat,count,notes\n";
+    let rows = "Heron,50.1,1,adult\nEagle,50.2,2,chick\n";
+    for (row, arguments) in [
+        ("Owl,50.3,3,private,", "--skip-lines 4"),
+        ("Owl,50,3,private,", "--skip-lines 4"),
+        ("Owl;50.3;3;private", "--skip-lines 4"),
+        ("Owl,,,private", ""),
+        ("Owl,withheld,3,", ""),
+        ("Eagle,withheld,,", ""),
+    ] {
+        let content = format!("{header}{rows}{row}\n{rows}");
+        let preview = get_preview(content, &format!("{arguments} --private-rows drop"));
+        assert_eq!(preview.row_count, 4, "{row}");
+    }
+    let content = format!("{header}Owl,50.3,3,private\n{rows}");
+    assert_eq!(get_preview(content, "--skip-lines 2").columns.len(), 4);
+}
+
+#[test]
+fn quoted_group_name_does_not_shift_later_groups() {
+    for (lines, header_line) in [
+        ("\"Survey, Oak wood\"", 2),
+        ("\"Survey,\nOak wood\"", 3),
+        ("\"Unclosed title\n\"Survey, Oak wood\"", 3),
+    ] {
+        let content = format!("{lines},Private position,,\"Result\ntotal\"\n{HEADER}{ROWS}");
+        let arguments = format!("--header-line {} --private-columns drop", header_line + 1);
+        assert_eq!(
+            get_preview(content, &arguments).columns,
+            ["species", "count"]
+        );
+    }
+}

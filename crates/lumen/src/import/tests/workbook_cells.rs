@@ -94,6 +94,60 @@ fn formatted_number_keeps_its_meaning() {
 }
 
 #[test]
+fn localized_format_code_is_no_label() {
+    for code in ["aaa", "[$-804]aaaa;@", r#"[$-411]ggge"年""#, "bbbb", "WW"] {
+        let preview = get_preview(create_formatted_number(45322.0, code), "");
+        assert_eq!(preview.first_rows[0][1], "2024-01-31", "{code}");
+    }
+    let preview = get_preview(create_formatted_number(2.5, r#"G/通用格式"m""#), "");
+    assert_eq!(preview.first_rows[0][1], "2.5");
+}
+
+#[test]
+fn symbol_is_a_label() {
+    for (number, code, expected) in [
+        (2.0, r#"[=1]"♂";[=2]"♀";General"#, "♀"),
+        (0.0, r#""✓";;"✗""#, "✗"),
+        (0.0, r#""✓";;"#, "0"),
+    ] {
+        let preview = get_preview(create_formatted_number(number, code), "");
+        assert_eq!(preview.first_rows[0][1], expected, "{code}");
+    }
+}
+
+#[test]
+fn stored_value_of_a_labeled_flag_decides() {
+    let create_flag = |name: &str, number| {
+        let workbook = create_formatted_number(number, r#""Ein";;"Aus""#);
+        replace_xml(&workbook, ">value<", &format!(">{name}<"))
+    };
+    for (name, number) in [("protected", 1.0), ("public", 0.0), ("private", 1.0)] {
+        for arguments in [String::new(), format!("--drop-columns {name}")] {
+            assert_error(
+                create_flag(name, number),
+                &arguments,
+                "row 2 is marked private",
+            );
+            let preview = get_preview(create_flag(name, 1.0 - number), &arguments);
+            assert_eq!(preview.row_count, 1);
+        }
+    }
+}
+
+#[test]
+fn mark_in_a_print_header_is_found_after_a_color() {
+    for color in ["KFF0000", "K0000FF", "K01+049"] {
+        let sheet = create_sheet(TABLE)
+            + &format!("<headerFooter><oddHeader>&amp;{color}Sensitive</oddHeader></headerFooter>");
+        assert_error(
+            create_workbook(&[(r#"name="Birds""#, &sheet)]),
+            "",
+            "3 private rows",
+        );
+    }
+}
+
+#[test]
 fn serial_date_follows_the_date_system() {
     for (element, number, expected) in [
         (r#"<workbookPr date1904="1"/>"#, 0.0, "1904-01-01"),
@@ -153,6 +207,12 @@ fn text_in_the_color_of_its_background_is_private() {
         "",
         "row 2 is marked private",
     );
+    let hatched_cell = replace_xml(
+        &create_colored_cell("FF000000", "FF000000"),
+        "solid",
+        "lightUp",
+    );
+    assert_eq!(get_preview(hatched_cell, "").row_count, 1);
     assert_eq!(
         get_preview(create_colored_cell("FFFFFFFF", "FF000000"), "").row_count,
         1

@@ -60,3 +60,12 @@ fn tab_character_in_the_descriptor_is_no_space() {
     );
     assert_error(create_core(' '), "", "another separator");
 }
+
+#[test]
+fn verbatim_table_in_a_directory_is_omitted() {
+    let extension = r#"<extension rowType="Occurrence"><files><location>data/verbatim.txt</location></files>
+        <coreid index="0"/><field index="1" term="dwc/name"/></extension>"#;
+    let files = [("data/verbatim.txt", &b"a,z\n"[..])];
+    let archive = create_occurrence_archive("", "a\tx\t2024\n", extension, &files);
+    assert_eq!(get_preview(archive, "").row_count, 1);
+}

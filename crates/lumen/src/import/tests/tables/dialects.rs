@@ -22,7 +22,15 @@ fn decimal_commas_do_not_become_the_separator() {
     assert_error(stray_quote, "", "line 2, column 3");
     for title in ["", "Ringing, Ghent\n"] {
         let content = format!("{title}laji;paino, g;muuta\n{WEIGHTS}");
-        assert_error(content, "", "pass --separator semicolon");
+        assert_eq!(
+            get_preview(&content, "").columns,
+            ["laji", "paino, g", "muuta"]
+        );
+        assert_error(
+            content.replace(", g", ",g"),
+            "",
+            "pass --separator semicolon",
+        );
     }
 }
 
@@ -58,6 +66,38 @@ fn row_with_other_cells_than_the_rest_names_its_line() {
             "more cells",
         );
     }
+}
+
+#[test]
+fn trailing_separator_is_accepted_if_no_value_can_have_shifted() {
+    let table = "species,lat,count,notes\nHeron,50.1,1,seen\nOwl,50.2,2,\n";
+    let preview = get_preview(format!("{table}Stork,50.3,3,heard,\nCrane,50.4,4,,\n"), "");
+    assert_eq!(
+        preview.first_rows[2..],
+        [["Stork", "50.3", "3", "heard"], ["Crane", "50.4", "4", ""]]
+    );
+    for row in [
+        "Stork,50,3,3,",
+        "Stork,50,3,,",
+        "Stork,50.3,3, or more,",
+        "Stork,,50.3,,",
+    ] {
+        assert_error(format!("{table}{row}\nCrane,50.4,4,\n"), "", "more cells");
+    }
+}
+
+#[test]
+fn license_and_photos_beside_a_table_cause_no_question() {
+    let table = b"species,count\nHeron,1\n";
+    let photos = create_archive(&[("heron.jpg", b"x")]);
+    let archive = create_archive(&[
+        ("birds.csv", table),
+        ("LICENSE-CC-BY.txt", b"Terms"),
+        ("photos.zip", &photos),
+    ]);
+    assert_eq!(get_preview(&archive, "").row_count, 1);
+    let archive = create_archive(&[("birds.csv", table), ("more.zip", &archive)]);
+    assert_error(archive, "", "pass --table more.zip");
 }
 
 #[test]

@@ -157,3 +157,33 @@ fn each_table_of_an_archive_has_its_declared_date_order() {
         2
     );
 }
+
+#[test]
+fn minute_and_month_are_distinguished_by_context() {
+    for (columns, row) in [
+        ("Year,Month,Day,Time(hh:mm)", "2024,5,13,06:30"),
+        ("Date,time_hh_mm", "2024-05-13 00:00:00,06.30"),
+        ("Date,Hour(hh),Minute(mm)", "2024-05-13,6,30"),
+        ("time,m,d,y", "06:30,5,13,2024"),
+        ("h,mm,d,m,y", "6,30,13,5,2024"),
+    ] {
+        let (content, arguments) = create_table(columns, row, "UTC");
+        let timestamps = get_preview(content, &arguments).first_row_timestamps;
+        assert_eq!(
+            timestamps,
+            [Some("2024-05-13T06:30:00Z".into())],
+            "{columns}"
+        );
+    }
+}
+
+#[test]
+fn time_column_can_repeat_the_instant_in_another_zone() {
+    for (time, zone) in [("06:00+02:00", "UTC"), ("06:00", "Europe/Paris")] {
+        let row = format!("2024-05-01T04:00:00Z,{time}");
+        let (content, arguments) = create_table("date,time", &row, zone);
+        let timestamps = get_preview(&content, &arguments).first_row_timestamps;
+        assert_eq!(timestamps, [Some("2024-05-01T04:00:00Z".into())]);
+        assert_error(content.replace("06:00", "07:00"), &arguments, "line 2");
+    }
+}
