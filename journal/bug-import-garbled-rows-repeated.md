@@ -1,13 +1,18 @@
-# A file that was published garbled is published again without a question (open)
+# A file that was published garbled was published again without a question
 
-**Found by** the developer who fixed the inference of separators, a model.
+**Found by** the developer who fixed the inference of separators, and the tester of the import fixes, both models.
 
-**Symptom.** On real peers, 0.2.0 split a semicolon file of 500 rows at its commas and published 502 garbled records. The same command of this
-version adds the 500 correct rows without a question. An archive with a tab character in `fieldsTerminatedBy` behaves alike.
+**Symptom.** On real peers, 0.2.0 split a semicolon file of 500 rows at its commas and published 502 garbled records. After the upgrade, the same command
+added the 500 correct rows. So did a workbook with formatted header cells, and a tab-separated file whose quotes 0.2.0 had kept.
 
-**Cause.** The comparison pairs rows by their names and values, and a garbled record shares none with its row.
+**Cause.** The comparison paired rows by their names and values, and a garbled record shares none with its row.
 
-**Tried.** Asking for `--separator` whenever another separator splits more rows. That refused 131 of 1,000 generated ordinary tables, where the bound
-is 5%, and the answer would still publish the rows. It was reverted. A fix needs a comparison that ignores the boundaries of cells.
+**Fix.** Each row also has a hash of its words in order, without names and cell boundaries. If that pairs most of the file or of an earlier table,
+the import asks for `--similar-rows`. Asking for `--separator` whenever another separator splits more rows was tried first: it refused 131 of 1,000 generated
+ordinary tables, and the answer still published the rows.
 
-**Test.** `known_issue_garbled_rows_are_published_again_without_a_question`, which is expected to fail.
+**Limit.** A file whose layout and values both changed is not recognized.
+
+**Test.** `rows_that_were_split_at_another_separator_cause_a_question`.
+
+**Cost.** 4 B per record in the import cache (arithmetic).

@@ -7,7 +7,7 @@ import { formatCount, formatLocalTime, formatQuantity } from "./format.js";
 export const formatFileName = (entry) => (entry.file_name === "-" ? "standard input" : `“${entry.file_name}”`);
 
 function describeProgress({ plan, published_count: publishedCount }) {
-  if (!plan) return "no row is published";
+  if (!plan) return "this attempt published no row";
   const [count, total] = [publishedCount, plan.new_count].map((count) => formatCount(plan.duplicate_count + count));
   return `at least ${count} of ${total} rows are published`;
 }

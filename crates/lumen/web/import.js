@@ -240,11 +240,13 @@ function createPreview(preview) {
     elements.push(createElement("p", {}, "The first new rows:"), createTable("The first new rows", ["In the file", "Timestamp", ...summary.columns], rows));
   }
   const publish = () => runStep(() => publishUpload(preview));
-  if (report.new_count > 0) {
+  // A backup is submitted whole, because the holders may have lost records that this peer has.
+  const submissionCount = summary.format === "records" ? summary.row_count : report.new_count;
+  if (submissionCount > 0) {
     const includesPrivateData = Object.entries(options).some(([name, value]) => name.startsWith("private") && value === "include");
     const scope = includesPrivateData ? ", including the private data," : "";
     const warning = `Publication cannot be undone. Every member of the network can read these records${scope} and nobody can delete them.`;
-    elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, `Publish ${formatQuantity(report.new_count, "record")}`, publish));
+    elements.push(createNotice(scope ? "error" : "", warning), createButton({ class: "primary" }, `Publish ${formatQuantity(submissionCount, "record")}`, publish));
   } else if (imports.some((entry) => entry.state === "unfinished" && mayBeSameFile(entry, preview))) {
     // An import can stop after its last row is stored. Repeating it publishes nothing, and records that.
     elements.push(createButton({ class: "primary" }, "Record this file as fully imported", publish));

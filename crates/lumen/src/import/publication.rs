@@ -14,6 +14,7 @@ use lumen_store::{OsFileSystem, StateFiles};
 use rayon::prelude::*;
 use tokio::task::block_in_place;
 
+use super::duplicates::stamp::replace_valid_stamp;
 use super::duplicates::{Comparator, OutlineCache, create_plan};
 use super::quota::{check_backup_quota, check_table_quota};
 use super::submission::submit_entries;
@@ -151,10 +152,17 @@ async fn import_rows(
         });
     } else {
         let cache = OutlineCache::new(data_directory, client.get_status().await?.author);
-        check_backup_quota(client, &cache, &file).await?;
+        report.new_count = check_backup_quota(client, &cache, &file).await?;
+        report.duplicate_count = row_count - report.new_count;
     }
     if let Some((_lock, session)) = lock_and_session {
-        start_phase(progress, "Saving", report.new_count as u64);
+        // A backup is submitted whole, because the holders may have lost own records too.
+        let submission_count = if signer.is_some() {
+            report.new_count
+        } else {
+            row_count
+        };
+        start_phase(progress, "Saving", submission_count as u64);
         if let Some(recorder) = recorder {
             recorder.start_publication(&file.entries, report).await?;
         }
@@ -171,6 +179,10 @@ async fn import_rows(
         )
         .await
         .context("the import is incomplete; repeating it publishes only the remaining rows")?;
+        // A backup from during the publication lacks rows, and its restore may skip unchanged files.
+        if let Err(error) = block_in_place(|| replace_valid_stamp(data_directory)) {
+            tracing::warn!(%error, "cannot write the import stamp");
+        }
     }
     if summary.future_record_count > 0 {
         let note = format!(

@@ -39,12 +39,13 @@ pub(super) async fn check_table_quota(
     check_disk_quota(client, new_count, new_bytes + cache_bytes).await
 }
 
-/// The new records of the backup `file` are those that are not own records of the peer.
+/// The new records of the backup `file` are those that are not own records of the peer. Returns
+/// their number.
 pub(super) async fn check_backup_quota(
     client: &Client,
     cache: &OutlineCache,
     file: &ValidatedFile,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<usize> {
     let mut own_ids = HashSet::new();
     let mut parameters = WriteListParameters::default();
     loop {
@@ -66,7 +67,8 @@ pub(super) async fn check_backup_quota(
             }
         })
     })?;
-    check_disk_quota(client, new_count, new_bytes + cache.estimate_bytes(0, 0)).await
+    check_disk_quota(client, new_count, new_bytes + cache.estimate_bytes(0, 0)).await?;
+    Ok(new_count as usize)
 }
 
 /// `additional_bytes` is the size of the `new_count` records and of the import cache.

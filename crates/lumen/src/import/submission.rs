@@ -19,6 +19,8 @@ use crate::record_file::read_entry;
 const BATCH_BYTES: usize = 2 << 20;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A batch that waits for its save checks this often whether enough machines remain.
+const MACHINE_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// Applies while a save is unlikely, so that an offline peer takes a file at the speed of its disk.
 const OFFLINE_SAVE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Gives a peer that has just started the time to find its neighbors.
@@ -130,10 +132,19 @@ async fn submit_batch(
     } else {
         OFFLINE_SAVE_TIMEOUT
     };
-    for result in
-        retry_while_overloaded(|| client.write_session_records(Some(session), records, timeout))
-            .await?
-    {
+    let write_records = |timeout| {
+        retry_while_overloaded(move || {
+            client.write_session_records(Some(session), records, timeout)
+        })
+    };
+    let results = tokio::select! {
+        results = write_records(timeout) => results?,
+        result = wait_for_machine_shortage(client) => {
+            result?;
+            write_records(STARTUP_SAVE_TIMEOUT).await?
+        }
+    };
+    for result in results {
         if let Some(error) = result.error {
             bail!("record {} is refused: {}", result.id, error.message);
         }
@@ -143,6 +154,15 @@ async fn submit_batch(
     }
     progress.inc(records.len() as u64);
     Ok(())
+}
+
+async fn wait_for_machine_shortage(client: &Client) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(MACHINE_CHECK_INTERVAL).await;
+        if count_reachable_machines(client).await? < REQUIRED_MACHINE_COUNT {
+            return Ok(());
+        }
+    }
 }
 
 /// Includes the peer's own machine.

@@ -75,7 +75,11 @@ impl ImportEntries {
         if is_publication_start {
             let successor = entry.clone();
             for entry in &mut self.0 {
-                if entry.id < id && is_open(entry) && is_repeated_by(entry, &successor) {
+                if entry.id < id
+                    && is_open(entry)
+                    && (is_repeated_by(entry, &successor)
+                        || update.extended_ids.contains(&entry.id))
+                {
                     entry.state = ImportState::Continued;
                 }
             }
@@ -158,7 +162,7 @@ impl ImportEntries {
     }
 }
 
-fn is_open(entry: &ImportEntry) -> bool {
+pub(super) fn is_open(entry: &ImportEntry) -> bool {
     matches!(entry.state, ImportState::Running | ImportState::Unfinished)
 }
 
@@ -203,7 +207,11 @@ mod tests {
             published_count,
             ..Default::default()
         };
-        ImportUpdate { progress, outcome }
+        ImportUpdate {
+            progress,
+            outcome,
+            ..Default::default()
+        }
     }
 
     fn list_states(entries: &ImportEntries) -> Vec<ImportState> {

@@ -56,6 +56,9 @@ pub(crate) struct ImportUpdate {
     pub progress: ImportProgress,
     /// Null while the import runs.
     pub outcome: Option<ImportOutcome>,
+    /// The earlier imports whose rows are the first rows of this one.
+    #[serde(default)]
+    pub extended_ids: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -114,7 +117,7 @@ impl ImportEntry {
     /// States how many rows of an import that has not ended normally are published.
     pub fn describe_progress(&self) -> String {
         match &self.progress.plan {
-            None => "no row is published".into(),
+            None => "this attempt published no row".into(),
             Some(plan) => format!(
                 "at least {} of {} rows are published",
                 HumanCount(plan.duplicate_count + self.progress.published_count),

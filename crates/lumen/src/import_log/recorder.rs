@@ -1,7 +1,7 @@
 //! Reports an import to the peer, from the process that runs it.
 
 use std::fs::File;
-use std::io::Seek;
+use std::io::{self, BufReader, Read, Seek};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,9 +12,11 @@ use serde_json::Value;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::entries::is_open;
 use super::{ImportOutcome, ImportProgress, ImportSource, ImportUpdate, PublicationPlan};
 use crate::client::{Client, ClientError, ImportLease, retry_while_overloaded};
 use crate::import::{ImportOptions, ImportReport, ImportResult};
+use crate::record_file::read_entry;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_ERROR_CHARACTERS: usize = 1000;
@@ -29,7 +31,8 @@ struct Reporter {
     client: Client,
     lease: ImportLease,
     progress: ProgressBar,
-    plan: OnceLock<PublicationPlan>,
+    /// The plan, and the value of [`ImportUpdate::extended_ids`].
+    plan: OnceLock<(PublicationPlan, Vec<u32>)>,
 }
 
 impl ImportRecorder {
@@ -66,20 +69,27 @@ impl ImportRecorder {
     /// `entries` has the file's rows, and is left at its start.
     pub async fn start_publication(
         &self,
-        mut entries: &File,
+        entries: &File,
         report: ImportReport,
     ) -> anyhow::Result<()> {
-        let mut hasher = blake3::Hasher::new();
-        block_in_place(|| {
-            entries.rewind()?;
-            hasher.update_reader(entries)?;
-            entries.rewind()
-        })?;
-        self.reporter.plan.get_or_init(|| PublicationPlan {
-            rows_digest: hasher.finalize().to_string(),
+        let row_count = (report.new_count + report.duplicate_count) as u64;
+        let list = retry_while_overloaded(|| self.reporter.client.list_imports()).await?;
+        let mut extended_ids = Vec::new();
+        for entry in list.imports.iter().filter(|entry| is_open(entry)) {
+            if let Some(plan) = &entry.progress.plan
+                && let earlier_count = plan.new_count + plan.duplicate_count
+                && earlier_count < row_count
+                && block_in_place(|| hash_rows(entries, earlier_count))? == plan.rows_digest
+            {
+                extended_ids.push(entry.id);
+            }
+        }
+        let plan = PublicationPlan {
+            rows_digest: block_in_place(|| hash_rows(entries, row_count))?,
             new_count: report.new_count as u64,
             duplicate_count: report.duplicate_count as u64,
-        });
+        };
+        self.reporter.plan.get_or_init(|| (plan, extended_ids));
         let result = self.reporter.send_update(None).await;
         result.context("nothing was published: cannot record the import")
     }
@@ -105,17 +115,40 @@ impl ImportRecorder {
 impl Reporter {
     async fn send_update(&self, outcome: Option<ImportOutcome>) -> Result<(), ClientError> {
         // Read before the position, which counts rows only once there is a plan.
-        let plan = self.plan.get().cloned();
+        let (plan, extended_ids) = self.plan.get().cloned().unzip();
         let position = self.progress.position();
+        let remaining_count = self.progress.length().unwrap_or(0).saturating_sub(position);
         let progress = ImportProgress {
             phase: self.progress.message(),
             phase_fraction: position as f64 / self.progress.length().unwrap_or(0).max(1) as f64,
-            published_count: plan.as_ref().map_or(0, |_| position),
+            published_count: plan
+                .as_ref()
+                .map_or(0, |plan| plan.new_count.saturating_sub(remaining_count)),
             plan,
         };
-        let update = ImportUpdate { progress, outcome };
+        let update = ImportUpdate {
+            progress,
+            outcome,
+            extended_ids: extended_ids.unwrap_or_default(),
+        };
         retry_while_overloaded(|| self.client.update_import(&self.lease, &update)).await
     }
+}
+
+/// Hashes the first `row_count` of `entries`, and leaves the file at its start.
+fn hash_rows(mut entries: &File, row_count: u64) -> io::Result<String> {
+    entries.rewind()?;
+    let mut reader = BufReader::new(entries);
+    for _ in 0..row_count {
+        read_entry(&mut reader)?;
+    }
+    let byte_count = reader.stream_position()?;
+    entries.rewind()?;
+    let hash = blake3::Hasher::new()
+        .update_reader(entries.take(byte_count))?
+        .finalize();
+    entries.rewind()?;
+    Ok(hash.to_string())
 }
 
 fn describe_source(path: &Path, options: &ImportOptions) -> anyhow::Result<ImportSource> {

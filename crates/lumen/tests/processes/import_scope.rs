@@ -126,14 +126,16 @@ async fn damage_requires_a_search_after_a_restart() -> Result<()> {
 #[tokio::test]
 async fn missing_saved_record_requires_a_search_despite_a_valid_stamp() -> Result<()> {
     let mut cluster = start_offline_author().await?;
-    let [stamp_path, link_path] =
-        ["import-stamp-v1", "stamp-link"].map(|name| cluster.get_data_directory(0).join(name));
+    let [stamp_path, link_path, change_time_path] =
+        ["import-stamp-v1", "stamp-link", "import-stamp-ctime-v1"]
+            .map(|name| cluster.get_data_directory(0).join(name));
     // Preserves the stamp, as a SIGKILL before its invalidation would.
     std::fs::hard_link(&stamp_path, &link_path)?;
     damage_record(cluster.get_data_directory(0), &Bytes::from("Stork"))?;
     cluster.get_client(0).scrub_store().await?;
     cluster.peers[0].terminate().await?;
     std::fs::rename(link_path, stamp_path)?;
+    std::fs::remove_file(change_time_path)?;
     cluster.peers[0].restart().await?;
     let store = cluster.get_client(0).get_status().await?.store;
     assert_eq!(store.missing_saved_record_count, 1);
@@ -162,5 +164,24 @@ async fn restore_is_detected_without_an_import_since_the_backup() -> Result<()> 
     cluster.peers[0].terminate().await?;
     copy_directory(backup.path(), cluster.get_data_directory(0))?;
     cluster.peers[0].restart().await?;
+    assert_import_needs_network(&cluster).await
+}
+
+#[tokio::test]
+async fn lost_log_files_require_a_search() -> Result<()> {
+    let mut cluster = start_offline_author().await?;
+    cluster.peers[0].terminate().await?;
+    for entry in std::fs::read_dir(cluster.get_data_directory(0))? {
+        let path = entry?.path();
+        if std::fs::read(&path)?
+            .windows(5)
+            .any(|bytes| bytes == b"Stork")
+        {
+            std::fs::remove_file(path)?;
+        }
+    }
+    for _ in 0..2 {
+        cluster.peers[0].restart().await?;
+    }
     assert_import_needs_network(&cluster).await
 }

@@ -1,7 +1,7 @@
 //! Selects the own records that can equal or resemble a row of a file, without reading the others.
 //!
-//! A record is excluded if it has a text or date that the file lacks in that column. Numbers exclude
-//! nothing, because either side may have rounded them. So one selection serves every pass.
+//! A record is excluded if the file lacks its content, and one of its texts or dates in a column without
+//! blank cells. Numbers exclude nothing, because either side may have rounded them.
 
 use std::sync::Arc;
 
@@ -12,12 +12,12 @@ use rayon::prelude::*;
 use tokio::task::block_in_place;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::comparable_row::{ColumnSet, ComparableRow, is_comparable};
+use super::comparable_row::{ComparableRow, parse_rows};
 use super::outline_cache::{Block, OutlineCache, PARTITION_COUNT, PARTITION_LENGTH};
-use super::spelling::Notation;
+use super::spelling::Spelling;
 use crate::api::{IdSum, WriteListParameters};
 use crate::client::{Client, retry_while_overloaded};
-use crate::import::{MIN_ROWS_PER_JOB, ValidatedFile};
+use crate::import::{DateOrder, MIN_ROWS_PER_JOB, ValidatedFile};
 use crate::ring_walk::{Listing, RingWalk, get_first_id};
 
 const CONCURRENT_PARTITION_COUNT: usize = 4;
@@ -28,15 +28,16 @@ pub struct Candidates {
     pub ids: Vec<IdPrefix>,
     /// The number of the author's other rows.
     pub excluded_count: usize,
-    /// The columns that comparable rows, excluded or not, share with the file.
-    pub notations: foldhash::HashSet<(u64, Notation)>,
+    /// The orders of the dates in each column of all rows, excluded or not.
+    pub date_orders: Vec<(u64, DateOrder)>,
 }
 
 struct Selector {
     client: Client,
     cache: OutlineCache,
-    columns: ColumnSet,
-    /// The short hash of each cell of the file.
+    /// Whether every row of the file has a value in the column.
+    columns: foldhash::HashMap<u64, bool>,
+    /// The short hashes of each row and cell of the file.
     cell_hashes: foldhash::HashSet<u32>,
 }
 
@@ -47,18 +48,24 @@ pub async fn select_candidates(
     progress: &ProgressBar,
 ) -> anyhow::Result<Candidates> {
     let mut cell_hashes = foldhash::HashSet::default();
+    let mut cell_counts = foldhash::HashMap::<u64, usize>::default();
     block_in_place(|| {
         file.read_batches(|payloads| {
-            let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
-            let rows = payloads.filter_map(|payload| ComparableRow::from_payload(payload, None));
-            let cells = rows.flat_map_iter(|row| row.cells);
-            cell_hashes.par_extend(cells.map(|cell| cell.compute_short_hash()));
+            let rows = Vec::from_iter(parse_rows(payloads, None).into_iter().flatten());
+            for cell in rows.iter().flat_map(|row| &row.cells) {
+                *cell_counts.entry(cell.column).or_default() += 1;
+            }
+            let rows = rows.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+            cell_hashes.par_extend(rows.flat_map_iter(list_short_hashes));
         })
     })?;
     let selector = Arc::new(Selector {
         client: client.clone(),
         cache,
-        columns: file.columns.clone(),
+        columns: cell_counts
+            .into_iter()
+            .map(|(column, count)| (column, count == file.summary.row_count))
+            .collect(),
         cell_hashes,
     });
     let mut results = stream::iter(0..PARTITION_COUNT)
@@ -70,11 +77,22 @@ pub async fn select_candidates(
         let partition_candidates = result??;
         candidates.ids.extend(partition_candidates.ids);
         candidates.excluded_count += partition_candidates.excluded_count;
-        candidates.notations.extend(partition_candidates.notations);
+        candidates
+            .date_orders
+            .extend(partition_candidates.date_orders);
         progress.inc(PARTITION_LENGTH);
     }
     candidates.ids.sort_unstable();
     Ok(candidates)
+}
+
+fn list_short_hashes(row: &ComparableRow) -> Vec<u32> {
+    let mut hashes = vec![row.content_hash as u32];
+    for cell in &row.cells {
+        let spelling = Spelling::from_text(&cell.text, None);
+        hashes.extend(spelling.iter_keys().map(|key| cell.compute_short_hash(key)));
+    }
+    hashes
 }
 
 impl Selector {
@@ -142,21 +160,32 @@ impl Selector {
     }
 
     fn scan_block(&self, block: &Block, candidates: &mut Candidates) {
-        let is_shared = |(column, _): &&(u64, Notation)| self.columns.contains(column);
         for (group, columns) in block.iter_row_groups() {
-            let is_comparable = is_comparable(&columns, &self.columns);
-            if is_comparable {
-                candidates
-                    .notations
-                    .extend(columns.iter().filter(is_shared));
-            }
-            let hashed_columns = columns.iter().filter(|(_, notation)| !notation.is_number());
-            let shared_flags = Vec::from_iter(hashed_columns.map(|column| is_shared(&column)));
-            for (id, hashes) in group.iter_entries() {
-                let is_in_file = |(hash, is_shared): (u32, &bool)| {
-                    !is_shared || self.cell_hashes.contains(&hash)
+            for column in &columns {
+                let order = match column.is_day_first {
+                    Some(true) => DateOrder::DayFirst,
+                    Some(false) => DateOrder::MonthFirst,
+                    None => continue,
                 };
-                if is_comparable && hashes.zip(&shared_flags).all(is_in_file) {
+                if !candidates.date_orders.contains(&(column.key, order)) {
+                    candidates.date_orders.push((column.key, order));
+                }
+            }
+            let is_comparable = columns
+                .iter()
+                .any(|column| self.columns.contains_key(&column.key));
+            let hashed_columns = columns.iter().filter(|column| column.has_hash);
+            let required_flags = Vec::from_iter(
+                hashed_columns.map(|column| self.columns.get(&column.key) == Some(&true)),
+            );
+            for (id, mut hashes) in group.iter_entries() {
+                let has_content = hashes
+                    .next()
+                    .is_some_and(|hash| self.cell_hashes.contains(&hash));
+                let is_in_file = |(hash, is_required): (u32, &bool)| {
+                    !is_required || self.cell_hashes.contains(&hash)
+                };
+                if has_content || is_comparable && hashes.zip(&required_flags).all(is_in_file) {
                     candidates.ids.push(id);
                 } else {
                     candidates.excluded_count += 1;

@@ -2,27 +2,33 @@
 
 use std::borrow::Cow;
 
-use lumen_query::Members;
+use lumen_query::{Members, get_cell_text};
+use rayon::prelude::*;
+use serde_json::value::RawValue;
 
-use super::spelling::{Notation, Spelling, hash_value};
-use crate::import::columns::Column;
+use super::spelling::hash_value;
+use crate::import::MIN_ROWS_PER_JOB;
+use crate::import::columns::{Column, is_separator};
 use crate::import::privacy::{has_telephone_label, remove_private_values};
 
 /// Values of [`Column::key`].
 pub type ColumnSet = foldhash::HashSet<u64>;
 
+/// Deeper JSON values are compared as text.
+const MAX_NESTING_DEPTH: usize = 16;
+
+/// A value of a row, or of an object in it.
 pub struct Cell<'a> {
+    /// [`Column::key`], unless the cell is nested or the row has another name with that key, as with
+    /// `M` and `m`.
     pub column: u64,
-    /// Differs from `column` if the row has another name with that key, as with `M` and `m`.
-    pub name_key: u64,
     pub text: Cow<'a, str>,
-    pub spelling: Spelling,
 }
 
 impl Cell<'_> {
-    /// What the cache keeps of a text or date.
-    pub fn compute_short_hash(&self) -> u32 {
-        (self.column ^ self.spelling.loose_hash) as u32
+    /// What the cache keeps of a text or date that has `key`.
+    pub fn compute_short_hash(&self, key: u64) -> u32 {
+        (self.column ^ key) as u32
     }
 }
 
@@ -32,6 +38,8 @@ pub struct ComparableRow<'a> {
     pub exact_hash: u64,
     /// The hash that version 1 of the history has for the row.
     pub history_key: u64,
+    /// Covers the sequence of words and digits, but neither names nor the boundaries of cells.
+    pub content_hash: u64,
     /// Without private values, and sorted by column.
     pub cells: Vec<Cell<'a>>,
 }
@@ -48,9 +56,18 @@ impl<'a> ComparableRow<'a> {
                 .iter_cells()
                 .map(|(name, text)| (Column::from_name(name), name, text)),
         );
+        let words = cells.iter().flat_map(|(.., text)| {
+            text.split(|character| is_separator(character) || character == '|')
+        });
+        let content_hash = words
+            .filter(|word| !word.is_empty())
+            .fold(0, |hash, word| hash_value((hash, word)));
         cells.sort_unstable_by_key(|(column, name, _)| (column.key, *name));
         let has_label = cells.iter().any(|(.., text)| has_telephone_label(text));
-        let mut row = Self::default();
+        let mut row = Self {
+            content_hash,
+            ..Self::default()
+        };
         row.cells.reserve(cells.len());
         for group in cells.chunk_by_mut(|left, right| left.0.key == right.0.key) {
             let is_unique = group.len() == 1;
@@ -64,7 +81,11 @@ impl<'a> ComparableRow<'a> {
                     hash_value(*name)
                 };
                 let hash = hash_value((name_key, text.trim()));
-                row.exact_hash = row.exact_hash.wrapping_add(hash);
+                let exact_hash = match text.trim_start().starts_with(['{', '[']) {
+                    true => hash_nested_value(name_key, text, 0),
+                    false => hash,
+                };
+                row.exact_hash = row.exact_hash.wrapping_add(exact_hash);
                 let history_hash = match name_key == column.history_key {
                     true => hash,
                     false => hash_value((column.history_key, text.trim())),
@@ -73,28 +94,69 @@ impl<'a> ComparableRow<'a> {
                 if let Some(text) =
                     remove_private_values(name, column.role, std::mem::take(text), has_label)
                 {
-                    row.cells.push(Cell {
-                        column: column.key,
-                        name_key,
-                        spelling: Spelling::from_text(text.trim()),
-                        text,
-                    });
+                    row.add_cell(name_key, text, 0);
                 }
             }
         }
+        row.cells.sort_by_key(|cell| cell.column);
         Some(row)
     }
 
-    pub fn list_columns(&self) -> Vec<(u64, Notation)> {
-        self.cells
-            .iter()
-            .map(|cell| (cell.column, cell.spelling.notation))
-            .collect()
+    /// Adds each member of an object as a cell.
+    fn add_cell(&mut self, column: u64, text: Cow<'a, str>, depth: usize) {
+        let Some(members) = list_members(column, &text, depth) else {
+            return self.cells.push(Cell { column, text });
+        };
+        for (column, text) in members {
+            self.add_cell(column, text.into(), depth + 1);
+        }
     }
 }
 
-/// Whether the other side has two thirds of a row's `columns`. Then only those count.
-pub fn is_comparable(columns: &[(u64, Notation)], other_columns: &ColumnSet) -> bool {
-    let is_shared = |(column, _): &&(u64, Notation)| other_columns.contains(column);
-    3 * columns.iter().filter(is_shared).count() >= 2 * columns.len()
+/// Applies [`ComparableRow::from_payload`] in parallel.
+pub fn parse_rows<'a>(
+    payloads: &'a [impl AsRef<[u8]> + Sync],
+    omitted_name: Option<&str>,
+) -> Vec<Option<ComparableRow<'a>>> {
+    let payloads = payloads.par_iter().with_min_len(MIN_ROWS_PER_JOB);
+    payloads
+        .map(|payload| ComparableRow::from_payload(payload.as_ref(), omitted_name))
+        .collect()
+}
+
+/// The column and the text of each member that is not blank. `None` unless `text` is a JSON object
+/// with distinct names.
+fn list_members(column: u64, text: &str, depth: usize) -> Option<Vec<(u64, String)>> {
+    if depth >= MAX_NESTING_DEPTH || !text.trim_start().starts_with('{') {
+        return None;
+    }
+    let members = Members::from_payload(text.as_bytes())?;
+    let cells = members
+        .iter_cells()
+        .filter(|(_, text)| !text.trim().is_empty());
+    let mut cells =
+        Vec::from_iter(cells.map(|(name, text)| (hash_value((column, name)), text.into_owned())));
+    cells.sort_unstable();
+    cells
+        .is_sorted_by(|left, right| left.0 < right.0)
+        .then_some(cells)
+}
+
+/// Ignores the order of members, blank members, escape sequences, and whitespace around values.
+fn hash_nested_value(column: u64, text: &str, depth: usize) -> u64 {
+    if let Some(members) = list_members(column, text, depth) {
+        let hashes = members
+            .iter()
+            .map(|(column, text)| hash_nested_value(*column, text, depth + 1));
+        return hashes.fold(column, |hash, member| hash_value((hash, member)));
+    }
+    if depth < MAX_NESTING_DEPTH
+        && text.trim_start().starts_with('[')
+        && let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(text)
+    {
+        return items.iter().fold(!column, |hash, item| {
+            hash_value(hash_nested_value(hash, &get_cell_text(item), depth + 1))
+        });
+    }
+    hash_value((column, text.trim()))
 }

@@ -1,5 +1,7 @@
 //! Reads the author's published rows, and pairs them with the rows of a file.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -9,17 +11,42 @@ use rayon::slice::ParallelSliceMut;
 use tokio::task::block_in_place;
 
 use super::candidates::{Candidates, select_candidates};
-use super::digest::{PublishedRow, RowDigester};
+use super::comparable_row::{ComparableRow, parse_rows};
+use super::digest::{DateOrders, PublishedRow};
+use super::legacy_cells::replace_cells;
 use super::outline_cache::OutlineCache;
-use super::plan::{ImportPlan, plan_import};
+use super::plan::{ImportPlan, Remainder, plan_import};
+use super::similarity::{RowMatcher, SimilarRow};
+use super::spelling::Spelling;
 use crate::api::ListParameters;
 use crate::client::{Client, ClientError};
 use crate::import::columns::Column;
-use crate::import::{CORE_ID_COLUMN, ImportFormat, ValidatedFile, start_phase};
+use crate::import::{CORE_ID_COLUMN, DateOrder, ImportFormat, ValidatedFile, start_phase};
 use crate::ring_walk::{Listing, RingWalk};
 
 /// With fewer own records per row of the file, reading them all costs about as much as selecting some.
 const MIN_RECORDS_PER_ROW_FOR_SELECTION: u64 = 2;
+/// The number of published rows of a file that are searched for a date.
+const DATE_SAMPLE_ROW_COUNT: usize = 1000;
+
+/// A form in which the rows of a file may have been published.
+#[derive(Clone, Copy, PartialEq)]
+enum RowForm {
+    Current,
+    /// Without `coreid`, as release 0.1.0 published it for `<coreId>`.
+    Unlinked,
+    /// With the texts that release 0.2.0 gave to the cells of a workbook.
+    LegacyCells,
+}
+
+/// What the comparison knows of the author's rows.
+struct Publications {
+    /// The own records to read; `None` for all.
+    ids: Option<Arc<[IdPrefix]>>,
+    has_remote_rows: bool,
+    pending_rows: foldhash::HashSet<PublishedRow>,
+    date_orders: DateOrders,
+}
 
 pub struct Comparison {
     pub plan: ImportPlan,
@@ -29,11 +56,13 @@ pub struct Comparison {
     pub unlinked_count: usize,
     /// How many of the published rows that they resemble are pending.
     pub similar_pending_count: usize,
+    /// The `--source` values of those rows, if the file has none.
+    pub earlier_sources: BTreeSet<String>,
     /// One per row of the file.
     pub history_keys: Vec<u64>,
     /// Whether the file contains every row that the author has published.
     pub has_all_published_rows: bool,
-    /// Whether a column that both sides have contains a date or time.
+    /// Whether a published row of the file contains a date.
     pub has_dates: bool,
     /// Whether the network has rows of the author that are not among the peer's own records.
     pub has_remote_rows: bool,
@@ -48,8 +77,12 @@ pub struct Comparator<'a> {
 }
 
 impl Comparator<'_> {
-    /// Repeats the comparison as long as it refines the digests.
-    pub async fn compare_file(&self, searches_network: bool) -> anyhow::Result<Comparison> {
+    /// `date_order` applies to the columns of the file whose dates do not decide it.
+    pub async fn compare_file(
+        &self,
+        searches_network: bool,
+        date_order: Option<DateOrder>,
+    ) -> anyhow::Result<Comparison> {
         let Self {
             client,
             file,
@@ -66,91 +99,210 @@ impl Comparator<'_> {
             false => Candidates::default(),
         };
         let ids: Option<Arc<[IdPrefix]>> = is_selective.then(|| candidates.ids.into());
-        let mut digester = RowDigester::default();
-        digester.notations = candidates.notations;
-        loop {
-            start_phase(progress, "Comparing", RING_LENGTH);
-            let [writes, pending_writes] = [false, true].map(|pending| Listing::Writes {
-                pending,
-                ids: ids.clone(),
-            });
-            let mut published_rows = self.list_rows(writes, &mut digester).await?;
-            let mut pending_rows = self.list_rows(pending_writes, &mut digester).await?;
-            let has_remote_rows = searches_network
-                && self
-                    .add_remote_rows(&mut published_rows, &mut digester)
-                    .await?;
-            let comparison = block_in_place(|| {
-                let (digests, history_keys) = digester.digest_file(file, None)?;
-                pending_rows.par_sort_unstable();
-                let count_pending_rows = |rows: &[PublishedRow]| {
-                    let is_pending = |row: &&PublishedRow| pending_rows.binary_search(row).is_ok();
-                    rows.iter().filter(is_pending).count()
-                };
-                let (plan, mut remainder) = plan_import(
-                    &digests,
-                    &file.timestamps,
-                    published_rows,
-                    pending_rows.clone(),
-                );
-                let unpaired_pending_count = count_pending_rows(&remainder.published_rows);
-                let has_all_published_rows = remainder.published_rows.is_empty();
-                let has_leftovers = !has_all_published_rows && !remainder.row_indexes.is_empty();
-                if !remainder.row_indexes.is_empty()
-                    && digester.refine_rules(remainder.find_common_precisions(&digests))
+        let mut date_orders = DateOrders::default();
+        for (column, order) in candidates.date_orders {
+            date_orders.add_order(column, order);
+        }
+        start_phase(progress, "Comparing", RING_LENGTH);
+        let [writes, pending_writes] = [false, true].map(|pending| Listing::Writes {
+            pending,
+            ids: ids.clone(),
+        });
+        let mut published_rows = self.list_rows(writes, &mut date_orders).await?;
+        let pending_rows = self.list_rows(pending_writes, &mut date_orders).await?;
+        let has_remote_rows = searches_network
+            && self
+                .add_remote_rows(&mut published_rows, &mut date_orders)
+                .await?;
+        let publications = Publications {
+            ids,
+            has_remote_rows,
+            pending_rows: pending_rows.iter().copied().collect(),
+            date_orders,
+        };
+        let mut file_date_orders = DateOrders::new(date_order);
+        let (mut comparison, mut remainder) = block_in_place(|| {
+            published_rows.par_sort_unstable();
+            let (mut digests, mut history_keys) = (Vec::new(), Vec::new());
+            let (mut has_dates, mut sample_count) = (false, 0);
+            self.visit_file_rows(RowForm::Current, |_, row| {
+                digests.push(row.exact_hash);
+                history_keys.push(row.history_key);
+                file_date_orders.add_row(row);
+                if !has_dates
+                    && sample_count < DATE_SAMPLE_ROW_COUNT
+                    && published_rows
+                        .binary_search_by_key(&row.exact_hash, |row| row.digest)
+                        .is_ok()
                 {
-                    return anyhow::Ok(None);
-                }
-                let (mut similar_indexes, mut unlinked_count) = (Vec::new(), 0);
-                let has_links = file.summary.format == ImportFormat::Dwca
-                    && file
-                        .columns
-                        .contains(&Column::from_name(CORE_ID_COLUMN).key);
-                if has_leftovers && has_links {
-                    let (unlinked_digests, _) = digester.digest_file(file, Some(CORE_ID_COLUMN))?;
-                    similar_indexes = remainder.take_equal_rows(&unlinked_digests);
-                    unlinked_count = similar_indexes.len();
-                    similar_indexes.extend(remainder.take_similar_rows(&unlinked_digests));
-                }
-                if has_leftovers && !file.legacy_cells.is_empty() {
-                    let legacy_digests = digester.digest_legacy_rows(file)?;
-                    similar_indexes.extend(remainder.take_similar_rows(&legacy_digests));
-                }
-                similar_indexes.extend(remainder.take_similar_rows(&digests));
-                Ok(Some(Comparison {
-                    plan,
-                    similar_indexes,
-                    unlinked_count,
-                    similar_pending_count: unpaired_pending_count
-                        - count_pending_rows(&remainder.published_rows),
-                    history_keys,
-                    has_all_published_rows: has_all_published_rows
-                        && candidates.excluded_count == 0,
-                    has_dates: digester
-                        .notations
+                    sample_count += 1;
+                    has_dates = row
+                        .cells
                         .iter()
-                        .any(|(_, notation)| notation.is_date()),
-                    has_remote_rows,
-                }))
+                        .any(|cell| Spelling::from_text(&cell.text, None).is_date());
+                }
             })?;
-            if let Some(comparison) = comparison {
-                return Ok(comparison);
+            let (plan, remainder) =
+                plan_import(&digests, &file.timestamps, published_rows, pending_rows);
+            let comparison = Comparison {
+                plan,
+                similar_indexes: Vec::new(),
+                unlinked_count: 0,
+                similar_pending_count: 0,
+                earlier_sources: BTreeSet::new(),
+                history_keys,
+                has_all_published_rows: remainder.published_rows.is_empty()
+                    && candidates.excluded_count == 0,
+                has_dates,
+                has_remote_rows,
+            };
+            io::Result::Ok((comparison, remainder))
+        })?;
+        let count_pending_rows = |remainder: &Remainder| {
+            let rows = remainder.published_rows.iter();
+            rows.filter(|row| publications.pending_rows.contains(row))
+                .count()
+        };
+        let unpaired_pending_count = count_pending_rows(&remainder);
+        let has_links = file.summary.format == ImportFormat::Dwca
+            && file
+                .columns
+                .contains(&Column::from_name(CORE_ID_COLUMN).key);
+        for (form, is_applicable) in [
+            (RowForm::Unlinked, has_links),
+            (RowForm::LegacyCells, !file.legacy_cells.is_empty()),
+            (RowForm::Current, true),
+        ] {
+            if !is_applicable
+                || remainder.row_indexes.is_empty()
+                || remainder.published_rows.is_empty()
+            {
+                continue;
+            }
+            if form == RowForm::Unlinked {
+                let mut digests = Vec::new();
+                block_in_place(|| {
+                    self.visit_file_rows(form, |_, row| digests.push(row.exact_hash))
+                })?;
+                comparison.similar_indexes = remainder.take_equal_rows(&digests);
+                comparison.unlinked_count = comparison.similar_indexes.len();
+            }
+            for row in self
+                .take_similar_rows(form, &file_date_orders, &publications, &mut remainder)
+                .await?
+            {
+                comparison.similar_indexes.push(row.row_index);
+                comparison.earlier_sources.extend(row.source);
             }
         }
+        comparison.similar_pending_count = unpaired_pending_count - count_pending_rows(&remainder);
+        Ok(comparison)
+    }
+
+    /// Reads both sides of `remainder` again, and removes the pairs of similar rows from it.
+    async fn take_similar_rows(
+        &self,
+        form: RowForm,
+        file_date_orders: &DateOrders,
+        publications: &Publications,
+        remainder: &mut Remainder,
+    ) -> anyhow::Result<Vec<SimilarRow>> {
+        let mut row_indexes = foldhash::HashSet::from_iter(remainder.row_indexes.iter().copied());
+        let mut matcher = RowMatcher::default();
+        block_in_place(|| {
+            self.visit_file_rows(form, |row_index, row| {
+                if row_indexes.contains(&row_index) {
+                    matcher.add_file_row(row_index, row, file_date_orders);
+                }
+            })
+            .map(|()| matcher.finish_file())
+        })?;
+        let mut unvisited_rows =
+            foldhash::HashSet::from_iter(remainder.published_rows.iter().copied());
+        let writes = Listing::Writes {
+            pending: false,
+            ids: publications.ids.clone(),
+        };
+        let mut listings = vec![writes];
+        listings.extend(
+            publications
+                .has_remote_rows
+                .then(|| self.create_network_listing()),
+        );
+        let link_column = Column::from_name(CORE_ID_COLUMN).key;
+        for listing in listings {
+            start_phase(self.progress, "Comparing", RING_LENGTH);
+            self.visit_published_rows(listing, |published_row, row| {
+                let has_form = form != RowForm::Unlinked
+                    || row.cells.iter().all(|cell| cell.column != link_column);
+                if has_form && unvisited_rows.remove(&published_row) {
+                    matcher.add_published_row(row, published_row, &publications.date_orders);
+                }
+            })
+            .await?;
+        }
+        let similar_rows = matcher.into_similar_rows();
+        let mut paired_rows = foldhash::HashSet::default();
+        for row in &similar_rows {
+            row_indexes.remove(&row.row_index);
+            paired_rows.insert(row.published_row);
+        }
+        remainder
+            .row_indexes
+            .retain(|index| row_indexes.contains(index));
+        remainder
+            .published_rows
+            .retain(|row| !paired_rows.contains(row));
+        Ok(similar_rows)
+    }
+
+    /// Passes each row of the file, with its index, to `visit_row`. Blocks.
+    fn visit_file_rows(
+        &self,
+        form: RowForm,
+        mut visit_row: impl FnMut(usize, &ComparableRow),
+    ) -> io::Result<()> {
+        let (mut positions, mut row_indexes) = (self.file.locations.iter_positions(), 0..);
+        let omitted_name = (form == RowForm::Unlinked).then_some(CORE_ID_COLUMN);
+        self.file.read_batches(|payloads| {
+            let mut payloads = std::borrow::Cow::Borrowed(payloads);
+            if form == RowForm::LegacyCells {
+                for (payload, position) in payloads.to_mut().iter_mut().zip(&mut positions) {
+                    let cells = self.file.legacy_cells.get(&position);
+                    if let Some(legacy_payload) =
+                        cells.and_then(|cells| replace_cells(payload, cells))
+                    {
+                        *payload = legacy_payload;
+                    }
+                }
+            }
+            for (row, row_index) in parse_rows(&payloads, omitted_name)
+                .iter()
+                .flatten()
+                .zip(&mut row_indexes)
+            {
+                visit_row(row_index, row);
+            }
+        })
+    }
+
+    fn create_network_listing(&self) -> Listing {
+        Listing::Network(Box::new(ListParameters {
+            author: Some(self.author),
+            ..ListParameters::default()
+        }))
     }
 
     /// Returns whether the network has rows of the author beyond `rows`.
     async fn add_remote_rows(
         &self,
         rows: &mut Vec<PublishedRow>,
-        digester: &mut RowDigester,
+        date_orders: &mut DateOrders,
     ) -> anyhow::Result<bool> {
         start_phase(self.progress, "Searching the network", RING_LENGTH);
-        let listing = Listing::Network(Box::new(ListParameters {
-            author: Some(self.author),
-            ..ListParameters::default()
-        }));
-        let mut remote_rows = self.list_rows(listing, digester).await?;
+        let mut remote_rows = self
+            .list_rows(self.create_network_listing(), date_orders)
+            .await?;
         block_in_place(|| {
             rows.par_sort_unstable();
             remote_rows.retain(|row| rows.binary_search(row).is_err());
@@ -162,9 +314,22 @@ impl Comparator<'_> {
     async fn list_rows(
         &self,
         listing: Listing,
-        digester: &mut RowDigester,
+        date_orders: &mut DateOrders,
     ) -> anyhow::Result<Vec<PublishedRow>> {
         let mut rows = Vec::new();
+        self.visit_published_rows(listing, |published_row, row| {
+            rows.push(published_row);
+            date_orders.add_row(row);
+        })
+        .await?;
+        Ok(rows)
+    }
+
+    async fn visit_published_rows(
+        &self,
+        listing: Listing,
+        mut visit_row: impl FnMut(PublishedRow, &ComparableRow),
+    ) -> anyhow::Result<()> {
         let mut walk = RingWalk::new(self.client, listing);
         while let Some(page) = walk.read_page().await? {
             if let Some(range) = page.uncovered_ranges.first() {
@@ -175,10 +340,20 @@ impl Comparator<'_> {
             }
             let position = page.next_cursor.map(|cursor| cursor.address().into());
             self.progress.set_position(position.unwrap_or(RING_LENGTH));
-            rows.extend(block_in_place(|| {
-                digester.digest_records(&page.records, self.author, self.file)
-            }));
+            block_in_place(|| {
+                let records = page
+                    .records
+                    .iter()
+                    .filter(|record| record.author() == self.author);
+                let payloads = Vec::from_iter(records.clone().map(|record| record.payload()));
+                for (record, row) in records.zip(parse_rows(&payloads, None)) {
+                    if let Some(row) = row {
+                        let (digest, timestamp) = (row.exact_hash, record.timestamp());
+                        visit_row(PublishedRow { digest, timestamp }, &row);
+                    }
+                }
+            });
         }
-        Ok(rows)
+        Ok(())
     }
 }

@@ -9,8 +9,11 @@ mod legacy_cells;
 mod outline_cache;
 mod plan;
 mod rounding;
+mod row_index;
+mod similarity;
 mod spelling;
 pub mod stamp;
+mod time_readings;
 
 use std::path::Path;
 
@@ -33,8 +36,9 @@ use stamp::{commit_stamp, invalidate_stamp, is_stamp_valid, prepare_stamp};
 
 /// A file that contains all of a longer earlier file is that file, renamed or moved.
 const MAX_COINCIDENT_DATED_ROWS: usize = 2;
-/// Without dates, the species lists of two visits can be equal.
+/// Without dates, the species lists of two visits can be equal, and one of any length can contain the other.
 const MAX_COINCIDENT_UNDATED_ROWS: usize = 100;
+const MAX_SOURCE_CHOICE_COUNT: usize = 5;
 const STAMP_ERROR: &str = "nothing was published: cannot update the import stamp";
 
 /// Without `dry_run`, the caller must hold the import lock, because this adds the file to the history.
@@ -51,14 +55,19 @@ pub async fn create_plan(
         Some(scope) => scope == DuplicateCheck::Network,
         None => is_author_key_imported(data_directory)? || !is_stamp_valid(data_directory),
     };
-    let mut comparison = comparator.compare_file(searches_network).await?;
+    let mut comparison = comparator
+        .compare_file(searches_network, options.date_order)
+        .await?;
     // The peer omits a damaged record, and this comparison may have been the first to read it.
     let store = client.get_status().await?.store;
-    let is_damaged = store.damaged_record_count > 0 || store.missing_saved_record_count > 0;
+    let is_damaged = store.damaged_record_count > 0
+        || store.missing_saved_record_count > 0
+        || store.missing_pending_record_count > 0
+        || store.unreadable_bytes > 0;
     if is_damaged && !searches_network && options.duplicate_check.is_none() {
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;
         searches_network = true;
-        comparison = comparator.compare_file(true).await?;
+        comparison = comparator.compare_file(true, options.date_order).await?;
     }
     if comparison.has_remote_rows {
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;
@@ -67,7 +76,10 @@ pub async fn create_plan(
     }
     resolve_similar_rows(&mut comparison, file, options.similar_rows)?;
     let history = ImportHistory::from_data_directory(data_directory, &file.path, options)?;
-    if !options.skip_equal_rows && options.similar_rows != Some(SimilarRows::Skip) {
+    // If the earlier version of the file had a source, its equal rows are those of another file.
+    let is_skip_implied =
+        options.similar_rows == Some(SimilarRows::Skip) && comparison.earlier_sources.is_empty();
+    if !options.skip_equal_rows && !is_skip_implied {
         check_equal_rows(&comparison, file, &history)?;
     }
     if !options.dry_run {
@@ -94,13 +106,22 @@ fn resolve_similar_rows(
         comparison.plan.pending_count += comparison.similar_pending_count;
     } else if let (None, Some(&row_index)) = (action, indexes.iter().min()) {
         let message = format!(
-            "nothing was published: {} differs from a published row only in added or removed columns, in rounding, \
+            "nothing was published: {} differs from a published row only in added, removed or renamed columns, in rounding, \
              or in the spelling of dates, numbers or words, as after saving in a spreadsheet (such rows: {})",
             file.locations.describe_row(row_index),
             indexes.len()
         );
+        let mut question = Question::new(QuestionKind::PublishedRows, message);
+        for source in comparison
+            .earlier_sources
+            .iter()
+            .take(MAX_SOURCE_CHOICE_COUNT)
+        {
+            let label = format!("Continue the file that was published with the source {source:?}");
+            question = question.with_choice(&label, "source", source.as_str());
+        }
         bail!(
-            Question::new(QuestionKind::PublishedRows, message)
+            question
                 .with_choice("Count them as published", "similar_rows", "skip")
                 .with_choice("Publish them as new rows", "similar_rows", "publish")
         )
@@ -125,8 +146,10 @@ fn check_equal_rows(
     };
     let max_count = if comparison.has_dates {
         MAX_COINCIDENT_DATED_ROWS
-    } else {
+    } else if published_indexes.len() == history_keys.len() {
         MAX_COINCIDENT_UNDATED_ROWS
+    } else {
+        usize::MAX
     };
     let cause = match history.find_earlier_version(history_keys, &published_indexes) {
         Some(EarlierVersion::SamePath) => return Ok(()),

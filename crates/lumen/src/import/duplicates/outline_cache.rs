@@ -1,6 +1,6 @@
 //! Files in the data directory that map the IDs of records to the outlines of their rows.
 //!
-//! An outline has the column and the notation of each cell, and a short hash of each text and date.
+//! An outline has the column of each cell, and short hashes of the content and of each text and date.
 //! An ID determines its outline, so no entry can become stale. The cache never says which records
 //! exist, and an entry that is lost is computed again. That is why it needs no fsync and no lock.
 //!
@@ -19,24 +19,34 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::comparable_row::ComparableRow;
-use super::spelling::{Notation, hash_value};
+use super::spelling::{Spelling, hash_value};
+use super::time_readings::detect_date_order;
+use crate::import::DateOrder;
 
 pub const PARTITION_COUNT: u64 = 16;
 pub const PARTITION_LENGTH: u64 = RING_LENGTH / PARTITION_COUNT;
 
 /// Raise the number after any change to the format or to the hash of a name or cell. Another value
 /// invalidates all blocks.
-const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 9");
+const HASH_CONTEXT: &str = concat!("lumen ", env!("CARGO_PKG_VERSION"), " import cache 11");
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// A block is the unit of parallel work.
 const MAX_RECORDS_PER_BLOCK: usize = 512;
 /// A hash, which a number lacks.
 const CELL_BYTES: u64 = 4;
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OutlineColumn {
+    pub key: u64,
+    pub has_hash: bool,
+    /// `None` unless the cell is a date that decides the order of day and month.
+    pub is_day_first: Option<bool>,
+}
+
 /// The entries of one append.
 #[derive(Serialize, Deserialize)]
 pub struct Block {
-    columns: Vec<(u64, Notation)>,
+    columns: Vec<OutlineColumn>,
     groups: Vec<Group>,
 }
 
@@ -56,17 +66,28 @@ impl Block {
         for record in records {
             let payload = (record.author() == author).then(|| record.payload());
             let row = payload.and_then(|payload| ComparableRow::from_payload(payload, None));
-            let columns = row.as_ref().map(ComparableRow::list_columns);
-            let cells = row.iter().flat_map(|row| &row.cells);
-            let cells = cells.filter(|cell| !cell.spelling.notation.is_number());
+            let mut hashes = Vec::from_iter(row.as_ref().map(|row| row.content_hash as u32));
+            let columns = row.map(|row| {
+                Vec::from_iter(row.cells.iter().map(|cell| {
+                    let key = Spelling::from_text(&cell.text, None).get_required_key();
+                    hashes.extend(key.map(|key| cell.compute_short_hash(key)));
+                    let is_day_first = detect_date_order(cell.text.trim())
+                        .map(|order| order == DateOrder::DayFirst);
+                    OutlineColumn {
+                        key: cell.column,
+                        has_hash: key.is_some(),
+                        is_day_first,
+                    }
+                }))
+            });
             let entries = entries_by_columns
-                .entry((columns, cells.clone().count()))
+                .entry((columns, hashes.len()))
                 .or_default();
             entries.extend(record.id().prefix().0);
-            entries.extend(cells.flat_map(|cell| cell.compute_short_hash().to_le_bytes()));
+            entries.extend(hashes.into_iter().flat_map(u32::to_le_bytes));
         }
         let mut block_columns = IndexSet::new();
-        let mut get_index = |column: &(u64, Notation)| block_columns.insert_full(*column).0;
+        let mut get_index = |column: &OutlineColumn| block_columns.insert_full(*column).0;
         let groups = entries_by_columns
             .into_iter()
             .map(|((columns, hash_count), entries)| Group {
@@ -87,7 +108,7 @@ impl Block {
     }
 
     /// Each group of the author's rows, with the columns of its entries.
-    pub fn iter_row_groups(&self) -> impl Iterator<Item = (&Group, Vec<(u64, Notation)>)> {
+    pub fn iter_row_groups(&self) -> impl Iterator<Item = (&Group, Vec<OutlineColumn>)> {
         self.groups.iter().filter_map(|group| {
             let indexes = group.column_indexes.as_ref()?.iter();
             Some((group, indexes.map(|&index| self.columns[index]).collect()))
@@ -130,7 +151,9 @@ impl OutlineCache {
         let file_bytes: u64 = (0..PARTITION_COUNT)
             .filter_map(|partition| Some(self.get_path(partition).metadata().ok()?.len()))
             .sum();
-        file_bytes + row_count * size_of::<IdPrefix>() as u64 + cell_count * CELL_BYTES
+        file_bytes
+            + row_count * size_of::<IdPrefix>() as u64
+            + (row_count + cell_count) * CELL_BYTES
     }
 
     /// Appends the outlines of `records`, and returns them even if they cannot be written.

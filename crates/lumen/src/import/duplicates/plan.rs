@@ -6,7 +6,7 @@ use lumen_core::Timestamp;
 use rayon::prelude::*;
 
 use super::digest::{PublishedRow, RowDigest};
-use super::rounding::Precision;
+use super::row_index::find_range;
 
 /// What to do with each row of a file.
 pub struct ImportPlan {
@@ -40,7 +40,8 @@ pub fn plan_import(
         pending_count: 0,
     };
     for indexes in row_indexes.chunk_by(|&left, &right| digests[left] == digests[right]) {
-        let matches = find_equal_rows(&published_rows, digests[indexes[0]], |row| row.digest);
+        let digest = digests[indexes[0]];
+        let matches = find_range(&published_rows, digest, digest, |row| row.digest);
         let matched_count = matches.len().min(indexes.len());
         let is_saved = |row: &&PublishedRow| pending_rows.binary_search(row).is_err();
         plan.pending_count += matched_count.saturating_sub(matches.iter().filter(is_saved).count());
@@ -67,25 +68,12 @@ pub fn plan_import(
 impl Remainder {
     /// Removes the pairs of equal rows, and returns their indexes in the file.
     pub fn take_equal_rows(&mut self, digests: &[RowDigest]) -> Vec<usize> {
-        self.take_pairs(digests, |digest| digest)
-    }
-
-    /// The same for rows that are equal or similar.
-    pub fn take_similar_rows(&mut self, digests: &[RowDigest]) -> Vec<usize> {
-        self.take_pairs(digests, |digest| (digest.key, digest.approximate))
-    }
-
-    fn take_pairs<K: Ord>(
-        &mut self,
-        digests: &[RowDigest],
-        get_key: fn(RowDigest) -> K,
-    ) -> Vec<usize> {
         self.row_indexes
             .par_sort_unstable_by_key(|&index| (digests[index], index));
         let mut indexes = std::mem::take(&mut self.row_indexes).into_iter().peekable();
         let mut paired_indexes = Vec::new();
         self.published_rows.retain(|row| {
-            let compare = |&index: &usize| get_key(digests[index]).cmp(&get_key(row.digest));
+            let compare = |&index: &usize| digests[index].cmp(&row.digest);
             while let Some(index) = indexes.next_if(|index| compare(index).is_lt()) {
                 self.row_indexes.push(index);
             }
@@ -96,33 +84,6 @@ impl Remainder {
         self.row_indexes.extend(indexes);
         paired_indexes
     }
-
-    /// The decimals, for each group of rows that differ only in numbers, with which another pass
-    /// would find rounded rows.
-    pub fn find_common_precisions(&self, digests: &[RowDigest]) -> Vec<(u64, Precision)> {
-        let find_precision = |indexes: &[usize]| {
-            let key = digests[indexes[0]].key;
-            let rows = find_equal_rows(&self.published_rows, key, |row| row.digest.key);
-            let precision = Precision::find_common(
-                indexes.iter().map(|&index| digests[index].precision),
-                rows.iter().map(|row| row.digest.precision),
-            );
-            Some((key, precision?))
-        };
-        self.row_indexes
-            .chunk_by(|&left, &right| digests[left].key == digests[right].key)
-            .filter_map(find_precision)
-            .collect()
-    }
-}
-
-fn find_equal_rows<K: Ord>(
-    sorted_rows: &[PublishedRow],
-    key: K,
-    get_key: impl Fn(&PublishedRow) -> K,
-) -> &[PublishedRow] {
-    let rows = &sorted_rows[sorted_rows.partition_point(|row| get_key(row) < key)..];
-    &rows[..rows.iter().take_while(|row| get_key(row) == key).count()]
 }
 
 #[cfg(test)]
@@ -146,7 +107,7 @@ mod tests {
             plan.timestamp_offsets,
             [None, None, Some(0), Some(2), Some(4)]
         );
-        let similar_indexes = remainder.take_similar_rows(&[digest; 5]);
-        assert_eq!((plan.pending_count, similar_indexes.len()), (1, 0));
+        let equal_indexes = remainder.take_equal_rows(&[digest; 5]);
+        assert_eq!((plan.pending_count, equal_indexes.len()), (1, 0));
     }
 }

@@ -1,48 +1,89 @@
-//! Compares numbers that one side has rounded, by rounding both sides to the lower precision.
+//! The numbers that a cell can mean, and whether one is a rounded form of another.
 
 use lumen_query::parse_number;
 
-use super::spelling::MAX_EXACT_NUMBER;
+use crate::import::columns::hash_characters;
 
-/// Further numbers of a row share these slots.
-const SLOT_COUNT: usize = 16;
+/// Larger numbers are identifiers, which an `f64` would round.
+const MAX_EXACT_NUMBER: f64 = 1e15;
+/// A spreadsheet replaces further digits by zeros.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
 
-/// The decimals of each number of a row, in the order of the columns' hashes. `1.2E+5` has -4.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Precision([i8; SLOT_COUNT]);
+#[derive(Clone, Copy)]
+pub struct NumberReading {
+    pub value: f64,
+    /// `1.2E+5` has -4.
+    pub decimal_count: i8,
+    /// The hash of the text after the last digit.
+    pub unit: Option<u64>,
+    /// True for `5 m` and `5°`, which a number format makes of 5, but not for `5a`, `5+` or `5%`.
+    is_unit_optional: bool,
+    /// Reads the mark in `1,234` as a thousands separator.
+    is_alternative: bool,
+}
 
-impl Precision {
-    pub fn add_number(&mut self, number_index: usize, decimal_count: i8) {
-        let slot = &mut self.0[number_index % SLOT_COUNT];
-        if number_index < SLOT_COUNT || decimal_count > *slot {
-            *slot = decimal_count;
+impl NumberReading {
+    /// The maximum difference from another form of this number that has `decimal_count` decimals.
+    /// It includes both results of a tie.
+    pub fn compute_tolerance(self, decimal_count: i8) -> f64 {
+        let binary_error = self.value.abs() * f64::EPSILON * 2.0;
+        if decimal_count == self.decimal_count {
+            return binary_error;
         }
+        0.5 / 10f64.powi(decimal_count.min(self.decimal_count).into()) + binary_error
     }
 
-    pub fn get_decimal_count(self, number_index: usize) -> i8 {
-        self.0[number_index % SLOT_COUNT]
-    }
-
-    /// The precision at which two groups of rows can be compared, unless that changes no number.
-    /// A group's highest count applies, because spreadsheets omit trailing zeros.
-    pub fn find_common(
-        left: impl Iterator<Item = Self>,
-        right: impl Iterator<Item = Self>,
-    ) -> Option<Self> {
-        let select_higher = |left: Self, right| left.combine_slots(right, i8::max);
-        let (left, right) = (left.reduce(select_higher)?, right.reduce(select_higher)?);
-        (left != right).then(|| left.combine_slots(right, i8::min))
-    }
-
-    fn combine_slots(self, other: Self, combine: fn(i8, i8) -> i8) -> Self {
-        Self(std::array::from_fn(|index| {
-            combine(self.0[index], other.0[index])
-        }))
+    pub fn matches_reading(self, other: Self) -> bool {
+        let has_same_unit = match (self.unit, other.unit) {
+            (Some(left), Some(right)) => left == right,
+            _ => self.is_unit_optional && other.is_unit_optional,
+        };
+        has_same_unit
+            && !(self.is_alternative && other.is_alternative)
+            && (self.value.abs() < MAX_EXACT_NUMBER || self.decimal_count != other.decimal_count)
+            && (self.value - other.value).abs() <= self.compute_tolerance(other.decimal_count)
     }
 }
 
-/// The decimals of the number `text`, minus its exponent.
-pub fn count_decimals(text: &str) -> i8 {
+pub fn list_number_readings(text: &str) -> Vec<NumberReading> {
+    let digits = text.trim_end_matches(|character: char| !character.is_ascii_digit());
+    let suffix = text[digits.len()..].trim_end_matches('.');
+    let digits = digits.trim_start_matches(['$', '€', '£', '¥', ' ']);
+    let Some(value) = parse_number(digits).filter(|value| value.is_finite()) else {
+        return Vec::new();
+    };
+    let reading = NumberReading {
+        value,
+        decimal_count: count_decimals(digits),
+        unit: (!suffix.is_empty()).then(|| hash_characters(suffix.trim().chars())),
+        is_unit_optional: suffix.is_empty()
+            || suffix.trim().starts_with('°')
+            || suffix.starts_with(' ') && !suffix.contains(['%', '?', '+']),
+        is_alternative: false,
+    };
+    let mut readings = vec![reading];
+    if (1.0..1000.0).contains(&value.abs())
+        && reading.decimal_count == 3
+        && matches!(digits.as_bytes(), [.., b',' | b'.', _, _, _])
+    {
+        readings.push(NumberReading {
+            value: (value * 1000.0).round(),
+            decimal_count: 0,
+            is_alternative: true,
+            ..reading
+        });
+    }
+    readings
+}
+
+/// The decimals of the number `text`, minus its exponent or the zeros that end a long integer.
+fn count_decimals(text: &str) -> i8 {
+    if text.bytes().all(|byte| byte.is_ascii_digit())
+        && let Some(tail) = text.get(SPREADSHEET_DIGIT_COUNT..)
+        && tail.bytes().all(|byte| byte == b'0')
+    {
+        return -i8::try_from(tail.len()).unwrap_or(i8::MAX);
+    }
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let digit_count = mantissa
         .rfind(['.', ','])
@@ -52,42 +93,4 @@ pub fn count_decimals(text: &str) -> i8 {
     i8::try_from(digit_count)
         .unwrap_or(i8::MAX)
         .saturating_sub(exponent.parse().unwrap_or(0))
-}
-
-/// Rounds the decimal digits, with ties away from zero, as spreadsheets do. `None` for a number
-/// with too many digits for that, such as a long identifier.
-pub fn round_number(text: &str, decimal_count: i8) -> Option<f64> {
-    let scale = 10f64.powi(decimal_count.into());
-    let units = parse_number(text)? * scale;
-    // 15 digits hide the binary error, by which 2.675 would be below the tie.
-    let units: f64 = format!("{units:.14e}").parse().ok()?;
-    // The addition turns -0 into 0.
-    (units.abs() < MAX_EXACT_NUMBER).then(|| units.round() / scale + 0.0)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_rounded_form_equals_a_number_at_the_lower_precision() {
-        for (precise, rounded, expected) in [
-            ("51.123456789", "51,12345679", true),
-            ("-2.675", "-2.68", true),
-            ("9.996", "10.00", true),
-            ("-0.0004", "0.00", true),
-            ("1234567.4", "1,234,567", true),
-            ("0.0000123456", "1.23E-05", true),
-            ("12345678901234567890", "1.23457E+19", true),
-            ("3.54", "3.50", false),
-            ("2.674", "2.68", false),
-            ("-2.68", "2.7", false),
-            ("1e-300", "1", false),
-        ] {
-            let [left, right] =
-                [precise, rounded].map(|text| round_number(text, count_decimals(rounded)).unwrap());
-            assert_eq!(left == right, expected, "{precise} and {rounded}");
-        }
-        assert_eq!(round_number("12345678901234567890", 0), None);
-    }
 }

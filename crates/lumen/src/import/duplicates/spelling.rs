@@ -1,133 +1,90 @@
-//! Hashes a cell so that the spellings which spreadsheets give to one value are equal.
+//! Compares two cells by the values that each can mean, because spreadsheets respell values.
 //!
-//! `outline_cache` stores these hashes, so a change to them needs a new `HASH_CONTEXT` there.
+//! `outline_cache` stores their keys, so a change to them needs a new `HASH_CONTEXT` there.
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use jiff::Timestamp;
-use jiff::tz::TimeZone;
-use lumen_query::parse_number;
-use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use super::rounding::round_number;
+use super::rounding::{NumberReading, list_number_readings};
+use super::time_readings::{TimeReading, list_time_readings};
 use crate::import::DateOrder;
 use crate::import::columns::{hash_characters, is_separator};
-use crate::import::dates::parse_timestamp;
 
-/// Larger numbers are identifiers, which an `f64` would round.
-pub const MAX_EXACT_NUMBER: f64 = 1e15;
-/// A spreadsheet's serial date counts days.
-const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
-const SECONDS_PER_DAY: f64 = 86_400.0;
-
-/// How a cell is written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Notation {
-    /// It starts with its year, and has seconds or no time.
-    IsoDate,
-    /// The same with only hours and minutes.
-    IsoMinute,
-    /// Any other date or time. Its order of day and month, its century or its seconds may be unknown.
-    LocalDate,
-    /// As in `1,234`, with either a decimal mark or a thousands separator.
-    AmbiguousNumber,
-    /// At least 1,000, so it can be another spelling of the notations above.
-    LargeNumber,
-    OtherNumber,
-    Text,
+/// How two cells can state one value. The closest is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Agreement {
+    Equal,
+    Rounded,
 }
 
-impl Notation {
-    pub const DATES: [Self; 3] = [Self::IsoDate, Self::IsoMinute, Self::LocalDate];
-
-    pub fn is_date(self) -> bool {
-        Self::DATES.contains(&self)
-    }
-
-    pub fn is_number(self) -> bool {
-        self != Self::Text && !self.is_date()
-    }
-}
-
-/// The notation and the value of a cell.
-#[derive(Clone, Copy)]
+/// The readings of a cell.
 pub struct Spelling {
-    pub notation: Notation,
-    /// Covers a time to the minute, without its century and with day and month in either order, and
-    /// other text by its letters, digits and symbols in any case and Unicode form. A large number has
-    /// the hash of the serial date that it may be.
-    pub loose_hash: u64,
-    /// The same, but covers all of a date in ISO order, and the value of a number.
-    pub strict_hash: u64,
+    /// Covers the letters, digits and symbols in any case and Unicode form.
+    text_hash: u64,
+    pub numbers: Vec<NumberReading>,
+    times: Vec<TimeReading>,
 }
 
 impl Spelling {
-    pub fn from_text(text: &str) -> Self {
-        let text = normalize_unicode(text);
-        let has_digits = text.contains(|character: char| character.is_ascii_digit());
-        let number = has_digits
-            .then(|| parse_number(&text))
-            .flatten()
-            .filter(|number| number.is_finite());
-        let (notation, loose_hash, strict_hash) = match number {
-            Some(number) if number.abs() >= MAX_EXACT_NUMBER => {
-                (Notation::OtherNumber, 0, Some(hash_normalized_text(&text)))
-            }
-            Some(number) if number.abs() >= 1000.0 => {
-                let second = ((number - UNIX_EPOCH_SERIAL_DATE) * SECONDS_PER_DAY).round();
-                let hash =
-                    Timestamp::from_second(second as i64).map_or(number.to_bits(), hash_minute);
-                (Notation::LargeNumber, hash, Some(number.to_bits()))
-            }
-            Some(number) => match text.as_bytes() {
-                [.., b',' | b'.', _, _, _] => {
-                    (Notation::AmbiguousNumber, 0, Some(number.to_bits()))
-                }
-                _ => (Notation::OtherNumber, 0, Some(number.to_bits())),
-            },
-            None if has_digits && let Some(time) = parse_time(&text) => {
-                let notation = match text.bytes().take_while(u8::is_ascii_digit).count() {
-                    4 if text.matches(':').count() == 1 => Notation::IsoMinute,
-                    4 => Notation::IsoDate,
-                    _ => Notation::LocalDate,
-                };
-                (
-                    notation,
-                    hash_minute(time),
-                    (notation != Notation::LocalDate).then(|| time.as_second() as u64),
-                )
-            }
-            None => (Notation::Text, hash_normalized_text(&text), None),
-        };
+    /// Without `date_order`, a date has a reading in each order.
+    pub fn from_text(text: &str, date_order: Option<DateOrder>) -> Self {
+        let text = normalize_unicode(text.trim().trim_matches('"'));
+        let (mut numbers, mut times) = (Vec::new(), Vec::new());
+        if text.contains(|character: char| character.is_ascii_digit()) {
+            numbers = list_number_readings(&text);
+            times = list_time_readings(&text, numbers.first(), date_order);
+        }
         Self {
-            notation,
-            loose_hash,
-            strict_hash: strict_hash.unwrap_or(loose_hash),
+            text_hash: hash_normalized_text(&text),
+            numbers,
+            times,
         }
     }
-}
 
-/// Hashes the number `text` after rounding it to `decimal_count`. `column_notation` is its column's
-/// entry in the mixed columns.
-pub fn hash_number(
-    text: &str,
-    spelling: Spelling,
-    decimal_count: Option<i8>,
-    column_notation: Option<Notation>,
-) -> u64 {
-    let may_have_thousands =
-        column_notation.is_some() && spelling.notation == Notation::AmbiguousNumber;
-    let rounded = decimal_count
-        .filter(|_| !may_have_thousands)
-        .and_then(|count| round_number(text, count));
-    let bits = rounded.map_or(spelling.strict_hash, f64::to_bits);
-    match (column_notation, spelling.notation) {
-        (Some(Notation::AmbiguousNumber), Notation::LargeNumber) => {
-            (f64::from_bits(bits) / 1000.0).to_bits()
+    pub fn is_date(&self) -> bool {
+        self.times.iter().any(|time| time.is_date())
+    }
+
+    /// Two cells that agree share a key, unless they agree as numbers.
+    pub fn iter_keys(&self) -> impl Iterator<Item = u64> {
+        self.times
+            .iter()
+            .map(|time| time.key)
+            .chain([self.text_hash])
+    }
+
+    /// The key of a text, or of a time with one reading.
+    pub fn get_required_key(&self) -> Option<u64> {
+        self.iter_keys()
+            .next()
+            .filter(|_| self.numbers.is_empty() && self.times.len() <= 1)
+    }
+
+    /// `None` if no reading of this cell is one of `other`.
+    pub fn compare_value(&self, other: &Self) -> Option<Agreement> {
+        let has_time =
+            |left: &TimeReading| other.times.iter().any(|right| left.matches_reading(*right));
+        if self.text_hash == other.text_hash && self.numbers.is_empty() && other.numbers.is_empty()
+            || self.times.iter().any(has_time)
+        {
+            return Some(Agreement::Equal);
         }
-        _ => bits,
+        let pairs = (self.numbers.iter())
+            .flat_map(|left| other.numbers.iter().map(move |right| (left, right)));
+        pairs
+            .filter_map(|(left, right)| {
+                let is_equal = left.value == right.value;
+                let agreement = if is_equal {
+                    Agreement::Equal
+                } else {
+                    Agreement::Rounded
+                };
+                (left.matches_reading(*right) || is_equal && self.text_hash == other.text_hash)
+                    .then_some(agreement)
+            })
+            .min()
     }
 }
 
@@ -159,7 +116,7 @@ fn hash_normalized_text(text: &str) -> u64 {
     )
 }
 
-pub fn normalize_unicode(text: &str) -> Cow<'_, str> {
+fn normalize_unicode(text: &str) -> Cow<'_, str> {
     if text.is_ascii() {
         text.into()
     } else {
@@ -167,87 +124,80 @@ pub fn normalize_unicode(text: &str) -> Cow<'_, str> {
     }
 }
 
-/// Omits the century, which a two-digit year lacks.
-fn hash_minute(timestamp: Timestamp) -> u64 {
-    let time = TimeZone::UTC.to_datetime(timestamp);
-    let (month, day) = (time.month(), time.day());
-    hash_value((
-        time.year() % 100,
-        month.min(day),
-        month.max(day),
-        time.hour(),
-        time.minute(),
-    ))
-}
-
-/// Also accepts a time without a date, and a date that ends with a two-digit year.
-fn parse_time(text: &str) -> Option<Timestamp> {
-    let parse_any_order = |text: &str| {
-        [DateOrder::DayFirst, DateOrder::MonthFirst]
-            .into_iter()
-            .find_map(|order| parse_timestamp(text, order, &TimeZone::UTC).ok())
-    };
-    parse_any_order(text).or_else(|| {
-        let first_word = text.split(' ').next()?;
-        if !first_word.starts_with(|character: char| character.is_ascii_digit()) {
-            return None;
-        }
-        if first_word.contains(':') {
-            return parse_any_order(&format!("2000-01-01 {text}"));
-        }
-        let (day_and_month, year_and_time) = text.split_at(first_word.rfind(['-', '/', '.'])? + 1);
-        parse_any_order(&format!("{day_and_month}20{year_and_time}"))
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn only_other_spellings_of_a_value_have_its_hash() {
-        let [date, ambiguous] = [Notation::LocalDate, Notation::AmbiguousNumber].map(Some);
-        for (left, right, column_notation, expected) in [
-            ("2024-02-01", "2/1/2024", date, true),
-            ("2024-01-31T00:00:00Z", "31 Jan 2024", date, true),
-            ("1994-01-31T06:30:12", "1/31/94 6:30", date, true),
-            ("2024-01-31", "31-Jan-24", date, true),
-            ("18:30", "6:30:00 PM", None, true),
-            ("2024-01-31", "45322", date, true),
-            ("2024-01-31 06:30", "45322,27083", date, true),
-            ("3,50", "3.5", None, true),
-            ("007", "7", None, true),
-            ("1234567.5", "1.234.567,50", None, true),
-            ("-1234.5", "-1,234.50", None, true),
-            ("12’345", "12\u{202f}345", None, true),
-            ("12500", "12,500", ambiguous, true),
-            ("12.5", "12,500", ambiguous, true),
-            ("MÖWE", "Mo\u{308}we", None, true),
-            ("2024-02-01", "2024-02-02", None, false),
-            ("2024-01-31", "45323", date, false),
+    fn only_other_spellings_of_a_value_agree_with_it() {
+        for (left, right, expected) in [
+            ("2024-02-01", "2/1/2024", true),
+            ("2024-01-31T00:00:00Z", "31 Jan 2024", true),
+            ("1994-01-31T06:30:12", "1/31/94 6:30", true),
+            ("2024-01-31", "31-Jan-24", true),
+            ("18:30", "6:30:00 PM", true),
+            ("2024-01-31", "45322", true),
+            ("2024-01-31 06:30", "45322,27083", true),
+            ("3,50", "3.5", true),
+            ("007", "7", true),
+            ("1234567.5", "1.234.567,50", true),
+            ("-1234.5", "-1,234.50", true),
+            ("12’345", "12\u{202f}345", true),
+            ("12500", "12,500", true),
+            ("12.5", "12,500", true),
+            ("MÖWE", "Mo\u{308}we", true),
+            ("2024-02-01", "2024-02-02", false),
+            ("2024-01-31", "45323", false),
             // As serial dates, these are 2 January and 1 February.
-            ("45293", "45323", None, false),
-            ("2024-01-02", "2024-02-01", None, false),
-            ("1924-01-02", "2024-01-02", None, false),
-            ("2024-01-02T06:30:10", "2024-01-02T06:30:20", None, false),
-            ("♂", "♀", None, false),
-            ("1.5 m", "15 m", None, false),
-            ("-5 m", "5 m", None, false),
-            ("[-4.5,51.2]", "[4.5,51.2]", None, false),
-            ("[-4.5,-51.2]", "[ -4.5, -51.2 ]", None, true),
-            ("Plot-1: 3,5 m", "plot 1 3.5m", None, true),
-            ("6:30", "6:31", None, false),
-            ("1000", "1", None, false),
-            ("10", "1", None, false),
-            ("-1", "1", None, false),
+            ("45293", "45323", false),
+            ("2024-01-02", "2024-02-01", false),
+            ("1924-01-02", "2024-01-02", false),
+            ("2024-01-02T06:30:10", "2024-01-02T06:30:20", false),
+            ("♂", "♀", false),
+            ("1.5 m", "15 m", false),
+            ("-5 m", "5 m", false),
+            ("[-4.5,51.2]", "[4.5,51.2]", false),
+            ("[-4.5,-51.2]", "[ -4.5, -51.2 ]", true),
+            ("Plot-1: 3,5 m", "plot 1 3.5m", true),
+            ("6:30", "6:31", false),
+            ("1000", "1", false),
+            ("10", "1", false),
+            ("-1", "1", false),
+            ("51.123456789", "51,12345679", true),
+            ("-2.675", "-2.68", true),
+            ("0.125", "0.12", true),
+            ("9.996", "10.00", true),
+            ("-0.0004", "0.00", true),
+            ("1234567.4", "1,234,567", true),
+            ("0.0000123456", "1.23E-05", true),
+            ("12345678901234567890", "1.23457E+19", true),
+            ("25%", "25.00%", true),
+            ("1234.6", "1,235", true),
+            ("00:02:30", "02:30", true),
+            ("25:30", "25:30:00", true),
+            ("123456789012345678", "123456789012346000", true),
+            ("2024-05-17", "17 May 24", true),
+            ("2024-05-17", "17 mei 2024", true),
+            ("2024-05-17", "20240517", true),
+            ("06:30", "06.30", true),
+            ("51.25", "51.25°", true),
+            ("3.54", "3.50", false),
+            ("2.674", "2.68", false),
+            ("-2.68", "2.7", false),
+            ("1e-300", "1", false),
+            ("12345678901234567890", "12345678901234567891", false),
+            ("2024-04-14 06:30:10", "14/04/2024 06:30:50", false),
+            ("1924-04-14", "14/04/2024", false),
+            ("2024-03-17", "17 mei 2024", false),
+            ("00:02", "02:30", false),
+            ("5", "5a", false),
+            ("5", ".5", false),
+            ("5 m", "5 km", false),
         ] {
-            let hashes = [left, right].map(|text| {
-                match (Spelling::from_text(text), column_notation == date) {
-                    (spelling, true) => spelling.loose_hash,
-                    (spelling, false) => hash_number(text, spelling, None, column_notation),
-                }
-            });
-            assert_eq!(hashes[0] == hashes[1], expected, "{left} and {right}");
+            let [first, second] = [left, right].map(|text| Spelling::from_text(text, None));
+            for agreement in [first.compare_value(&second), second.compare_value(&first)] {
+                assert_eq!(agreement.is_some(), expected, "{left} and {right}");
+            }
         }
     }
 }

@@ -1,8 +1,8 @@
 //! A file that says that the peer's own records are still all records of its author.
 //!
-//! A valid stamp contains its own inode number and creation time, so a copy of it is invalid. Each
-//! import and shutdown replaces it, so restoring an older directory over the present one invalidates
-//! it too. Without a valid stamp, imports search the network.
+//! A valid stamp contains its own inode number and creation time, so a copy of it is invalid. A second
+//! file has the stamp's ctime, which no program can set, so overwriting the stamp invalidates it too.
+//! Each import and shutdown replaces both. Without a valid stamp, imports search the network.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -12,11 +12,21 @@ use std::time::UNIX_EPOCH;
 
 const STAMP_FILE: &str = "import-stamp-v1";
 const PREPARED_STAMP_FILE: &str = "import-stamp-v1.prepared";
+const CHANGE_TIME_FILE: &str = "import-stamp-ctime-v1";
 
 /// An absent or unreadable stamp is invalid.
 pub(crate) fn is_stamp_valid(data_directory: &Path) -> bool {
     File::open(data_directory.join(STAMP_FILE))
-        .and_then(|file| Ok(format_file_identity(&file)? == io::read_to_string(file)?))
+        .and_then(|file| {
+            let metadata = file.metadata()?;
+            let is_unchanged = match std::fs::read_to_string(data_directory.join(CHANGE_TIME_FILE))
+            {
+                // Release 0.2.0 wrote only the stamp.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => metadata.created().is_ok(),
+                change_time => change_time? == format_change_time(&metadata),
+            };
+            Ok(is_unchanged && format_file_identity(&file)? == io::read_to_string(file)?)
+        })
         .unwrap_or(false)
 }
 
@@ -33,13 +43,29 @@ pub fn prepare_stamp(data_directory: &Path) -> io::Result<()> {
 /// Durably installs a valid stamp, unless [`invalidate_stamp`] was called after [`prepare_stamp`].
 pub fn commit_stamp(data_directory: &Path) -> io::Result<()> {
     let [source, target] = [PREPARED_STAMP_FILE, STAMP_FILE].map(|name| data_directory.join(name));
-    sync_if_changed(data_directory, std::fs::rename(source, target))
+    let result = std::fs::rename(source, &target).and_then(|()| {
+        let mut file = tempfile::NamedTempFile::new_in(data_directory)?;
+        file.write_all(format_change_time(&target.metadata()?).as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(data_directory.join(CHANGE_TIME_FILE))?;
+        Ok(())
+    });
+    sync_if_changed(data_directory, result)
 }
 
 /// Durably installs a new valid stamp.
 pub(crate) fn renew_stamp(data_directory: &Path) -> io::Result<()> {
     prepare_stamp(data_directory)?;
     commit_stamp(data_directory)
+}
+
+/// Replaces a valid stamp, so that it differs from that of every earlier backup.
+pub fn replace_valid_stamp(data_directory: &Path) -> io::Result<()> {
+    prepare_stamp(data_directory)?;
+    match is_stamp_valid(data_directory) {
+        true => commit_stamp(data_directory),
+        false => invalidate_stamp(data_directory),
+    }
 }
 
 /// Durably removes the stamp, and cancels a prepared one.
@@ -61,6 +87,10 @@ fn sync_if_changed(directory: &Path, result: io::Result<()>) -> io::Result<()> {
     }
 }
 
+fn format_change_time(metadata: &std::fs::Metadata) -> String {
+    format!("{} {}", metadata.ctime(), metadata.ctime_nsec())
+}
+
 /// File systems reuse inode numbers, and some have no creation time.
 fn format_file_identity(file: &File) -> io::Result<String> {
     let metadata = file.metadata()?;
@@ -72,6 +102,19 @@ fn format_file_identity(file: &File) -> io::Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stamp_that_is_overwritten_with_its_own_content_is_invalid() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        renew_stamp(directory.path())?;
+        let path = directory.path().join(STAMP_FILE);
+        let change_time = format_change_time(&path.metadata()?);
+        while format_change_time(&path.metadata()?) == change_time {
+            std::fs::write(&path, std::fs::read(&path)?)?;
+        }
+        assert!(!is_stamp_valid(directory.path()));
+        Ok(())
+    }
 
     #[test]
     fn invalidation_during_a_comparison_cancels_the_renewal() -> io::Result<()> {

@@ -110,8 +110,9 @@ impl Layout {
             let message = format!(
                 "{location} should name the columns, but has {value:?}, which resembles the values below it. If it is an observation, add a header that names every column"
             );
-            // The preview shows the effect of the wrong header best.
-            ensure!(options.dry_run, ask(message));
+            // The preview shows the effect of the wrong header best. That of an upload offers
+            // publication, so it must have no open question.
+            ensure!(options.dry_run && options.file_name.is_none(), ask(message));
             collector.summary.notes.push(format!("The file may have no header: {message}. Otherwise publication needs --header-line {line_number}."));
         }
         if options.skip_lines.contains(&line_number) {

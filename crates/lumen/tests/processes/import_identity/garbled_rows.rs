@@ -3,16 +3,16 @@
 use super::*;
 
 #[tokio::test]
-#[should_panic(expected = "the rows are published again")]
-async fn known_issue_garbled_rows_are_published_again_without_a_question() {
+async fn rows_that_were_split_at_another_separator_cause_a_question() {
     let cluster = TestCluster::start(4).await.unwrap();
     let content = "species;weight, g\nHeron;17,5\nStork;18,5\nCrane;19,5\n";
     assert_eq!(
         import_content(&cluster, 0, content, &["--separator=comma"]),
         3
     );
-    let output = build_import(&cluster, 0, content, &["--separator=semicolon"])
-        .output()
-        .unwrap();
-    assert!(!output.status.success(), "the rows are published again");
+    assert_failure(
+        &mut build_import(&cluster, 0, content, &["--separator=semicolon"]),
+        1,
+        "--similar-rows",
+    );
 }
