@@ -10,8 +10,8 @@
 
 Prohibitions are generated from negations and verbs, and zero-width characters are ignored. Of 81 model-written probe files, release 0.2.0 leaked 61, these changes 37 before they were tuned on the probes, and 14 after. The rest are unlisted wordings and flags, text that formatting hides in other ways, strikethrough, and a title as wide as the header.
 
-File names are not judged: `--private-rows drop` would drop all of `sensitive_species.csv`. No rule can detect a location that nothing marks, or that an unlisted wording, a color or a symbol marks; the manual lists these limits. Beyond `--last-line`, the search for a footer ends at the first unreadable row; in JSON Lines and archives it covers one row. Conditional formatting stays open: it needs a formula evaluator, and asking about every rule with white text would stop ordinary sheets that hide zeros.
+File names are not judged: `--private-rows drop` would drop all of `sensitive_species.csv`. No rule can detect a location that nothing marks, or that an unlisted wording, a color or a symbol marks; the manual lists these limits. Beyond `--last-line`, the search for a footer ends at the first unreadable row; in JSON Lines and archives it covers one row. Conditional formatting has [its own entry](bug-import-conditional-formatting.md).
 
-**Tests.** `import/tests/private_annotations.rs` and `import/tests/workbook_cells.rs`. `known_issue_text_hidden_by_conditional_formatting_is_published` shows an open case.
+**Tests.** `import/tests/private_annotations.rs` and `import/tests/workbook_cells.rs`. `known_issue_text_hidden_by_the_color_of_a_number_format_is_published` shows an open case.
 
 **Cost.** Rows beyond `--last-line` are parsed. A note that only mentions a private phrase causes a question about all rows. No time was measured.

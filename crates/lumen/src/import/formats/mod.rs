@@ -5,6 +5,7 @@ mod archive;
 mod backup;
 mod cell_text;
 mod comments;
+mod conditional_formats;
 mod delimited;
 mod descriptor;
 mod dialect;

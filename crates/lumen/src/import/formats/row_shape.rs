@@ -15,6 +15,7 @@ pub struct ObservationShape<'a> {
     /// Ends with the last column that has a value in those rows.
     is_column_numeric: Vec<bool>,
     first_values: Vec<&'a str>,
+    rows: Vec<&'a Row>,
     header_width: usize,
 }
 
@@ -40,6 +41,7 @@ impl<'a> ObservationShape<'a> {
                     .filter(|row| row.get_width() >= width)
                     .filter_map(|row| row.iter_values().next()),
             ),
+            rows,
             header_width,
         }
     }
@@ -84,6 +86,9 @@ impl<'a> ObservationShape<'a> {
                 && has_annotation_mark(first_value)
         } else if is_truncated {
             row.iter_values().any(has_annotation_mark) && !self.has_known_first_value(row)
+        } else if self.is_column_numeric.first() == Some(&true) && self.has_known_later_value(row) {
+            // The mark replaces a number, as in `withheld,Owl`.
+            false
         } else {
             is_marked_sentence(first_value)
                 || misplaced_texts
@@ -96,6 +101,13 @@ impl<'a> ObservationShape<'a> {
         row.iter_values()
             .next()
             .is_some_and(|text| self.first_values.contains(&text))
+    }
+
+    fn has_known_later_value(&self, row: &Row) -> bool {
+        let mut cells = row.iter_cells().enumerate().skip(1);
+        cells.any(|(index, (text, _))| {
+            !is_missing_value(text) && self.rows.iter().any(|other| other.get_text(index) == text)
+        })
     }
 
     fn is_truncated(&self, row: &Row) -> bool {

@@ -18,6 +18,15 @@ pub fn apply_sheet_marks<'a>(
     let header_index = header.line_number as u32 - 1;
     let get_end = |start: (u32, u32)| *scan.merged_ranges.get(&start).unwrap_or(&start);
     let mut column_ranges = scan.hidden_columns.clone();
+    for range in &scan.conditionally_hidden_ranges {
+        if *range.rows.end() > header_index
+            && !collector
+                .selection
+                .is_past_end(u64::from(*range.rows.start()) + 1)
+        {
+            column_ranges.push(range.columns.clone());
+        }
+    }
     let mut last_header_index = header_index;
     let skip_lines = &collector.options.skip_lines;
     for row in layout

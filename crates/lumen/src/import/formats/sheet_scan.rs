@@ -12,11 +12,13 @@ use zip::ZipArchive;
 
 use super::cell_text::DateSystem;
 use super::comments::{MarkedComments, read_entry, resolve_target};
+use super::conditional_formats::{CellRange, RuleScanner, find_hiding_styles};
 use super::lines::MAX_ROW_BYTES;
 use super::workbook::WORKBOOK_PATH;
 use crate::import::privacy::has_annotation_mark;
 
 const RELATIONSHIPS_PATH: &str = "xl/_rels/workbook.xml.rels";
+const STYLES_PATH: &str = "xl/styles.xml";
 /// The rows of a sheet in Excel. It also bounds the hidden and merged ranges.
 pub const MAX_ROW_COUNT: u32 = 1 << 20;
 /// No text is legible in a lower row, in points, or in a narrower column, in characters.
@@ -30,6 +32,7 @@ pub struct SheetScan {
     /// The rows with several values. A sheet of notes has none or one.
     pub table_row_count: usize,
     pub hidden_columns: Vec<RangeInclusive<u32>>,
+    pub conditionally_hidden_ranges: Vec<CellRange>,
     pub hidden_rows: BTreeSet<u32>,
     /// The last row and column of each merged cell, by its first.
     pub merged_ranges: BTreeMap<(u32, u32), (u32, u32)>,
@@ -46,11 +49,15 @@ pub struct WorkbookProperties {
     pub date_system: DateSystem,
     /// Set by libraries that do not evaluate formulas, and store 0 as each result.
     pub needs_recalculation: bool,
+    /// Whether each style of conditional formats hides values.
+    pub hiding_styles: Vec<bool>,
 }
 
 pub fn read_workbook_properties(
     archive: &mut ZipArchive<&File>,
 ) -> anyhow::Result<WorkbookProperties> {
+    let styles = read_entry(archive, STYLES_PATH)?.filter(|xml| xml.contains("dxf>"));
+    let hiding_styles = styles.map(|xml| find_hiding_styles(&xml)).transpose()?;
     let mut read_entry =
         |path| read_entry(archive, path)?.with_context(|| format!("it lacks {path:?}"));
     let (workbook, relationships) = (read_entry(WORKBOOK_PATH)?, read_entry(RELATIONSHIPS_PATH)?);
@@ -88,6 +95,7 @@ pub fn read_workbook_properties(
             _ => DateSystem::Unknown1900,
         },
         needs_recalculation: is_set("calcPr", "fullCalcOnLoad"),
+        hiding_styles: hiding_styles.unwrap_or_default(),
     })
 }
 
@@ -96,6 +104,7 @@ pub fn scan_sheet(
     source: impl Read,
     mut scan: SheetScan,
     needs_recalculation: bool,
+    hiding_styles: &[bool],
 ) -> anyhow::Result<SheetScan> {
     let mut reader =
         quick_xml::Reader::from_reader(BufReader::with_capacity(64 << 10, source).take(0));
@@ -106,6 +115,7 @@ pub fn scan_sheet(
         .collect();
     let (mut is_shared_string, mut is_in_formula, mut is_in_page_header) = (false, false, false);
     let mut buffer = Vec::new();
+    let mut rules = RuleScanner::default();
     let (mut value_count, mut has_value) = (0, false);
     let (mut row_number, mut lacks_result, mut is_text) = (0, false, false);
     loop {
@@ -117,6 +127,7 @@ pub fn scan_sheet(
             "row {row_number} has a cell beyond the maximum of {MAX_ROW_BYTES} bytes"
         );
         let event = event?;
+        rules.add_event(&event, hiding_styles)?;
         is_in_formula |=
             matches!(&event, Event::Start(element) if element.local_name().as_ref() == "f");
         is_in_page_header |= matches!(&event, Event::Start(element) if element.local_name().as_ref() == "headerFooter");
@@ -207,7 +218,10 @@ pub fn scan_sheet(
                         Some("the header or footer for printing has a private mark".into());
                 }
             }
-            Event::Eof => return Ok(scan),
+            Event::Eof => {
+                scan.conditionally_hidden_ranges = rules.hidden_ranges;
+                return Ok(scan);
+            }
             _ => {}
         }
     }
@@ -220,7 +234,7 @@ fn is_hidden(element: &BytesStart, size_name: &str, min_size: f64) -> anyhow::Re
         || parse_attribute::<f64>(element, size_name)?.is_some_and(|size| size < min_size))
 }
 
-fn parse_attribute<T: std::str::FromStr>(
+pub fn parse_attribute<T: std::str::FromStr>(
     element: &BytesStart,
     name: &str,
 ) -> anyhow::Result<Option<T>> {

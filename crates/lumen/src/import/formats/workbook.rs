@@ -45,7 +45,14 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
         let source = input.progress.wrap_read(entry);
         scans.insert(
             name,
-            scan.and_then(|scan| scan_sheet(source, scan, properties.needs_recalculation)),
+            scan.and_then(|scan| {
+                scan_sheet(
+                    source,
+                    scan,
+                    properties.needs_recalculation,
+                    &properties.hiding_styles,
+                )
+            }),
         );
     }
     let mut workbook = Xlsx::new(BufReader::new(&input.file)).context("the workbook is damaged")?;

@@ -260,6 +260,8 @@ fn private_observation_marks_no_other_row() {
         let preview = get_preview(content, &format!("{arguments} --private-rows drop"));
         assert_eq!(preview.row_count, 4, "{row}");
     }
+    let content = "lat,species\n50.1,Owl\nnest - do not publish,Owl\n50.2,Heron\nwithheld,Heron\n";
+    assert_eq!(get_preview(content, "--private-rows drop").row_count, 2);
     let content = format!("{header}Owl,50.3,3,private\n{rows}");
     assert_eq!(get_preview(content, "--skip-lines 2").columns.len(), 4);
 }

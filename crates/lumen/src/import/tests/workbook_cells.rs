@@ -309,14 +309,75 @@ fn checksum_of_every_entry_is_verified() {
     }
 }
 
+const WHITE_FONT: &str = r#"<font><color rgb="FFFFFFFF"/></font>"#;
+
+fn create_conditional_format(
+    reference: &str,
+    attributes: &str,
+    formula: &str,
+    style: &str,
+) -> Vec<u8> {
+    let rule = format!(
+        r#"<conditionalFormatting sqref="{reference}"><cfRule {attributes} dxfId="0" priority="1">
+        <formula>{formula}</formula></cfRule></conditionalFormatting>"#
+    );
+    let workbook = create_workbook(&[(r#"name="Birds""#, &(create_sheet(TABLE) + &rule))]);
+    replace_xml(
+        &workbook,
+        "</cellXfs>",
+        &format!("</cellXfs><dxfs><dxf>{style}</dxf></dxfs>"),
+    )
+}
+
+#[test]
+fn column_that_conditional_formatting_can_hide_is_private() {
+    let black_on_black = r#"<font><color theme="1"/></font><fill><patternFill><bgColor rgb="FF000000"/></patternFill></fill>"#;
+    for (reference, formula, style) in [
+        ("B2", "TRUE", WHITE_FONT),
+        ("B2:B4", "$A2=&quot;Owl&quot;", black_on_black),
+        (
+            "B:B",
+            "$C1=0",
+            r#"<numFmt numFmtId="170" formatCode=";;;"/>"#,
+        ),
+        ("B2:B4", "B2&gt;=0", WHITE_FONT),
+    ] {
+        let workbook = create_conditional_format(reference, r#"type="expression""#, formula, style);
+        assert_error(&workbook, "", "is hidden or marked private");
+        assert_eq!(
+            get_preview(workbook, "--private-columns drop").columns,
+            ["species", "lon"]
+        );
+    }
+}
+
+#[test]
+fn ordinary_conditional_formatting_causes_no_question() {
+    let white_on_red =
+        format!(r#"{WHITE_FONT}<fill><patternFill><bgColor rgb="FFFF0000"/></patternFill></fill>"#);
+    let expression = r#"type="expression""#;
+    for (reference, attributes, formula, style) in [
+        ("B2:B4", expression, "TRUE", &*white_on_red),
+        ("A1:C1", expression, "TRUE", WHITE_FONT),
+        ("B2:B4", expression, "B2=0", WHITE_FONT),
+        ("B2:B4", expression, "ISERROR(B2)", WHITE_FONT),
+        ("A2:B4", expression, "$A2=$A1", WHITE_FONT),
+        (
+            "B2:B4",
+            r#"type="cellIs" operator="equal""#,
+            "0",
+            WHITE_FONT,
+        ),
+    ] {
+        let workbook = create_conditional_format(reference, attributes, formula, style);
+        assert_eq!(get_preview(workbook, "").row_count, 3);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the hidden value is published")]
-fn known_issue_text_hidden_by_conditional_formatting_is_published() {
-    let rule = r#"<conditionalFormatting sqref="B2"><cfRule type="expression" dxfId="0" priority="1">
-        <formula>TRUE</formula></cfRule></conditionalFormatting>"#;
-    let style = r#"</cellXfs><dxfs><dxf><font><color rgb="FFFFFFFF"/></font></dxf></dxfs>"#;
-    let workbook = create_workbook(&[(r#"name="Birds""#, &(create_sheet(TABLE) + rule))]);
-    let result = validate_content(replace_xml(&workbook, "</cellXfs>", style), "");
+fn known_issue_text_hidden_by_the_color_of_a_number_format_is_published() {
+    let result = validate_content(create_formatted_number(50.25, "[White]0.00"), "");
     assert!(result.is_err(), "the hidden value is published");
 }
 
