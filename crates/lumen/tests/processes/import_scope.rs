@@ -185,3 +185,18 @@ async fn lost_log_files_require_a_search() -> Result<()> {
     }
     assert_import_needs_network(&cluster).await
 }
+
+#[tokio::test]
+#[should_panic(expected = "the rows would be published twice")]
+async fn known_issue_offline_peer_misses_rows_that_its_key_published_elsewhere() {
+    let mut cluster = TestCluster::start(5).await.unwrap();
+    cluster.copy_author_key(0, 4).await.unwrap();
+    cluster.wait_until_complete(TIMEOUT).await.unwrap();
+    cluster.get_client(0).set_paused(true).await.unwrap();
+    assert_eq!(
+        import_content(&cluster, 4, TABLE, &["--duplicate-check=local"]),
+        3
+    );
+    let new_count = import_content(&cluster, 0, TABLE, &["--dry-run"]);
+    assert_eq!(new_count, 0, "the rows would be published twice");
+}

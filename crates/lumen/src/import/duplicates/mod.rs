@@ -59,10 +59,11 @@ pub async fn create_plan(
         .compare_file(searches_network, options.date_order)
         .await?;
     // The peer omits a damaged record, and this comparison may have been the first to read it.
-    let store = client.get_status().await?.store;
+    let status = client.get_status().await?;
+    let store = &status.store;
     let is_damaged = store.damaged_record_count > 0
         || store.missing_saved_record_count > 0
-        || store.missing_pending_record_count > 0
+        || status.lost_write_count > 0
         || store.unreadable_bytes > 0;
     if is_damaged && !searches_network && options.duplicate_check.is_none() {
         invalidate_stamp(data_directory).context(STAMP_ERROR)?;
@@ -81,6 +82,26 @@ pub async fn create_plan(
         options.similar_rows == Some(SimilarRows::Skip) && comparison.earlier_sources.is_empty();
     if !options.skip_equal_rows && !is_skip_implied {
         check_equal_rows(&comparison, file, &history)?;
+    }
+    // No listing has a pending record while it is unreadable, but it is sent once the disk returns it.
+    if store.unreadable_bytes > 0
+        && (status.lost_write_count > 0 || store.missing_pending_record_count > 0)
+        && options.duplicate_check.is_none()
+        && comparison
+            .plan
+            .timestamp_offsets
+            .iter()
+            .any(Option::is_some)
+    {
+        let message = "nothing was published: pending records cannot be read from the disk, and may be rows of this file. \
+                       Repair the disk first, or else those rows are published twice if it becomes readable";
+        bail!(
+            Question::new(QuestionKind::PublishedRows, message).with_choice(
+                "Compare only with the readable records",
+                "duplicate_check",
+                "network"
+            )
+        );
     }
     if !options.dry_run {
         history

@@ -16,6 +16,8 @@ use crate::import::columns::Column;
 
 /// Fewer pairs do not show that a table was published with other columns.
 const MIN_TABLE_PAIR_COUNT: usize = 3;
+/// Fewer cells, such as one species and count, can be equal under other names by chance.
+const MIN_RENAMED_CELL_COUNT: usize = 3;
 
 pub struct SimilarRow {
     pub row_index: usize,
@@ -66,6 +68,7 @@ struct Pair {
     kind: PairKind,
     group_key: u64,
     table_key: u64,
+    cell_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -136,6 +139,7 @@ impl RowMatcher {
                 cell.column == source_column && self.index.find_column(source_column).is_none()
             })
             .map(|cell| cell.text.to_string());
+        let cell_count = row.cells.len();
         let row = SimilarRow {
             row_index,
             published_row,
@@ -146,6 +150,7 @@ impl RowMatcher {
             kind,
             group_key,
             table_key,
+            cell_count,
         });
     }
 
@@ -213,7 +218,9 @@ impl RowMatcher {
                 }
                 PairKind::Fragment => is_table_paired || is_file_mostly_paired,
                 PairKind::OtherLayout => {
-                    is_table_paired || is_file_mostly_paired && pair_count >= MIN_TABLE_PAIR_COUNT
+                    is_table_paired
+                        || is_file_mostly_paired
+                            && pair_count * pair.cell_count >= MIN_RENAMED_CELL_COUNT
                 }
             };
             is_supported && row_indexes.insert(pair.row.row_index)
