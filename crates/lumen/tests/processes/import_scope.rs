@@ -1,5 +1,6 @@
 //! Imports on a peer whose own records are not all records of its author.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::Result;
@@ -134,8 +135,12 @@ async fn missing_saved_record_requires_a_search_despite_a_valid_stamp() -> Resul
     damage_record(cluster.get_data_directory(0), &Bytes::from("Stork"))?;
     cluster.get_client(0).scrub_store().await?;
     cluster.peers[0].terminate().await?;
-    std::fs::rename(link_path, stamp_path)?;
-    std::fs::remove_file(change_time_path)?;
+    std::fs::rename(link_path, &stamp_path)?;
+    let metadata = stamp_path.metadata()?;
+    std::fs::write(
+        change_time_path,
+        format!("{} {}", metadata.ctime(), metadata.ctime_nsec()),
+    )?;
     cluster.peers[0].restart().await?;
     let store = cluster.get_client(0).get_status().await?.store;
     assert_eq!(store.missing_saved_record_count, 1);

@@ -349,3 +349,27 @@ impl Query<'_> {
         ))
     }
 }
+
+#[test]
+fn rows_must_share_most_columns_to_match() {
+    let parse_row =
+        |payload: &'static str| ComparableRow::from_payload(payload.as_bytes(), None).unwrap();
+    for (left, right, expected) in [
+        (r#"{"a":"x","b":2}"#, r#"{"a":"X","b":2,"c":3}"#, true),
+        (r#"{"a":"x"}"#, r#"{"a":"x","private_x":2}"#, true),
+        (r#"{"a":"x","b":2}"#, r#"{"a":"x","c":3}"#, false),
+        (r#"{"a":"x","b":2}"#, r#"{"a":"y","b":2}"#, false),
+    ] {
+        for (file_row, published_row) in [(left, right), (right, left)] {
+            let (mut index, date_orders) = (RowIndex::default(), DateOrders::default());
+            index.add_row(0, &parse_row(file_row), &date_orders);
+            index.index_columns();
+            let row_match = index.take_match(&parse_row(published_row), &date_orders);
+            assert_eq!(
+                row_match.is_some(),
+                expected,
+                "{file_row} and {published_row}"
+            );
+        }
+    }
+}
