@@ -1,5 +1,7 @@
 //! Evidence that damage voids, and evidence that must outlast a restart or a departure.
 
+mod known_issues;
+
 use super::*;
 
 #[test]

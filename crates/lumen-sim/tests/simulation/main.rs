@@ -9,6 +9,7 @@ mod disk_faults;
 mod full_network;
 mod gossip;
 mod isolation;
+mod known_issues;
 mod late_holders;
 mod leave;
 mod lifecycle;

@@ -14,7 +14,7 @@ use crate::recheck::create_records_outside_slice;
 const TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Returns the author and the other peers, after the audits of their start.
-async fn start_ring(simulation: &Simulation) -> (SimulatedPeer, Vec<SimulatedPeer>) {
+pub async fn start_ring(simulation: &Simulation) -> (SimulatedPeer, Vec<SimulatedPeer>) {
     simulation.set_replication(5);
     let mut peers = simulation.add_peers(24).await;
     sleep(Duration::from_secs(1200)).await;
@@ -22,7 +22,7 @@ async fn start_ring(simulation: &Simulation) -> (SimulatedPeer, Vec<SimulatedPee
 }
 
 /// Gives `author` the `records` with receipts of `age`, and sends them to nobody.
-fn add_saves(
+pub fn add_saves(
     simulation: &Simulation,
     author: &SimulatedPeer,
     records: &[VerifiedRecord],
@@ -55,13 +55,13 @@ fn count_copies(peers: &[SimulatedPeer], record: &VerifiedRecord) -> usize {
     (peers.iter().filter(|peer| peer.has_record(record.id()))).count()
 }
 
-async fn get_write_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
+pub async fn get_write_status(author: &SimulatedPeer, id: RecordId) -> Option<WriteStatus> {
     let result = author.peer().get_write_result(id).await.unwrap();
     result.map(|result| result.status)
 }
 
 /// Pauses `author`, also across restarts, and submits `records`.
-async fn write_pending_records(author: &SimulatedPeer, records: &[VerifiedRecord]) {
+pub async fn write_pending_records(author: &SimulatedPeer, records: &[VerifiedRecord]) {
     author.configure(|config| config.is_paused = true);
     author.peer().set_paused(true);
     let bytes = records
@@ -160,7 +160,7 @@ fn online_author_restores_old_saves_behind_thousands_of_later_ones() {
     });
 }
 
-fn damage_record(peer: &SimulatedPeer, record: &VerifiedRecord) {
+pub fn damage_record(peer: &SimulatedPeer, record: &VerifiedRecord) {
     let name = "records-0000000.log";
     let suffix = &record.bytes()[record.bytes().len() - 12..];
     let content = &peer.disk().read_files()[name];

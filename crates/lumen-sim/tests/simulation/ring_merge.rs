@@ -104,7 +104,10 @@ fn merge_leaves_every_chunk_complete_and_takes_few_rounds() {
 }
 
 /// Starts 50 peers and partitions the last `group_count` groups of 5 from all others for 2 minutes.
-async fn isolate_small_groups(simulation: &Simulation, group_count: usize) -> Vec<SimulatedPeer> {
+pub async fn isolate_small_groups(
+    simulation: &Simulation,
+    group_count: usize,
+) -> Vec<SimulatedPeer> {
     simulation.set_replication(5);
     let peers = create_network(simulation, 50).await;
     for first in (0..group_count).map(|index| 45 - 5 * index) {

@@ -4,6 +4,7 @@ mod concurrency;
 mod crashes;
 mod damage;
 mod disk;
+mod known_issues;
 mod log_loss;
 mod model;
 mod read_errors;

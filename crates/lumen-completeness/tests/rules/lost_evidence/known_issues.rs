@@ -1,0 +1,74 @@
+//! Open bugs. Each test asserts the correct behavior, and expects the message of that assertion.
+
+use super::*;
+
+#[test]
+#[should_panic(expected = "the source confirms absence while the partial holders are missing")]
+fn known_issue_complete_holder_forgets_partial_holders_when_their_witness_departs() {
+    let view = create_view(&[], ChunkState::Syncing);
+    let (witness, mut source) =
+        return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view.clone()));
+    source.send_event(Event::ViewChanged(create_view(&[4], ChunkState::Partial)));
+    let lineages = witness.machine.duties().open_lineages.clone();
+    source.send_event(Event::OpenLineagesReceived(lineages));
+    source.finish_round(4, witness.get_remote_claim(), None);
+    assert!(!is_proven(&[source.get_answer(), witness.get_answer()]));
+    source.send_event(Event::ViewChanged(view));
+    source.send_event(Event::Tick);
+    assert!(
+        !is_proven(&[source.get_answer()]),
+        "the source confirms absence while the partial holders are missing"
+    );
+}
+
+/// The member outlasted the last holder of the first half, but its view had no holder of that half.
+#[test]
+#[should_panic(expected = "the last holder ends the outage alone")]
+fn known_issue_later_holder_set_is_no_evidence_beyond_its_view() {
+    let range = FIRST_HALF.complement();
+    let holders = [2, 3, 4].map(|number| Holder {
+        peer_id: get_id(number),
+        machine_id: get_machine_id(number),
+        range,
+    });
+    let holder_set = HolderSet::new(get_time(2 * HOUR), holders.into());
+    let member_claim = Claim::from_holder_set(Arc::new(holder_set), Arc::default());
+    let claims = RingMap::from_iter([(range, member_claim)]);
+    let member = Peer::start(claims, 3 * HOUR, View::default());
+    let claims = RingMap::from_iter([(FULL, create_claim(get_time(HOUR), &[0]))]);
+    let mut peer = Peer::start(claims, 3 * HOUR, create_view(&[1], ChunkState::Syncing));
+    peer.finish_round(1, member.get_remote_claim(), None);
+    assert_ne!(
+        peer.get_state(0),
+        Some(ChunkState::Complete),
+        "the last holder ends the outage alone"
+    );
+}
+
+/// Release 0.2.0 dated a claim by the wall clock. The member's claim is an hour newer than the image.
+#[test]
+#[should_panic(expected = "the image is not exposed, and error_hours is 2")]
+fn known_issue_fast_clock_claim_of_an_earlier_release_counts_once_its_time_has_passed() {
+    let founding_gap = Gap {
+        start: Timestamp::MIN,
+        end: get_time(HOUR / 2),
+    };
+    let create_old_claim = |time, numbers| Claim {
+        gaps: [founding_gap].into(),
+        ..create_claim(time, numbers)
+    };
+    for error_hours in [0, 2] {
+        let image = RingMap::from_iter([(
+            FULL,
+            create_old_claim(get_time(HOUR + error_hours * HOUR), &[0]),
+        )]);
+        let restored = Peer::start(image, 5 * HOUR, create_view(&[], ChunkState::Syncing));
+        assert!(is_proven(&[restored.get_answer()]));
+        let claims = RingMap::from_iter([(FULL, create_old_claim(get_time(2 * HOUR), &[1, 2, 3]))]);
+        let member = Peer::start(claims, 5 * HOUR, View::default());
+        assert!(
+            !is_proven(&[restored.get_answer(), member.get_answer()]),
+            "the image is not exposed, and error_hours is {error_hours}"
+        );
+    }
+}

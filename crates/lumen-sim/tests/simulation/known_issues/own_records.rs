@@ -1,0 +1,93 @@
+//! Records that only their author has.
+
+use std::time::Duration;
+
+use lumen_core::{RING_LENGTH, VerifiedRecord};
+use lumen_peer::reads::ReadError;
+use lumen_peer::writes::WriteStatus;
+use lumen_sim::run_simulation;
+use lumen_store::Origin;
+use tokio::time::sleep;
+
+use crate::own_records::{
+    add_saves, damage_record, get_write_status, start_ring, write_pending_records,
+};
+use crate::recheck::create_records_outside_slice;
+use crate::ring_merge::isolate_small_groups;
+
+#[test]
+#[should_panic(expected = "an old save of an online author is not_found")]
+fn known_issue_only_copy_at_the_author_is_absent_until_the_next_audit() {
+    run_simulation(1, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        let records = create_records_outside_slice(&simulation, &author, 20);
+        add_saves(&simulation, &author, &records, Duration::from_hours(1));
+        assert_ne!(
+            peers[0].peer().read_record(records[0].id()).await,
+            Err(ReadError::NotFound),
+            "an old save of an online author is not_found"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "the destroyed write has no status")]
+fn known_issue_write_that_is_destroyed_before_a_snapshot_counts_as_never_taken() {
+    run_simulation(1, async |simulation| {
+        let author = &simulation.add_peers(5).await[4];
+        let records = simulation.create_records(2, 100);
+        write_pending_records(author, &records).await;
+        author.kill();
+        damage_record(author, &records[0]);
+        author.start().await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(author.peer().get_status().lost_write_count, 1);
+        let status = get_write_status(author, records[0].id()).await;
+        assert!(status.is_some(), "the destroyed write has no status");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the readable record is not saved, and has_bad_sector is true")]
+fn known_issue_unreadable_pending_record_delays_the_others_of_its_batch() {
+    for has_bad_sector in [false, true] {
+        run_simulation(1, async |simulation| {
+            let author = &simulation.add_peers(5).await[4];
+            let records = simulation.create_records(3, 10_000);
+            write_pending_records(author, &records).await;
+            if has_bad_sector {
+                (author.disk()).set_unreadable_range("records-0000000.log", 4096..4608);
+            }
+            let id = records[2].id();
+            assert!(author.peer().store().read_record(&id).unwrap().is_some());
+            author.peer().set_paused(false);
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(
+                get_write_status(author, id).await,
+                Some(WriteStatus::Saved),
+                "the readable record is not saved, and has_bad_sector is {has_bad_sector}"
+            );
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the slice exceeds a quarter of the ring, and has_future_record is true")]
+fn known_issue_future_own_record_prevents_the_withdrawal_after_a_merge() {
+    for has_future_record in [false, true] {
+        run_simulation(4, async |simulation| {
+            let author = &isolate_small_groups(&simulation, 1).await[49];
+            if has_future_record {
+                let time = (simulation.get_true_time()).saturating_add(Duration::from_hours(24));
+                let records = [VerifiedRecord::sign(&simulation.create_key(), time, b"").unwrap()];
+                (author.peer().store().append_records(&records, Origin::Own)).unwrap();
+            }
+            simulation.network().heal_partitions();
+            sleep(Duration::from_mins(5)).await;
+            assert!(
+                author.peer().get_status().slice.length() < RING_LENGTH / 4,
+                "the slice exceeds a quarter of the ring, and has_future_record is {has_future_record}"
+            );
+        });
+    }
+}
