@@ -21,6 +21,8 @@ use crate::{Store, StoreError, WriteState};
 pub(crate) const MAX_MERGED_GAP_BYTES: u64 = 1024;
 /// Only frames that start in the same aligned block of this size share one read.
 pub(crate) const MERGED_BLOCK_BYTES: u64 = 64 << 10;
+/// The same for uncached reads, each of which costs a seek.
+const UNCACHED_BLOCK_BYTES: u64 = 4 << 20;
 /// Short reads share allocations of up to this size. One allocation per record would take a third of
 /// an export's CPU time.
 const MAX_SHARED_BYTES: usize = 64 << 10;
@@ -138,7 +140,10 @@ pub(crate) fn visit_indexed_records(
         let mut failed_targets = Vec::new();
         let mut block = BytesMut::new();
         let mut remaining_count = targets.len();
-        for run in targets.chunk_by(|left, right| can_merge_reads(left.1, right.1, max_gap_bytes)) {
+        let mut runs =
+            targets.chunk_by(|left, right| can_merge_reads(left.1, right.1, max_gap_bytes, mode));
+        let mut split_runs = Vec::new();
+        while let Some(run) = split_runs.pop().or_else(|| runs.next()) {
             let (file_number, start_offset) = run[0].1.position();
             let end_offset = run
                 .iter()
@@ -149,11 +154,18 @@ pub(crate) fn visit_indexed_records(
                 let shared_bytes = (length * remaining_count / run.len()).min(MAX_SHARED_BYTES);
                 block = BytesMut::with_capacity(length.max(shared_bytes));
             }
+            let result =
+                log_files.read_range(file_number, start_offset..end_offset, mode, &mut block);
+            // Bisection keeps a bad sector from costing a seek for every frame of a long run.
+            if result.is_err() && run[run.len() - 1].1.offset() - start_offset >= MERGED_BLOCK_BYTES
+            {
+                let (first_half, second_half) = run.split_at(run.len() / 2);
+                split_runs.extend([second_half, first_half]);
+                continue;
+            }
             remaining_count -= run.len();
             // After an error each frame is read separately, so a bad sector fails only its own.
-            let buffer =
-                (log_files.read_range(file_number, start_offset..end_offset, mode, &mut block))
-                    .unwrap_or_default();
+            let buffer = result.unwrap_or_default();
             read_bytes += buffer.len() as u64;
             for &(id, location) in run {
                 let start = (location.offset() - start_offset) as usize;
@@ -205,8 +217,12 @@ pub(crate) fn read_frame_bytes(
     }
 }
 
-fn can_merge_reads(first: Location, second: Location, max_gap_bytes: u64) -> bool {
+fn can_merge_reads(first: Location, second: Location, max_gap_bytes: u64, mode: CacheMode) -> bool {
+    let block_bytes = match mode {
+        CacheMode::Cached => MERGED_BLOCK_BYTES,
+        CacheMode::Uncached => UNCACHED_BLOCK_BYTES,
+    };
     first.file_number() == second.file_number()
-        && first.offset() / MERGED_BLOCK_BYTES == second.offset() / MERGED_BLOCK_BYTES
+        && first.offset() / block_bytes == second.offset() / block_bytes
         && second.offset() <= first.likely_range().end + max_gap_bytes
 }

@@ -7,8 +7,11 @@ use lumen_core::{IdPrefix, VerifiedRecord};
 
 use crate::frame::{ControlEntry, LogEntry};
 use crate::log_files::CacheMode;
-use crate::reads::{MERGED_BLOCK_BYTES, visit_indexed_records};
+use crate::reads::visit_indexed_records;
 use crate::{Store, StoreError, get_record_cost};
+
+/// A rotating disk transfers this much in about half the time of a seek.
+const MAX_UNCACHED_GAP_BYTES: u64 = 512 << 10;
 
 impl Store {
     /// Blocks. Those of `ids` whose records the disk itself, not the page cache, returns intact.
@@ -21,7 +24,7 @@ impl Store {
                 &self.log_files,
                 &self.catalog,
                 ids,
-                MERGED_BLOCK_BYTES,
+                MAX_UNCACHED_GAP_BYTES,
                 CacheMode::Uncached,
                 |record| intact_ids.extend([record.id().prefix()]),
             );

@@ -73,6 +73,7 @@ pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
         (job.task == Task::Handoff).then(|| confirmations.create_empty_copy(WRITE_QUORUM));
     offer_records(
         repair,
+        job.task,
         range,
         peers,
         &mut confirmations,
@@ -207,6 +208,7 @@ fn order_holders(
 /// for those, and not for a deletion.
 async fn offer_records(
     repair: &Repair,
+    task: Task,
     range: AddressRange,
     peers: Vec<Arc<PeerRecord>>,
     confirmations: &mut Confirmations,
@@ -221,7 +223,10 @@ async fn offer_records(
         progress.offered_count += offered.len();
         let mut snapshot = RegionIndex::default();
         snapshot.insert_batch(&offered);
-        let kind = RoundKind::Handoff(snapshot);
+        let kind = match task {
+            Task::Handoff | Task::Recheck => RoundKind::Handoff(snapshot),
+            _ => RoundKind::Audit(snapshot),
+        };
         let _permit = (repair.network.load().acquire_permit(Priority::Maintenance)).await;
         let started_at = get_epoch_time(&repair.slice);
         let Ok(outcome) = run_round(&repair.replication, &peer, range, kind).await else {

@@ -39,6 +39,10 @@ pub struct Request {
     /// The lineages that keep the initiator from becoming complete. Only in a cross-check.
     #[serde(default)]
     pub open_lineages: Vec<(AddressRange, Lineage)>,
+    /// Whether no deletion, departure or save depends on this handoff, so that the responder need not
+    /// read the offered records.
+    #[serde(default)]
+    pub is_audit: bool,
 }
 
 /// Why the initiator runs the round.

@@ -52,6 +52,8 @@ pub(super) struct Initiator<'a> {
     pub peer: &'a PeerRecord,
     pub range: AddressRange,
     pub purpose: Purpose,
+    /// See [`Request::is_audit`].
+    pub is_audit: bool,
     /// Records up to this time are compared also beyond the own timestamp limit. Receiving one of those
     /// fails the round.
     pub time_bound: Option<Timestamp>,
@@ -385,6 +387,7 @@ impl Initiator<'_> {
             known_holders: self.list_known_holders(),
             claim_time: self.replication.slice.get_claim_time(),
             open_lineages: self.list_open_lineages(),
+            is_audit: self.is_audit,
         }
     }
 

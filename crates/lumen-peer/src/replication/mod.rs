@@ -123,6 +123,8 @@ pub(crate) enum RoundKind {
     /// durably holds every record of the snapshot within `RoundOutcome::remote_chunks`, except
     /// the `RoundOutcome::declined_ids`.
     Handoff(RegionIndex),
+    /// Like `Handoff`, but the remote peer may count a copy whose damage it has not found yet.
+    Audit(RegionIndex),
 }
 
 /// The state that all rounds of one peer share.

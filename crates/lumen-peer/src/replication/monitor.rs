@@ -13,6 +13,11 @@ use super::frame::Batch;
 
 /// The deadline lies at most this far ahead, so a round fails after this long without progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// Each ID that a handoff offers adds this to [`STALL_TIMEOUT`], because a rotating disk may seek for
+/// it and for the IDs of concurrent rounds.
+const VERIFICATION_TIME_PER_ID: Duration = Duration::from_millis(40);
+/// With more, the rounds with 4 holders would outlast the first one's confirmations.
+const MAX_VERIFICATION_TIME: Duration = Duration::from_secs(30);
 /// Each useful byte postpones the deadline by this much: a round must average 1 kB/s.
 const EXTENSION_PER_BYTE: Duration = Duration::from_millis(1);
 /// The deadline is suspended during one long wait for a frame, for up to [`MAX_FRAME_DURATION`],
@@ -43,6 +48,7 @@ pub(super) struct RoundMonitor {
 #[derive(Default)]
 struct State {
     deadline_extension: Duration,
+    verification_time: Duration,
     connection: Option<ConnectionActivity>,
     /// Set while the round waits for the remote peer instead of for local work.
     waiting_since: Option<Instant>,
@@ -237,6 +243,11 @@ impl RoundMonitor {
         state.deadline_extension = extension.min(self.started_at.elapsed());
     }
 
+    pub fn add_verification_time(&self, id_count: usize) {
+        let time = &mut self.state.lock().verification_time;
+        *time = MAX_VERIFICATION_TIME.min(*time + VERIFICATION_TIME_PER_ID * id_count as u32);
+    }
+
     pub async fn wait_for_deadline(&self) {
         loop {
             sleep_until(self.get_deadline()).await;
@@ -272,8 +283,9 @@ impl RoundMonitor {
     }
 
     fn get_deadline(&self) -> Instant {
-        self.started_at
-            + MAX_ROUND_DURATION.min(STALL_TIMEOUT + self.state.lock().deadline_extension)
+        let state = self.state.lock();
+        let duration = STALL_TIMEOUT + state.verification_time + state.deadline_extension;
+        self.started_at + MAX_ROUND_DURATION.min(duration)
     }
 
     /// Delays [`RoundMonitor::wait_for_ingest`] until the guard is dropped.

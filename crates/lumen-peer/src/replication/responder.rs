@@ -123,7 +123,8 @@ async fn serve_round(
             session.queue_step(step).await?;
         }
     } else if request.is_probe {
-        let selection = answer_probe(replication, &decode_message(&request.message)?).await;
+        let offer = decode_message(&request.message)?;
+        let selection = answer_probe(replication, &offer, request.is_audit).await;
         message = Some(encode_message(&selection)?);
     }
     let claim_time = replication.slice.get_claim_time();

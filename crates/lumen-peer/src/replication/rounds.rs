@@ -67,13 +67,16 @@ async fn run_monitored_round(
     let (purpose, handoff_snapshot) = match &kind {
         RoundKind::Gossip => (Purpose::Gossip, None),
         RoundKind::Full => (Purpose::Full, None),
-        RoundKind::Handoff(snapshot) => (Purpose::Handoff, Some(snapshot)),
+        RoundKind::Handoff(snapshot) | RoundKind::Audit(snapshot) => {
+            (Purpose::Handoff, Some(snapshot))
+        }
     };
     let initiator = Initiator {
         replication,
         peer,
         range,
         purpose,
+        is_audit: matches!(kind, RoundKind::Audit(_)),
         time_bound: None,
         monitor,
     };

@@ -53,6 +53,7 @@ struct DiskState {
     supports_preallocation: bool,
     operation_count: u64,
     read_bytes: u64,
+    read_count: u64,
     sync_count: u64,
     failing_sync_numbers: Range<u64>,
     scheduled_crash: Option<ScheduledCrash>,
@@ -139,6 +140,7 @@ impl SimulatedDisk {
             supports_preallocation: true,
             operation_count: 0,
             read_bytes: 0,
+            read_count: 0,
             sync_count: 0,
             failing_sync_numbers: 0..0,
             scheduled_crash: None,
@@ -298,6 +300,11 @@ impl SimulatedDisk {
     /// Returns the number of bytes requested by reads so far.
     pub fn get_read_bytes(&self) -> u64 {
         self.0.lock().read_bytes
+    }
+
+    /// Returns the number of reads so far.
+    pub fn get_read_count(&self) -> u64 {
+        self.0.lock().read_count
     }
 
     /// Returns the number of file and directory syncs so far.

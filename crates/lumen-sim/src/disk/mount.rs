@@ -128,6 +128,7 @@ impl FileHandle {
 impl File for FileHandle {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut state = self.mount.lock_state()?;
+        state.read_count += 1;
         state.read_bytes += buffer.len() as u64;
         let inode = self.inode.lock();
         let (start, end) = (offset as usize, offset as usize + buffer.len());

@@ -57,6 +57,7 @@ pub async fn start_round(
         purpose,
         is_fallback: false,
         is_probe: false,
+        is_audit: false,
         is_low_on_space: false,
         known_holders: Default::default(),
         claim_time: None,

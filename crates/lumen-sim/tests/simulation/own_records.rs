@@ -1,5 +1,7 @@
 //! What an author does about own records that its holders or its own disk have lost.
 
+mod verification_reads;
+
 use std::time::Duration;
 
 use lumen_core::{RecordId, VerifiedRecord};

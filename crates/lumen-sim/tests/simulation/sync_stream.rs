@@ -47,6 +47,7 @@ impl MockInitiator {
             purpose: Purpose::Handoff,
             is_fallback: false,
             is_probe: false,
+            is_audit: false,
             is_low_on_space: false,
             known_holders: Default::default(),
             claim_time: None,

@@ -84,3 +84,21 @@ fn nothing_is_acknowledged_into_a_removed_file() {
     store.append_records(&records, Origin::Own).unwrap();
     assert_holds_exactly(&open_store(&disk.clone_image(), 1 << 20), &records);
 }
+
+#[test]
+fn verification_merges_reads_also_around_a_bad_sector() {
+    let (disk, records) = (SimulatedDisk::new(0), create_records(0..1500, 2000));
+    let store = open_store(&disk, 8 << 20);
+    store.append_records(&records, Origin::Replica).unwrap();
+    for (unreadable_range, intact_count, max_read_count) in [(0..0, 1500, 1), (200..201, 1499, 45)]
+    {
+        disk.set_unreadable_range(FIRST_LOG_NAME, unreadable_range);
+        let initial_count = disk.get_read_count();
+        assert_eq!(
+            store.find_intact_records(collect_ids(&records)).len(),
+            intact_count
+        );
+        let read_count = disk.get_read_count() - initial_count;
+        assert!(read_count <= max_read_count, "{read_count} reads");
+    }
+}

@@ -236,6 +236,7 @@ impl Pass<'_> {
             purpose: Purpose::CrossCheck {
                 max_arrival_age: replication.slice.get_monotonic_time() - cutoff.time,
             },
+            is_audit: false,
             time_bound: Some(self.get_time_bound(range)),
             monitor,
         };

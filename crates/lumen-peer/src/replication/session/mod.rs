@@ -8,6 +8,7 @@ mod offers;
 mod receiver;
 mod send_queue;
 mod sender;
+mod verification;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -46,6 +47,7 @@ pub(super) struct SharedResources {
     encode_jobs: Semaphore,
     discovery_jobs: Semaphore,
     claims: offers::Claims,
+    verification_queue: verification::VerificationQueue,
     reserved_bytes: Arc<AtomicU64>,
 }
 
@@ -56,6 +58,7 @@ impl Default for SharedResources {
             encode_jobs: Semaphore::new(MAX_ENCODE_JOBS),
             discovery_jobs: Semaphore::new(MAX_DISCOVERY_JOBS),
             claims: offers::Claims::default(),
+            verification_queue: Default::default(),
             reserved_bytes: Arc::default(),
         }
     }
@@ -106,6 +109,7 @@ enum Withheld {
 pub(super) struct Session {
     replication: Arc<Replication>,
     purpose: Purpose,
+    is_audit: bool,
     withheld: Option<Withheld>,
     /// Records and offers outside these ranges are refused.
     ranges: Vec<AddressRange>,
@@ -138,6 +142,13 @@ pub(super) struct OwnResult {
 }
 
 impl Session {
+    /// Extends the deadline by the time that the verification of `offer` can take.
+    fn allow_verification(&self, offer: &Offer) {
+        if self.purpose == Purpose::Handoff && !self.is_audit {
+            self.monitor.add_verification_time(offer.len());
+        }
+    }
+
     pub fn new(
         replication: &Arc<Replication>,
         role: Role,
@@ -149,6 +160,7 @@ impl Session {
         Arc::new(Self {
             replication: replication.clone(),
             purpose: request.purpose,
+            is_audit: request.is_audit,
             withheld: match request.purpose {
                 Purpose::Gossip if !request.is_fallback => Some(Withheld::PendingWrites),
                 Purpose::CrossCheck { .. } if role == Role::Initiator => Some(Withheld::All),

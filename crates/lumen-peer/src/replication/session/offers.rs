@@ -1,7 +1,7 @@
 //! Selects the offered records that fit the store, and that neither a push nor another round is
 //! about to deliver.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Session;
+use super::send_queue::MAX_UNANSWERED_OFFERS;
 use crate::ingest::MAX_ARRIVAL_AGE;
 use crate::replication::frame::{Bitmap, Offer, Purpose, Selection};
 use crate::replication::{Replication, SyncError};
@@ -170,27 +171,60 @@ fn create_selection(
 }
 
 /// The offered records of which the disk returns no intact copy. The answer to a handoff confirms
-/// the others, and its sender may then delete them.
-async fn find_unverified_ids(replication: &Replication, offer: &Offer) -> BTreeSet<IdPrefix> {
-    let mut ids = BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
-    let is_indexed = |id: &IdPrefix| replication.store.contains_record(id);
-    let indexed_ids = Vec::from_iter(ids.iter().copied().filter(is_indexed));
-    if !indexed_ids.is_empty() {
-        let intact_ids =
-            (replication.run_store_job(|store| store.find_intact_records(indexed_ids))).await;
-        ids.retain(|id| !intact_ids.contains(id));
+/// the others, and its sender may then delete them. A store without disk errors answers an audit
+/// from its index.
+async fn find_unverified_ids(
+    replication: &Replication,
+    offers: &[Offer],
+    is_audit: bool,
+) -> BTreeSet<IdPrefix> {
+    let store = &replication.store;
+    let ids = offers.iter().flatten().map(|(id, _)| *id);
+    let (indexed_ids, mut unverified_ids): (Vec<_>, _) =
+        ids.partition(|id| store.contains_record(id));
+    let is_index_sufficient =
+        is_audit && !store.has_disk_failed() && store.get_statistics().unreadable_bytes == 0;
+    if !is_index_sufficient && !indexed_ids.is_empty() {
+        let queue = &replication.resources.verification_queue;
+        let intact_ids = queue
+            .find_intact_records(replication, indexed_ids.clone())
+            .await;
+        unverified_ids.extend(indexed_ids.iter().filter(|id| !intact_ids.contains(id)));
     }
-    ids
+    BTreeSet::from_iter(unverified_ids)
+}
+
+/// The next offers, each with the IDs that this side lacks. Empty once `receiver` is closed.
+async fn receive_offers(
+    session: &Session,
+    receiver: &mut mpsc::Receiver<Offer>,
+) -> Vec<(BTreeSet<IdPrefix>, Offer)> {
+    let collect_ids = |offer: &Offer| BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
+    if session.purpose == Purpose::Handoff {
+        let mut offers = Vec::new();
+        receiver.recv_many(&mut offers, MAX_UNANSWERED_OFFERS).await;
+        let missing_ids =
+            find_unverified_ids(&session.replication, &offers, session.is_audit).await;
+        let add_missing_ids = |offer| (&collect_ids(&offer) & &missing_ids, offer);
+        return offers.into_iter().map(add_missing_ids).collect();
+    }
+    let Some(offer) = receiver.recv().await else {
+        return Vec::new();
+    };
+    let mut missing_ids = collect_ids(&offer);
+    remove_stored_ids(session, &mut missing_ids).await;
+    vec![(missing_ids, offer)]
 }
 
 /// Answers the offer of a handoff's probe.
 pub(in crate::replication) async fn answer_probe(
     replication: &Replication,
     offer: &Offer,
+    is_audit: bool,
 ) -> Selection {
     let verification = timeout(
         PROBE_VERIFICATION_TIMEOUT,
-        find_unverified_ids(replication, offer),
+        find_unverified_ids(replication, std::slice::from_ref(offer), is_audit),
     );
     let Ok(mut missing_ids) = verification.await else {
         // A requested record makes the sender repeat the offer in a round, which waits longer.
@@ -217,13 +251,13 @@ pub(super) async fn answer_offers(
     let claims = &session.resources().claims;
     let owner = ClaimOwner::new(claims);
     let mut deferred_ids = BTreeSet::new();
-    while let Some(offer) = offers.recv().await {
-        let mut missing_ids = if session.purpose == Purpose::Handoff {
-            find_unverified_ids(&session.replication, &offer).await
-        } else {
-            let mut ids = BTreeSet::from_iter(offer.iter().map(|(id, _)| *id));
-            remove_stored_ids(session, &mut ids).await;
-            ids
+    let mut received_offers = VecDeque::new();
+    loop {
+        if received_offers.is_empty() {
+            received_offers.extend(receive_offers(session, &mut offers).await);
+        }
+        let Some((mut missing_ids, offer)) = received_offers.pop_front() else {
+            break;
         };
         if session.purpose == Purpose::Gossip
             && !missing_ids.is_empty()

@@ -65,6 +65,7 @@ pub(super) async fn receive_frames(
                     .try_for_each(|(id, _)| session.check_range(*id))?;
                 count_snapshot_records(offer.len())?;
                 session.count_discovery_bytes(size_of_val(&offer[..]));
+                session.allow_verification(&offer);
                 if offer.len() > MAX_OFFER_ID_COUNT || offer_sender.try_send(offer).is_err() {
                     return Err(SyncError::from_violation("too many offered IDs"));
                 }

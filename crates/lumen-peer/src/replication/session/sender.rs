@@ -57,7 +57,10 @@ pub(super) async fn send_frames(
         };
         sender.send_message(&frame).await?;
         match &frame {
-            Frame::Offer(offer) => session.count_discovery_bytes(size_of_val(&offer[..])),
+            Frame::Offer(offer) => {
+                session.allow_verification(offer);
+                session.count_discovery_bytes(size_of_val(&offer[..]))
+            }
             Frame::EndOfRecords => session.records_ended.notify_one(),
             Frame::Batch(batch) => count_batch(session, batch),
             _ => {}

@@ -193,6 +193,7 @@ impl Transfer<'_> {
                     peer: &peer,
                     range,
                     purpose: Purpose::CatchUp,
+                    is_audit: false,
                     time_bound: None,
                     monitor: &monitor,
                 };

@@ -1,0 +1,59 @@
+//! The disk reads that audits and departures cause at the holders.
+
+use std::time::Duration;
+
+use lumen_sim::{SimulatedPeer, run_simulation};
+use tokio::time::sleep;
+
+use crate::catch_up::append_records;
+use crate::own_records::{add_held_saves, start_ring};
+
+fn sum_read_bytes(peers: &[SimulatedPeer]) -> u64 {
+    peers.iter().map(|peer| peer.disk().get_read_bytes()).sum()
+}
+
+fn sum_log_bytes(peers: &[SimulatedPeer]) -> u64 {
+    (peers.iter().map(|peer| peer.peer().store().get_log_bytes())).sum()
+}
+
+#[test]
+fn audit_reads_no_records_at_the_holders() {
+    run_simulation(1, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        add_held_saves(&simulation, &author, &peers, 3000);
+        // The scrub begins 2 minutes after a start.
+        for peer in &peers {
+            peer.start().await;
+        }
+        sleep(Duration::from_secs(45)).await;
+        let initial_bytes = sum_read_bytes(&peers);
+        let peer = author.start().await;
+        sleep(Duration::from_secs(45)).await;
+        assert!(!peer.get_status().repair.is_auditing);
+        let read_bytes = sum_read_bytes(&peers) - initial_bytes;
+        let own_bytes = peer.get_status().store.own_record_bytes;
+        assert!(
+            read_bytes < own_bytes / 10,
+            "{read_bytes} of {own_bytes} bytes"
+        );
+    });
+}
+
+#[test]
+fn concurrent_offers_of_a_departure_share_their_reads() {
+    run_simulation(1, async |simulation| {
+        let peers = simulation.add_peers(5).await;
+        append_records(&peers, &simulation.create_records(30_000, 20));
+        let (leaver, holders) = peers.split_last().unwrap();
+        for holder in holders {
+            holder.process().set_disk_latency(Duration::from_secs(1));
+        }
+        let initial_bytes = sum_read_bytes(holders);
+        let leaving =
+            leaver.call_peer(async |peer| peer.leave_network(Duration::from_mins(10)).await);
+        assert_eq!(leaving.await.unwrap(), Default::default());
+        let pass_count = (sum_read_bytes(holders) - initial_bytes) / sum_log_bytes(holders);
+        // The records fill 15 offers.
+        assert!((1..=8).contains(&pass_count), "{pass_count} passes");
+    });
+}
