@@ -15,6 +15,18 @@ pub(crate) struct LostWrites {
     pub ids: IdMap<()>,
     /// The number of removals from the outbox.
     pub total_count: u64,
+    /// The `saved_at` of those `ids` that were saved, and whose receipt is damaged too.
+    pub save_times: IdMap<Timestamp>,
+    /// The number of records that have returned from unreadable gaps without being in `ids`.
+    pub unidentified_return_count: u64,
+}
+
+impl LostWrites {
+    pub fn remove_id(&mut self, id: &IdPrefix) {
+        if self.ids.remove(id).is_some() {
+            self.save_times.remove(id);
+        }
+    }
 }
 
 impl Store {
@@ -29,9 +41,16 @@ impl Store {
         self.mark_saved(&[(ids, Vec::new())], REVOCATION_TIME)
     }
 
-    /// Whether damage has removed the own record, and it has no receipt.
+    /// Whether damage has removed the own record before it was saved.
     pub fn is_write_lost(&self, id: &IdPrefix) -> bool {
-        self.catalog.read().lost_writes.ids.get(id).is_some()
+        let lost_writes = &self.catalog.read().lost_writes;
+        lost_writes.ids.get(id).is_some() && lost_writes.save_times.get(id).is_none()
+    }
+
+    /// The number of own records that replay could not read, of which the store knew nothing until they
+    /// became readable. It includes those before `open`.
+    pub fn get_unidentified_return_count(&self) -> u64 {
+        self.catalog.read().lost_writes.unidentified_return_count
     }
 
     /// The number of times that damage has removed a record from the outbox, also before `open`.

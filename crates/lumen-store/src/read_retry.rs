@@ -6,6 +6,8 @@
 use std::io;
 use std::ops::Range;
 
+use bytes::BytesMut;
+
 use crate::catalog::{FileState, create_index_entry};
 use crate::frame::Frame;
 use crate::location::Location;
@@ -59,16 +61,37 @@ impl Store {
         if gaps.is_empty() {
             return Ok(());
         }
-        // A disk that takes no writes cannot store other copies, and may return as a whole.
-        if let Err(error) = self.probe_disk() {
+        // A disk that does not take and return a write cannot store other copies, and may return as a whole.
+        let probe_result = self.probe_disk();
+        if probe_result.is_err() || !self.is_disk_readable(file_number) {
             (self.catalog.write()).add_read_failure(file_number, failure.range);
-            return Err(error);
+            return probe_result;
         }
         let records = self.find_records(file_number, &gaps);
         let mut catalog = self.catalog.write();
-        catalog.discard_receipts(file_number, &gaps);
         catalog.add_unreadable_gaps(file_number, &gaps, Some(&records));
+        catalog.discard_receipts(file_number, &gaps);
         Ok(())
+    }
+
+    /// Whether the disk reports file `file_number` as missing, or returns its first byte or the last
+    /// byte of the log.
+    fn is_disk_readable(&self, file_number: u32) -> bool {
+        let catalog = self.catalog.read();
+        let last_number = catalog.files.next_file_number().saturating_sub(1);
+        let last_offset = catalog.files.get_length(last_number).saturating_sub(1);
+        drop(catalog);
+        let is_readable = |number, offset| {
+            let block = &mut BytesMut::new();
+            (self.log_files)
+                .read_range(number, offset..offset + 1, CacheMode::Uncached, block)
+                .is_ok()
+        };
+        let is_missing = (self
+            .log_files
+            .open_for_reading(file_number, CacheMode::Uncached))
+        .is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        is_missing || is_readable(file_number, 0) || is_readable(last_number, last_offset)
     }
 
     fn retry_gaps(&self, file_number: u32) {
@@ -102,6 +125,9 @@ impl Store {
             stored.origin() == Origin::Own || Self::get_origin(&entry) == Origin::Replica
         };
         if !catalog.get_location(&ids[0]).is_some_and(is_superseded) {
+            if Self::get_origin(&entry) == Origin::Own && !catalog.is_known_write(&ids[0]) {
+                catalog.lost_writes.unidentified_return_count += 1;
+            }
             catalog.apply_frame(file_number, &frame);
             catalog.index_staged_records();
             catalog.damage.event_count += 1;

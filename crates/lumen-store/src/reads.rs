@@ -43,6 +43,21 @@ impl Store {
         self.read_records_with_gaps(entries, MAX_MERGED_GAP_BYTES)
     }
 
+    /// Blocks. Like `read_records`, but omits unreadable records too. Fails if that leaves none.
+    pub fn read_available_records(&self, ids: Vec<IdPrefix>) -> Result<Vec<Record>, StoreError> {
+        let mut records = Vec::with_capacity(ids.len());
+        match collect_indexed_records(
+            &self.log_files,
+            &self.catalog,
+            ids,
+            MAX_MERGED_GAP_BYTES,
+            &mut records,
+        ) {
+            Err(error) if records.is_empty() => Err(error.into()),
+            _ => Ok(records),
+        }
+    }
+
     /// Blocks. Like `read_records`, but two reads merge only if at most `max_gap_bytes` lie between them.
     pub fn read_records_with_gaps(
         &self,
@@ -60,10 +75,15 @@ impl Store {
 
     /// Blocks. `None` unless the record is an own record. A record whose receipt is damaged
     /// returns to the outbox, and a saved record stays saved after its local copy is damaged.
+    /// If both are damaged, it is saved with no known replicas.
     pub fn get_write_state(&self, id: &IdPrefix) -> Result<Option<WriteState>, StoreError> {
         loop {
             let catalog = self.catalog.read();
             let Some(location) = catalog.get_receipt_location(id) else {
+                if let Some(saved_at) = catalog.lost_writes.save_times.get(id) {
+                    let replicas = Vec::new();
+                    return Ok(Some(WriteState::Saved { replicas, saved_at }));
+                }
                 return Ok(catalog.outbox.get(id).map(|()| WriteState::Pending));
             };
             drop(catalog);
@@ -103,6 +123,18 @@ pub(crate) fn read_indexed_records(
     max_gap_bytes: u64,
 ) -> io::Result<Vec<Record>> {
     let mut records = Vec::with_capacity(ids.len());
+    collect_indexed_records(log_files, catalog, ids, max_gap_bytes, &mut records)?;
+    Ok(records)
+}
+
+/// Appends each intact record among `ids` to `records`, also after an error.
+fn collect_indexed_records(
+    log_files: &LogFiles,
+    catalog: &RwLock<Catalog>,
+    ids: Vec<IdPrefix>,
+    max_gap_bytes: u64,
+    records: &mut Vec<Record>,
+) -> io::Result<()> {
     let add_record = |record| records.push(record);
     let read_bytes = visit_indexed_records(
         log_files,
@@ -113,7 +145,7 @@ pub(crate) fn read_indexed_records(
         add_record,
     )?;
     (log_files.record_read_bytes).fetch_add(read_bytes, Ordering::Relaxed);
-    Ok(records)
+    Ok(())
 }
 
 /// Passes each intact record among `ids` to `handle_record`, also after an error. Returns the bytes read.

@@ -170,7 +170,8 @@ impl Store {
         }
         let records = self.find_records(file_number, ranges);
         let mut catalog = self.catalog.write();
+        let record_count = catalog.discard_records(&records);
         catalog.discard_receipts(file_number, ranges);
-        catalog.discard_records(&records)
+        record_count
     }
 }

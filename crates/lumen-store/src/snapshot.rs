@@ -15,6 +15,7 @@ use crate::catalog::{Catalog, FileTable, ReceiptEntry, RecordTotals, UnreadableG
 use crate::file_system::replace_file;
 use crate::id_map::IdMap;
 use crate::location::Location;
+use crate::own_writes::REVOCATION_TIME;
 use crate::{File, FileSystem};
 
 pub(crate) const SNAPSHOT_NAME: &str = "index.snapshot";
@@ -85,9 +86,12 @@ pub(crate) fn write_snapshot(
         }
         let lost_writes = &catalog.lost_writes;
         writer.write_all(&lost_writes.total_count.to_le_bytes())?;
+        writer.write_all(&lost_writes.unidentified_return_count.to_le_bytes())?;
         writer.write_all(&(lost_writes.ids.len() as u64).to_le_bytes())?;
         for (id, ()) in lost_writes.ids.iter_after(None) {
             writer.write_all(&id.0)?;
+            let saved_at = lost_writes.save_times.get(&id).unwrap_or(REVOCATION_TIME);
+            writer.write_all(&saved_at.0.to_le_bytes())?;
         }
         let index = catalog.index.get_snapshot();
         // The shards would retain the parts that `write_to` releases.
@@ -147,11 +151,17 @@ pub(crate) fn read_snapshot(file_system: &dyn FileSystem) -> io::Result<Snapshot
     catalog.receipts =
         IdMap::from_sorted((0..metadata.receipt_count).map(|_| read_receipt(&mut reader)))?;
     if version >= LOST_WRITES_VERSION {
-        catalog.lost_writes.total_count = u64::from_le_bytes(reader.read_field()?);
-        let id_count = u64::from_le_bytes(reader.read_field()?);
-        catalog.lost_writes.ids = IdMap::from_sorted(
-            (0..id_count).map(|_| reader.read_field().map(|id| (IdPrefix(id), ()))),
-        )?;
+        let lost_writes = &mut catalog.lost_writes;
+        lost_writes.total_count = u64::from_le_bytes(reader.read_field()?);
+        lost_writes.unidentified_return_count = u64::from_le_bytes(reader.read_field()?);
+        for _ in 0..u64::from_le_bytes(reader.read_field()?) {
+            let id = IdPrefix(reader.read_field()?);
+            let saved_at = Timestamp(i64::from_le_bytes(reader.read_field()?));
+            lost_writes.ids.insert(id, ());
+            if saved_at != REVOCATION_TIME {
+                lost_writes.save_times.insert(id, saved_at);
+            }
+        }
     }
     catalog.index = Arc::new(RegionIndex::read_from(&mut reader)?.into());
     Ok(Snapshot {

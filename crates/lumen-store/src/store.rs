@@ -277,8 +277,11 @@ impl Store {
             directory_bytes: self.get_directory_bytes(&catalog),
             record_read_bytes: self.log_files.record_read_bytes.load(Ordering::Relaxed),
             damaged_record_count: catalog.damage.record_count,
-            missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count),
-            missing_pending_record_count: catalog.lost_writes.ids.len() as u64,
+            missing_saved_record_count: write_count.saturating_sub(catalog.totals.own_record_count)
+                + catalog.lost_writes.save_times.len() as u64,
+            missing_pending_record_count: (catalog.lost_writes.ids.len()
+                - catalog.lost_writes.save_times.len())
+                as u64,
             unreadable_bytes: catalog.get_unreadable_bytes(),
             append_error: append_error.or_else(|| catalog.write_error.clone()),
         }

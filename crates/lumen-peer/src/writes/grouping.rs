@@ -124,18 +124,12 @@ fn split_by_size(empty_group: &Group, records: Vec<OutgoingRecord>) -> Vec<Group
     groups
 }
 
-/// Reads records from the store, omitting damaged ones.
+/// Reads records from the store, omitting damaged and unreadable ones.
 pub(super) async fn read_batch(
     services: &Services,
     ids: Vec<IdPrefix>,
 ) -> Result<Batch, StoreError> {
     services
-        .run_store_job(move |store| {
-            let index = store.get_index();
-            let mut entries: Vec<_> = ids.iter().filter_map(|id| index.get(id)).collect();
-            drop(index);
-            entries.sort_unstable_by_key(|entry| entry.location);
-            store.read_records(&entries).map(Batch::from_records)
-        })
+        .run_store_job(move |store| store.read_available_records(ids).map(Batch::from_records))
         .await
 }

@@ -55,6 +55,24 @@ struct LossState {
     unidentified_count: u64,
     /// The values of `unidentified_count` and of the store's loss count at the latest dismissal.
     dismissed_counts: (u64, u64),
+    /// The store's count of unidentified returns when it was last applied.
+    return_count: u64,
+    /// The vanished own records that may be in unreadable gaps, and are not reported as lost.
+    unreported_count: u64,
+}
+
+impl LossState {
+    /// Dismisses the unidentified writes that have become readable. A returned record may be any of
+    /// the vanished ones, so the unreported ones count first. Returns whether any has returned.
+    fn apply_returns(&mut self, return_count: u64) -> bool {
+        let new_count = return_count.saturating_sub(self.return_count);
+        self.return_count = return_count;
+        let dismissed_count = new_count.saturating_sub(self.unreported_count);
+        self.unreported_count = self.unreported_count.saturating_sub(new_count);
+        self.dismissed_counts.0 =
+            (self.dismissed_counts.0 + dismissed_count).min(self.unidentified_count);
+        new_count > 0
+    }
 }
 
 pub(crate) struct WriteLosses {
@@ -78,9 +96,15 @@ impl WriteLosses {
             result => result?.unwrap_or_default(),
         };
         let (mut state, statistics) = (stored_state, services.store.get_statistics());
-        state.unidentified_count += state.counts.count_vanished_writes(&statistics);
-        if state != stored_state {
-            state.counts = WriteCounts::from_statistics(&statistics);
+        state.apply_returns(services.store.get_unidentified_return_count());
+        let counts = WriteCounts::from_statistics(&statistics);
+        let lost_count = state.counts.count_vanished_writes(&statistics);
+        state.unidentified_count += lost_count;
+        state.unreported_count +=
+            (state.counts.write_count).saturating_sub(counts.write_count + lost_count);
+        // The state file may be absent, damaged or older than the pending writes.
+        if state != stored_state || counts.unsaved_count > 0 {
+            state.counts = counts;
         }
         // The store's count restarts if its snapshot is lost.
         state.dismissed_counts.1 = state
@@ -92,6 +116,7 @@ impl WriteLosses {
             state: state.into(),
             stored_state: Arc::new(stored_state.into()),
         });
+        losses.try_persist_state().await;
         (losses.executor()).spawn_detached(run_update_loop(losses.clone()));
         Ok(losses)
     }
@@ -100,6 +125,10 @@ impl WriteLosses {
     /// itself is durable, and is retried.
     pub async fn record_pending_writes(&self) {
         self.update_counts();
+        self.try_persist_state().await;
+    }
+
+    async fn try_persist_state(&self) {
         if let Err(error) = self.persist_state().await {
             tracing::warn!(%error, "the number of pending writes was not stored");
         }
@@ -112,7 +141,8 @@ impl WriteLosses {
 
     /// The lost writes that have neither returned nor been dismissed.
     pub fn get_reported_count(&self, store: &StoreStatistics) -> u64 {
-        let state = *self.state.lock();
+        let mut state = *self.state.lock();
+        state.apply_returns(self.store.get_unidentified_return_count());
         let identified_count = self.store.get_write_loss_count() - state.dismissed_counts.1;
         identified_count.min(store.missing_pending_record_count)
             + (state.unidentified_count - state.dismissed_counts.0)
@@ -121,9 +151,22 @@ impl WriteLosses {
     pub async fn dismiss_losses(&self) -> Result<(), StoreError> {
         {
             let mut state = self.state.lock();
+            state.unreported_count += state.unidentified_count - state.dismissed_counts.0;
             state.dismissed_counts = (state.unidentified_count, self.store.get_write_loss_count());
         }
         self.persist_state().await
+    }
+
+    /// Returns whether any unidentified record has become readable since the last call.
+    fn apply_returns(&self) -> bool {
+        // Read first, because a gap ends after its records have returned.
+        let has_gaps = self.store.get_statistics().unreadable_bytes > 0;
+        let mut state = self.state.lock();
+        let has_returns = state.apply_returns(self.store.get_unidentified_return_count());
+        if !has_gaps {
+            state.unreported_count = 0;
+        }
+        has_returns
     }
 
     fn update_counts(&self) {
@@ -150,7 +193,7 @@ impl WriteLosses {
 /// Follows the saves of pending writes, so that later damage to them is not taken for a loss.
 async fn run_update_loop(losses: Arc<WriteLosses>) {
     loop {
-        if losses.state.lock().counts.unsaved_count > 0 {
+        if losses.apply_returns() || losses.state.lock().counts.unsaved_count > 0 {
             losses.update_counts();
         }
         if let Err(error) = losses.persist_state().await {

@@ -1,6 +1,7 @@
 //! What an author does about own records that its holders or its own disk have lost.
 
 mod verification_reads;
+mod write_losses;
 
 use std::time::Duration;
 

@@ -139,3 +139,14 @@ fn records_return_with_their_file() {
     disk.mount().rename_file("moved", FIRST_LOG_NAME).unwrap();
     assert_records_return(&disk, &store, &records);
 }
+
+#[test]
+fn disk_that_returns_no_new_write_reports_no_damage() {
+    let (disk, store, records) = create_pending_writes();
+    disk.set_unreadable_range(FIRST_LOG_NAME, 0..usize::MAX);
+    scrub_store(&store);
+    run_read_retries(&store);
+    assert_ne!(store.get_statistics().unreadable_bytes, 0);
+    assert_records_return(&disk, &store, &records);
+    assert_eq!(store.take_damaged_ranges(), []);
+}

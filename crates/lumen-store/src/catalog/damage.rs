@@ -72,7 +72,7 @@ impl Catalog {
     }
 
     /// Removes the receipts that overlap the ascending, damaged `ranges` of a file. Their records
-    /// return to the outbox.
+    /// return to the outbox, so discard the records in `ranges` first, or they count as lost writes.
     pub fn discard_receipts(&mut self, file_number: u32, ranges: &[Range<u64>]) {
         self.files.mark_stale(file_number);
         self.damage.event_count += 1;
@@ -85,13 +85,14 @@ impl Catalog {
                 ranges,
             )
         });
-        for id in damaged.map(|(id, _)| id).collect::<Vec<_>>() {
+        for (id, receipt) in damaged.collect::<Vec<_>>() {
             self.receipts.remove(&id);
             self.files.release_reference(file_number, 0);
             if self.is_own_record(&id) {
                 self.outbox.insert(id, ());
             } else {
                 self.lost_writes.ids.insert(id, ());
+                self.lost_writes.save_times.insert(id, receipt.saved_at);
             }
         }
     }

@@ -124,6 +124,13 @@ impl Catalog {
         self.get_location(id).map(Location::origin) == Some(Origin::Own)
     }
 
+    /// Whether `id` is an own record that is indexed, or that damage has removed.
+    pub fn is_known_write(&self, id: &IdPrefix) -> bool {
+        self.is_own_record(id)
+            || self.receipts.get(id).is_some()
+            || self.lost_writes.ids.get(id).is_some()
+    }
+
     pub fn get_receipt_location(&self, id: &IdPrefix) -> Option<Location> {
         self.receipts.get(id).map(|receipt| receipt.location)
     }
@@ -213,7 +220,7 @@ impl Catalog {
         }
         if location.origin() == Origin::Own && self.receipts.get(&id).is_none() {
             self.outbox.insert(id, ());
-            self.lost_writes.ids.remove(&id);
+            self.lost_writes.remove_id(&id);
         }
         self.totals.add_record(location, 1);
         self.files.add_reference(location.file_number());
@@ -252,7 +259,7 @@ impl Catalog {
         self.applied_id_count += ids.len() as u64;
         for id in ids {
             self.outbox.remove(id);
-            self.lost_writes.ids.remove(id);
+            self.lost_writes.remove_id(id);
             self.files.add_reference(receipt.location.file_number());
             if let Some(previous) = self.receipts.insert(*id, receipt) {
                 // The ID count of the previous frame is unknown; the new frame's share estimates it.
