@@ -59,7 +59,7 @@ impl RepairStatus {
 pub(crate) struct Repair {
     services: Arc<Services>,
     slice: Arc<SliceManager>,
-    replication: Arc<Replication>,
+    pub replication: Arc<Replication>,
     state: Mutex<State>,
     /// Wakes the driver after a change of `state`.
     state_changed: Notify,

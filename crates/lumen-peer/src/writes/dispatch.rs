@@ -16,6 +16,8 @@ use super::eligibility::{can_acknowledge, find_obstacle};
 use super::grouping::{Group, OutgoingRecord, group_by_holders, read_batch};
 use super::message::MAX_SHORT_BATCH_BYTES;
 use super::obstacles::Obstacle;
+use super::resubmission::save_at_full_holders;
+use super::tally::Receipt;
 use super::timing::{
     ATTEMPT_TIMEOUT, HEDGE_DELAY, MAX_RETRY_INTERVAL, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY,
     TARGET_SAVE_LATENCY,
@@ -100,6 +102,14 @@ async fn save_group(
     else {
         return group.records;
     };
+    let resubmitted_ids = Vec::from_iter(records.iter().map(|record| record.id).filter(|id| {
+        !writes.store.is_write_pending(id)
+            && find_obstacle(writes, &holders, id) == Some(Obstacle::FullHolders)
+    }));
+    if !resubmitted_ids.is_empty() {
+        let saved_ids = Box::pin(save_at_full_holders(writes, &holders, resubmitted_ids)).await;
+        records.retain(|record| !saved_ids.contains(&record.id));
+    }
     let ids: Vec<IdPrefix> = records
         .iter()
         .map(|record| record.id)
@@ -149,23 +159,33 @@ async fn run_attempt(
             () = &mut new_holder => None,
         };
         let Some(receipts) = receipts else { break };
-        let saved_at = writes.membership.get_network_time();
-        let receipts = (writes.ingest.disk)
-            .run_write(writes, move |store| {
-                store.mark_saved(&receipts, saved_at).map(|()| receipts)
-            })
-            .await?;
-        writes.update_queue(|queue| {
-            for receipt in &receipts {
-                queue.notify_waiters(receipt);
-                receipt.0.iter().for_each(|id| queue.release_record(id));
-            }
-        });
-        saved_ids.extend(receipts.into_iter().flat_map(|(ids, _)| ids));
+        store_receipts(writes, receipts, saved_ids).await?;
     }
     writes
         .executor()
         .spawn_detached(report_saves(writes.clone(), attempt));
+    Ok(())
+}
+
+/// Completes the writes in `receipts`, and adds them to `saved_ids`.
+pub(super) async fn store_receipts(
+    writes: &Writes,
+    receipts: Vec<Receipt>,
+    saved_ids: &mut BTreeSet<IdPrefix>,
+) -> Result<(), StoreError> {
+    let saved_at = writes.membership.get_network_time();
+    let receipts = (writes.ingest.disk)
+        .run_write(writes, move |store| {
+            store.mark_saved(&receipts, saved_at).map(|()| receipts)
+        })
+        .await?;
+    writes.update_queue(|queue| {
+        for receipt in &receipts {
+            queue.notify_waiters(receipt);
+            receipt.0.iter().for_each(|id| queue.release_record(id));
+        }
+    });
+    saved_ids.extend(receipts.into_iter().flat_map(|(ids, _)| ids));
     Ok(())
 }
 

@@ -24,6 +24,7 @@ mod push_buffer;
 mod queue;
 mod refetch;
 mod replica;
+mod resubmission;
 mod sequential;
 mod signing_clock;
 mod submission;

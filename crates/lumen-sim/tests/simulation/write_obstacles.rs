@@ -192,3 +192,39 @@ fn congestion_is_reported_while_it_lasts() {
         }
     });
 }
+
+#[test]
+fn full_holders_save_a_resubmission_only_if_their_copies_are_intact() {
+    run_simulation(5, async |simulation| {
+        let holders = simulation
+            .add_configured_peers(4, |config| config.store.quota_bytes = 2_000_000)
+            .await;
+        let author = simulation.add_peers(1).await.remove(0);
+        let records = simulation.create_records(2, 60_000);
+        author.save_records(&records).await;
+        let excess_records = encode_records(&simulation.create_records(60, 60_000));
+        write_records(&author, excess_records).await.unwrap();
+        sleep(MINUTE).await;
+        assert_eq!(list_problem_codes(&author), ["holders_full"]);
+        assert_eq!(
+            author.save_records(&records[..1]).await[0].replicas.len(),
+            3
+        );
+
+        for holder in &holders[..2] {
+            for name in holder
+                .disk()
+                .read_files()
+                .keys()
+                .filter(|name| name.ends_with(".log"))
+            {
+                holder.disk().set_unreadable_range(name, 0..usize::MAX);
+            }
+            holder.disk().fail_syncs(0, u64::from(u32::MAX));
+        }
+        let results = write_records(&author, encode_records(&records[1..]))
+            .await
+            .unwrap();
+        assert_eq!(results[0].status, WriteStatus::Pending);
+    });
+}
