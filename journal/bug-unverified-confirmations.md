@@ -24,7 +24,7 @@ and by a peer whose own disk was damaged: in one seed, the checker took the scru
 `leave_replaces_damaged_copies`, in which the checker reports the fault if verification is disabled.
 
 **Cost** (arithmetic). One disk read of at least 4 KiB per confirmed record or duplicate, shared by records in one 64 KiB block. Audits dominate: 50,000 saves per peer
-every 4 minutes are 200 reads per second, which is little for an SSD and more than a rotating disk delivers.
+every 4 minutes are 200 reads per second, which is little for an SSD and more than a rotating disk delivers. [A later fix](bug-verification-seeks.md) removed most of these reads.
 
 **Limits.** A disk that has failed is `complete` until a write fails or the scrub reaches it, but it confirms nothing that it cannot read. A holder that runs 0.2.0 still
 acknowledges a duplicate from its index.

@@ -150,3 +150,22 @@ fn disk_that_returns_no_new_write_reports_no_damage() {
     assert_records_return(&disk, &store, &records);
     assert_eq!(store.take_damaged_ranges(), []);
 }
+
+#[test]
+#[should_panic(expected = "the revoked receipt is valid again")]
+fn known_issue_damaged_revocation_restores_the_receipt() {
+    let (disk, store, records) = create_pending_writes();
+    let ids = collect_ids(&records[..1]);
+    store
+        .mark_saved(&[(ids.clone(), create_replicas(1))], Timestamp(1))
+        .unwrap();
+    store.revoke_receipts(ids.clone()).unwrap();
+    let content = &disk.read_files()[FIRST_LOG_NAME];
+    let id_offset = content.windows(16).rposition(|window| window == ids[0].0);
+    disk.flip_bits(FIRST_LOG_NAME, id_offset.unwrap() as u64, 1);
+    let store = open_store(&disk.clone_image(), LOG_FILE_BYTES);
+    assert!(
+        store.is_write_pending(&ids[0]),
+        "the revoked receipt is valid again"
+    );
+}
