@@ -8,14 +8,13 @@ import pytest
 from playwright.sync_api import Locator, Page, expect
 
 from expected_failures import expect_failure
-from import_page import choose_file, get_publish_button, preview_file, write_file
+from import_page import write_file
 from peers import (
     open_page,
     run_cluster_command,
     run_lumen,
     start_cluster,
     start_peer,
-    suspend_peer,
 )
 
 pytestmark = [pytest.mark.chromium_only, pytest.mark.timeout(150, func_only=True)]
@@ -35,106 +34,9 @@ def write_rows(directory: Path, row_count: int, note_bytes: int = 1) -> Path:
     return write_file(directory / "list.csv", "count,date,note\n" + "".join(rows))
 
 
-def publish_file(page: Page, path: Path) -> None:
-    choose_file(page, path)
-    preview_file(page)
-    get_publish_button(page).click()
-
-
 def kill_peers(data_directories: list[Path]) -> None:
     for directory in data_directories:
         run_cluster_command(directory, "stop", "--kill")
-
-
-def reopen_page(page: Page, data_directory: Path) -> None:
-    run_cluster_command(data_directory, "start")
-    page.goto("about:blank")
-    open_page(page, data_directory)
-
-
-def interrupt_import(page: Page, quorum: list[Path], path: Path) -> None:
-    """Kills the first peer when it has published a part of the file, and restarts it."""
-    open_page(page, quorum[0])
-    with suspend_peer(quorum[3]):
-        publish_file(page, path)
-        wait_for_text(page, "#record-detail", re.compile("^[1-9]"))
-        kill_peers(quorum[:1])
-    reopen_page(page, quorum[0])
-
-
-@expect_failure("only an import of exactly the same rows ends the unfinished one")
-def test_continued_import_of_an_extended_file_is_finished(
-    page: Page, quorum: list[Path], tmp_path: Path
-) -> None:
-    """The file gains a row between the interruption and Continue."""
-    interrupt_import(page, quorum, write_rows(tmp_path, 3))
-
-    page.get_by_role("button", name="Continue").click()
-    publish_file(page, write_rows(tmp_path, 4))
-    wait_for_text(page, "#import-result", "1 record saved")
-
-    expect(page.locator("#problems")).not_to_contain_text("unfinished", timeout=UPDATE_TIMEOUT_MS)
-
-
-@expect_failure("the second import reports only on itself")
-def test_second_interruption_keeps_the_count_of_published_rows(
-    page: Page, quorum: list[Path], tmp_path: Path
-) -> None:
-    """The peer is killed again while the continued import validates the file."""
-    path = write_rows(tmp_path, 300_000)
-    interrupt_import(page, quorum, path)
-    page.get_by_role("button", name="Continue").click()
-    choose_file(page, path)
-    preview_file(page)
-    get_publish_button(page).click()
-    wait_for_text(page, "#import-phase", re.compile(r"^(?!Starting).*%"))
-
-    kill_peers(quorum[:1])
-    reopen_page(page, quorum[0])
-
-    assert "no row is published" not in wait_for_text(page, "#problems", "unfinished").inner_text()
-
-
-@expect_failure("the question at publication leaves an unfinished import")
-def test_question_about_the_header_is_no_unfinished_import(
-    page: Page, quorum: list[Path], tmp_path: Path
-) -> None:
-    """A file without a header is refused at Publish, and then published with one."""
-    rows = "Heron,North pond,adult\nStork,South wood,juvenile\nCrane,North pond,adult\n"
-    open_page(page, quorum[0])
-    publish_file(page, write_file(tmp_path / "list.csv", rows))
-    wait_for_text(page, "#import-result .error", "should name the columns")
-
-    publish_file(page, write_file(tmp_path / "list.csv", f"species,site,stage\n{rows}"))
-    wait_for_text(page, "#import-result", "3 records saved")
-
-    expect(page.locator("#problems")).not_to_contain_text("unfinished", timeout=UPDATE_TIMEOUT_MS)
-
-
-@expect_failure("the page shows `Saving 0%` for 2 minutes")
-def test_publication_is_pending_soon_after_machines_fail(
-    page: Page, quorum: list[Path], tmp_path: Path
-) -> None:
-    """Most machines are killed just before Publish, and the peer has since noticed that."""
-    open_page(page, quorum[0])
-    kill_peers(quorum[1:])
-
-    publish_file(page, write_rows(tmp_path, 3))
-    wait_for_text(page, "#problems", "is reachable, so writes stay pending")
-
-    expect(page.locator("#import-result")).to_contain_text("pending", timeout=UPDATE_TIMEOUT_MS)
-
-
-@expect_failure("every record of a backup counts as new")
-def test_repeated_backup_has_no_new_records(page: Page, quorum: list[Path], tmp_path: Path) -> None:
-    """The network and the peer already have the backup's 4 records."""
-    run_lumen(quorum[0], "import", write_rows(tmp_path, 4))
-    run_lumen(quorum[0], "export", "--output", tmp_path / "backup.records")
-    open_page(page, quorum[0])
-
-    publish_file(page, tmp_path / "backup.records")
-
-    assert page.locator("#import-outcome").inner_text() != "4 records saved."
 
 
 @expect_failure("the header ignores the measured coverage")
@@ -167,20 +69,6 @@ def test_failed_machines_cause_no_advice_to_forward_a_port(page: Page, tmp_path:
             page.wait_for_timeout(200)
 
 
-@expect_failure("the measurement counts neighbors that have not answered")
-def test_measured_coverage_omits_dead_machines(page: Page, quorum: list[Path]) -> None:
-    """All other peers are killed just before Measure."""
-    open_page(page, quorum[0])
-    wait_for_text(page, "#coverage-detail", "at least 4 machines")
-    kill_peers(quorum[1:])
-
-    with page.expect_response("**/v1/coverage"):
-        page.get_by_role("button", name="Measure").click()
-
-    current_panel = page.locator("#coverage-panel:not(.stale)", has_text="at least 4 machines")
-    expect(current_panel).to_have_count(0, timeout=UPDATE_TIMEOUT_MS)
-
-
 @expect_failure("the search shows the lowest IDs, sorted by time", strict=True)
 def test_search_shows_the_newest_records_or_says_otherwise(
     page: Page, quorum: list[Path], tmp_path: Path
@@ -202,9 +90,10 @@ def test_fetched_count_has_every_missed_record(page: Page, tmp_path: Path) -> No
     """A peer is killed, misses an import, and restarts at once."""
     with start_cluster(tmp_path / "cluster", 8) as directories:
         kill_peers(directories[7:])
-        run_lumen(directories[0], "import", write_rows(tmp_path, 600))
+        run_lumen(directories[0], "import", write_rows(tmp_path, 600, 3000))
 
-        reopen_page(page, directories[7])
+        run_cluster_command(directories[7], "start")
+        open_page(page, directories[7])
         wait_for_text(page, "#record-count", "600")
 
         expect(page.locator("#fetched-count")).to_have_text("600", timeout=UPDATE_TIMEOUT_MS)

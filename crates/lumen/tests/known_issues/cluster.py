@@ -22,9 +22,9 @@ RING_SIZE = 2**32
 
 
 class Peer:
-    def __init__(self, data_directory: Path, host: Host) -> None:
+    def __init__(self, data_directory: Path, host: Host, machine_id: str) -> None:
         self.data_directory = data_directory
-        self.machine_id = data_directory.name
+        self.machine_id = machine_id
         self.host = host
         self.client = host.exit_stack.enter_context(httpx.Client(trust_env=False, timeout=120))
 
@@ -49,10 +49,16 @@ class Peer:
         return self.host.root_directory / self.data_directory.relative_to("/") / file_name
 
     def start(self, *arguments: str) -> None:
+        self.spawn_process(*arguments)
+        self.wait_for_api()
+
+    def spawn_process(self, *arguments: str) -> None:
         self.get_path("api-address").unlink(missing_ok=True)
         self.process = self.start_command(
             "run", "--cores=2", f"--machine-id={self.machine_id}", *arguments
         )
+
+    def wait_for_api(self) -> None:
         wait_for_setup(self.get_path("api-address").exists, f"{self.machine_id} starts")
 
     def stop(self) -> None:
@@ -97,10 +103,12 @@ class Peer:
             for record_id in record_ids.difference(stored_ids)
         )
 
-    def write_payloads(self, payloads: Iterable[bytes]) -> set[str]:
+    def write_payloads(self, payloads: Iterable[bytes], timeout_ms: int = 30_000) -> set[str]:
         """Writes one batch as a new author, and returns the IDs of the saved records."""
         stream = encode_record_stream(map(AuthorKey.generate().sign_record, payloads))
-        response = self.send_request("POST", "/v1/records/batch", content=stream)
+        response = self.send_request(
+            "POST", f"/v1/records/batch?timeout_ms={timeout_ms}", content=stream
+        )
         results = map(json.loads, response.text.splitlines())
         return {result["id"] for result in results if result.get("status") == "saved"}
 
@@ -139,12 +147,14 @@ class Cluster:
         self.local_host = local_host
         self.peers: list[Peer] = []
 
-    def add_peer(self, *arguments: str, host: Host | None = None, ticket: str = "") -> Peer:
+    def add_peer(
+        self, *arguments: str, host: Host | None = None, ticket: str = "", machine_id: str = ""
+    ) -> Peer:
         """The first peer founds the network. The others join with `ticket`, or with the first's."""
         index, host = len(self.peers), host or self.local_host
         port = FIRST_PORT + index if isinstance(host, Namespace) else 0
         network = f"--join={ticket or self.peers[0].get_ticket()}" if index else "--new-network"
-        peer = Peer(self.directory / f"peer-{index}", host)
+        peer = Peer(self.directory / f"peer-{index}", host, machine_id or f"machine-{index}")
         peer.start(f"--listen={host.listen_ip}:{port}", network, *arguments)
         self.peers.append(peer)
         return peer

@@ -12,8 +12,7 @@ import pytest
 
 from cluster import Cluster
 from expected_failures import skip_failed_setup
-from hosts import Host
-from importer import Importer
+from hosts import Host, Namespace
 from internet import Internet
 
 ENABLING_VARIABLES = {"slow": "LUMEN_SLOW_TESTS", "large": "LUMEN_LARGE_TESTS"}
@@ -56,10 +55,10 @@ def cluster(tmp_path: Path, local_host: Host) -> Cluster:
 
 
 @pytest.fixture
-def internet(local_host: Host) -> Internet:
-    return Internet(local_host.exit_stack)
+def namespace(local_host: Host) -> Namespace:
+    return Namespace(local_host.exit_stack)
 
 
 @pytest.fixture
-def importer(cluster: Cluster) -> Importer:
-    return Importer(cluster)
+def internet(local_host: Host) -> Internet:
+    return Internet(local_host.exit_stack)

@@ -52,11 +52,29 @@ class Namespace(Host):
         self.command_prefix = ("nsenter", f"--target={process.pid}", "--net", "--mount")
         self.run_script("ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
 
-    def run_script(self, script: str) -> None:
-        process = self.start_process("sh", "-ec", script, stderr=subprocess.PIPE)
-        _, error_text = process.communicate()
+    def run_script(self, script: str) -> str:
+        process = self.start_process(
+            "sh", "-ec", script, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+        )
+        output, error_text = process.communicate()
         if process.returncode != 0:
             raise SetupError(error_text)
+        return output
+
+    def add_drop_rule(self, condition: str) -> None:
+        """Drops the incoming packets that match the nftables expression `condition`."""
+        self.run_script(f"""
+            nft 'add table faults
+            add chain faults input {{ type filter hook input priority 0; }}
+            add rule faults input {condition} drop'""")
+
+    def separate_subnets(self, *subnets: str) -> None:
+        for subnet in subnets:
+            others = ", ".join(other for other in subnets if other != subnet)
+            self.add_drop_rule(f"ip saddr {subnet} ip daddr {{ {others} }}")
+
+    def remove_drop_rules(self) -> None:
+        self.run_script("nft delete table faults")
 
     @contextlib.contextmanager
     def enter_network(self) -> Iterator[None]:

@@ -94,17 +94,17 @@ def test_slice_fits_a_small_quota_after_a_burst(cluster: Cluster, is_control: bo
     check_convergence(peers, saved_ids, CONVERGENCE_TIMEOUT_S)
 
 
-@pytest.mark.slow
-@pytest.mark.timeout(700)
+@pytest.mark.timeout(220)
 @expect_failure("the measured disk capacity is not stored, so the peer fills its disk again")
-def test_restart_keeps_a_slice_that_fits_the_disk(cluster: Cluster, is_control: bool) -> None:
+def test_restart_keeps_a_slice_that_fits_the_disk(
+    cluster: Cluster, namespace: Namespace, is_control: bool
+) -> None:
     """The disk has 30 MiB and the archive 40 MB; in the control, a quota limits the slice."""
-    host = Namespace(cluster.local_host.exit_stack)
-    author, *_ = cluster.add_peers_on([host] * 5)
+    author, *_ = cluster.add_peers_on([namespace] * 5)
     author.save_batches(40, 470, 2000)
     size = "100m" if is_control else "30m"
-    host.run_script(f"mount --mkdir -t tmpfs -o size={size} none '{cluster.directory}/peer-5'")
-    peer = cluster.add_peer("--disk-quota", "20MB" if is_control else "10GB", host=host)
+    namespace.run_script(f"mount --mkdir -t tmpfs -o size={size} none '{cluster.directory}/peer-5'")
+    peer = cluster.add_peer("--disk-quota", "20MB" if is_control else "10GB", host=namespace)
 
     def get_slice_length() -> int:
         return peer.get_status()["slice"]["length"]
@@ -113,7 +113,7 @@ def test_restart_keeps_a_slice_that_fits_the_disk(cluster: Cluster, is_control: 
         length = get_slice_length()
         return not poll_until(lambda: not peer.is_complete() or get_slice_length() != length, 40)
 
-    wait_for_setup(is_slice_stable, "the slice is stable", 400)
+    wait_for_setup(is_slice_stable, "the slice is stable", 120)
     stable_length = get_slice_length()
 
     peer.stop()
@@ -134,3 +134,20 @@ def test_own_write_is_stored_after_the_quota_is_lowered(cluster: Cluster, is_con
     response = peer.send_request("POST", "/v1/records", content=b"Ardea cinerea")
 
     assert response.status_code == 201, response.text
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@expect_failure("contiguous slices fill unevenly, so some addresses have no holder with room")
+def test_writes_are_saved_while_the_network_has_room(cluster: Cluster) -> None:
+    """An author writes 30 MB to 20 peers with 10 MB each, and goes offline."""
+    members = cluster.add_peers(20, "--disk-quota=10MB")
+    [author] = cluster.add_peers(1)
+    while author.get_status()["store"]["own_record_count"] < 1500:
+        author.write_payloads((os.urandom(20_000) for _ in range(300)), timeout_ms=1000)
+    time.sleep(90)
+    author.kill()
+    time.sleep(CONVERGENCE_TIMEOUT_S)
+
+    for peer in members * 3:
+        assert peer.write_payloads([os.urandom(20_000)]), peer

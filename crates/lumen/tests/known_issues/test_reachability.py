@@ -6,7 +6,7 @@ import time
 import pytest
 
 from cluster import FIRST_PORT, Cluster
-from expected_failures import expect_failure, poll_until
+from expected_failures import expect_failure, poll_until, wait_for_setup
 from internet import Internet
 
 pytestmark = pytest.mark.timeout(200)
@@ -85,3 +85,28 @@ def test_listen_port_is_used_again_after_it_was_busy(
     joiner = cluster.add_peer(host=internet.add_site("public").host, ticket=ticket)
 
     assert poll_until(joiner.is_complete, 60), joiner
+
+
+@expect_failure("no peer forwards between the two address families")
+def test_peer_with_only_ipv6_reaches_peers_with_only_ipv4(
+    cluster: Cluster, internet: Internet, is_control: bool
+) -> None:
+    """The founder has both families; in the control, so has the joiner."""
+    sites = [internet.add_site("public") for _ in range(6)]
+    internet.backbone.run_script("echo 1 > /proc/sys/net/ipv6/conf/all/forwarding")
+    for site, prefix in [(sites[0], "2001:db8:1:"), (sites[-1], "2001:db8:2:")]:
+        internet.backbone.run_script(f"ip address add {prefix}:1/64 dev {site.link_name} nodad")
+        site.host.run_script(f"""
+            ip address add {prefix}:2/64 dev wan nodad
+            ip route add default via {prefix}:1""")
+    listen_option = f"--listen=[::]:{FIRST_PORT}"
+    cluster.add_peer(listen_option, host=sites[0].host)
+    ipv4_peer, *_ = cluster.add_peers_on(site.host for site in sites[1:-1])
+    if not is_control:
+        sites[-1].host.run_script("ip -4 address flush dev wan")
+
+    peer = cluster.add_peer(listen_option, host=sites[-1].host)
+    wait_for_setup(lambda: peer.get_status()["neighbor_count"], "the peer reaches the founder")
+
+    peer_id = ipv4_peer.get_status()["peer_id"]
+    assert poll_until(lambda: peer.run_command("sync", peer_id).returncode == 0, 60), peer
