@@ -394,8 +394,15 @@ impl Claim {
         [self.to_lineage()].into_iter().chain(open_lineages)
     }
 
+    /// A store that has acknowledged nothing has lost nothing.
     pub(crate) fn mark_as_damaged(&mut self) {
-        self.stored_through = self.stored_through.min(DAMAGED);
+        if self.stored_through > DAMAGED || !self.partial_history.holder_sets.is_empty() {
+            self.stored_through = DAMAGED;
+        }
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.stored_through == DAMAGED
     }
 
     pub(crate) fn to_lineage(&self) -> Lineage {

@@ -243,6 +243,14 @@ impl<'a> Situation<'a> {
             };
             (peers.iter_mut()).for_each(|(peer_id, is_due)| *is_due |= is_source(*peer_id));
         }
+        if matches!(progress, Progress::Blocked(Obstacle::FailingHolders(_))) {
+            // Only another check shows that the losses which a peer has reported have expired.
+            let has_losses = |peer_id| {
+                self.find_claim(peer_id)
+                    .is_some_and(|it| !it.lost_holders.is_empty())
+            };
+            (peers.iter_mut()).for_each(|(peer_id, is_due)| *is_due |= has_losses(*peer_id));
+        }
         if lacks_partial_quorum && matches!(progress, Progress::Blocked(_)) {
             // Any holder may since have met those peers, or outlasted them.
             peers.iter_mut().for_each(|(_, is_due)| *is_due = true);
@@ -293,12 +301,17 @@ impl<'a> Situation<'a> {
         history
     }
 
-    /// The machines of `holder_set` that have not returned, if they can have saved a record.
+    /// The machines of `holder_set` that have not returned, if they can have the only intact replicas
+    /// of a saved record.
     fn find_missing_partial_quorum(&self, holder_set: &HolderSet) -> Option<BTreeSet<Arc<str>>> {
-        let missing =
-            (holder_set.iter_holders_at(self.address)).filter(|it| !self.has_returned(it));
-        let machine_ids = BTreeSet::from_iter(missing.map(|it| it.machine_id.clone()));
-        (machine_ids.len() >= WRITE_QUORUM).then_some(machine_ids)
+        let select_machines = |predicate: fn(Option<&Claim>) -> bool| {
+            let holders = holder_set.iter_holders_at(self.address);
+            let selected = holders.filter(|it| predicate(self.find_claim(it.peer_id)));
+            BTreeSet::from_iter(selected.map(|it| it.machine_id.clone()))
+        };
+        let lost_count = select_machines(|claim| claim.is_none_or(Claim::is_damaged)).len();
+        let machine_ids = select_machines(|claim| claim.is_none());
+        (lost_count >= WRITE_QUORUM && !machine_ids.is_empty()).then_some(machine_ids)
     }
 
     /// The holders that were lost recently, and are not known to be back with their stores. They
@@ -369,10 +382,10 @@ impl<'a> Situation<'a> {
     /// The former holders of a lagging store that have not returned, if every such store has lost
     /// as many as could have saved a record without it.
     fn find_missing_quorum(&self, lagging_claims: &[&Claim]) -> Option<BTreeSet<Arc<str>>> {
-        (lagging_claims.iter())
-            .map(|claim| self.select_machines(claim, |holder| !self.has_returned(holder)))
-            .min_by_key(BTreeSet::len)
-            .filter(|missing| missing.len() >= WRITE_QUORUM)
+        let missing_sets: Option<Vec<_>> = (lagging_claims.iter())
+            .map(|claim| self.find_missing_partial_quorum(&claim.last_holders))
+            .collect();
+        missing_sets?.into_iter().min_by_key(BTreeSet::len)
     }
 
     /// `None` if enough of the last holders of `claim` have returned. Any one of them may have

@@ -197,3 +197,15 @@ fn withdrawn_range_keeps_its_partial_holders_only_if_they_are_missing() {
         assert_eq!(peer.get_state(0), Some(expected));
     }
 }
+
+#[test]
+fn damaged_partial_holder_does_not_count_as_a_replica() {
+    let view = create_view(&[], ChunkState::Syncing);
+    let (mut peer, _) = return_after_outage(Peer::start(RingMap::default(), 5 * HOUR, view));
+    let mut damaged_holder = wait_in_outage(3 * HOUR);
+    damaged_holder.send_event(Event::RecordsDamaged(FULL));
+    peer.finish_round(1, damaged_holder.get_remote_claim(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
+    peer.finish_round(2, wait_in_outage(3 * HOUR).get_remote_claim(), None);
+    assert_eq!(peer.get_state(0), Some(ChunkState::Complete));
+}

@@ -109,10 +109,8 @@ fn known_issue_stalling_holder_delays_a_catch_up_after_two_losses() {
     }
 }
 
-/// A loss should count for 10 minutes.
 #[test]
-#[should_panic(expected = "the losses still count after 15 minutes")]
-fn known_issue_losses_that_a_source_reported_never_expire() {
+fn losses_that_a_source_reported_expire() {
     assert_eq!(
         measure_state_after_restart(2, Duration::from_mins(14)),
         ChunkState::Complete,
