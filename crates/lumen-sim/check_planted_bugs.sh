@@ -76,7 +76,7 @@ plant_bug partial-holder-confirms 'staggered-outage Durability.* without a compl
     $file 'chunk.state >= self.min_state' true
 file=lumen-peer/src/repair/delivery.rs
 plant_bug leave-without-own-records 'departure Leave' \
-    $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id]); false'
+    $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id], u64::MAX); false'
 plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
     lumen-peer/src/repair/leave.rs '!departure.is_handed_off(&entry.id)' false
 plant_bug no-recheck 'replica-loss Convergence|Integrity' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
