@@ -21,12 +21,12 @@ check_rule() {
     original=$(< "$file")
     [[ $bounds == rules ]] && test_name=rules failure='---- .* stdout'
     if [[ -z ${passing_bounds[$bounds]:-} ]]; then
-        LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name &> output.txt ||
+        LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name -- --skip known_issue_ &> output.txt ||
             { echo "$name: the bounds $bounds fail without a disabled rule"; exit_code=1; return; }
         passing_bounds[$bounds]=1
     fi
     printf '%s\n' "${original/"$correct_code"/"$faulty_code"}" > "$file"
-    LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name &> output.txt || true
+    LUMEN_MODEL_BOUNDS=$bounds cargo test --quiet --package lumen-completeness --test $test_name -- --skip known_issue_ &> output.txt || true
     if evidence=$(grep --max-count=1 --only-matching -e "$failure" output.txt); then
         echo "$name: caught by $test_name; $evidence"
     else

@@ -79,7 +79,7 @@ plant_bug leave-without-own-records 'departure Leave' \
     $file '!departure.is_handed_off(&entry.id)' 'departure.add_handed_off_ids(&[entry.id], u64::MAX); false'
 plant_bug leave-by-counts 'test damage_to_a_handed_off_record' \
     lumen-peer/src/repair/leave.rs '!departure.is_handed_off(&entry.id)' false
-plant_bug no-recheck 'replica-loss Convergence|Integrity' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
+plant_bug no-recheck 'test recheck_alone_restores_a_save' lumen-peer/src/repair/mod.rs 'count < HANDOFF_MACHINE_COUNT' false
 plant_bug no-audit 'network-rollback Integrity|Listing' \
     lumen-peer/src/repair/driver.rs 'queue.handle_reconnection(now)' '()'
 

@@ -123,7 +123,7 @@ fn assert_checks_need_no_dial(seed: u64) {
                 .all(|it| it.count_missing_records(&records) == 0)
         );
         let dial_count = count_sync_dials(&simulation) - initial_count;
-        assert!(dial_count < 24, "dial_count is {dial_count}");
+        assert!(dial_count < 20, "dial_count is {dial_count}");
     });
 }
 

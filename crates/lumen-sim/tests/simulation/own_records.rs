@@ -263,3 +263,22 @@ fn audit_finishes_under_the_lowest_upload_limit() {
         println!("{sent_bytes} bytes for {save_count} saves in {duration:?}");
     });
 }
+
+/// The resumptions are closer together than the periodic audits, which therefore cannot deliver both.
+#[test]
+fn resumed_author_audits_its_saves_at_once() {
+    run_simulation(1, async |simulation| {
+        let (author, peers) = start_ring(&simulation).await;
+        for _ in 0..2 {
+            let records = create_records_outside_slice(&simulation, &author, 60);
+            author.suspend();
+            add_saves(&simulation, &author, &records, Duration::from_hours(1));
+            sleep(Duration::from_secs(60)).await;
+            author.resume();
+            let is_delivered = || records.iter().all(|it| count_copies(&peers, it) > 0);
+            simulation
+                .wait_until("each has a holder", Duration::from_secs(12), is_delivered)
+                .await;
+        }
+    });
+}

@@ -298,7 +298,7 @@ fn recheck_alone_restores_a_save_that_only_its_quorum_acknowledged() {
         let peers = simulation
             .add_configured_peers(30, |config| config.is_push_enabled = false)
             .await;
-        // The audits of the start have ended.
+        // The audits of the start have ended. The timeout below ends before the next audit.
         sleep(Duration::from_secs(180)).await;
         let author = &peers[29];
         let records = &create_records_outside_slice(&simulation, author, 100)[..1];
@@ -313,7 +313,7 @@ fn recheck_alone_restores_a_save_that_only_its_quorum_acknowledged() {
         };
         assert_eq!(count_copies(), 1);
         simulation
-            .wait_until("5 machines have it", Duration::from_secs(600), || {
+            .wait_until("5 machines have it", Duration::from_secs(60), || {
                 count_copies() >= 5
             })
             .await;
