@@ -12,6 +12,7 @@ use serde_json::json;
 use super::input::read_input;
 use super::{Context, Outcome};
 use crate::data_directory::mark_author_key_imported;
+use crate::export::rename_without_replacing;
 
 /// The text form is this prefix, the seed and the public key, which detects a mistyped digit.
 const TEXT_PREFIX: &str = "lumen-author-key-v1:";
@@ -149,7 +150,7 @@ fn create_secret_file(
         let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(content)?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
+        rename_without_replacing(file.into_temp_path(), path)?;
         std::fs::File::open(directory)?.sync_all()
     };
     match create_file() {

@@ -6,6 +6,7 @@ mod encoding;
 mod parquet_table;
 mod partial_file;
 mod query;
+mod rename;
 mod resumed_output;
 mod table;
 
@@ -23,6 +24,7 @@ use self::cursor_file::CursorFile;
 pub(crate) use self::encoding::{JSON_METADATA_NAMES, write_json_line};
 use self::partial_file::PartialFile;
 pub use self::query::{ExportFormat, ExportQuery, ExportSelection};
+pub(crate) use self::rename::rename_without_replacing;
 use self::resumed_output::read_entries;
 use self::table::Table;
 pub(crate) use self::table::{METADATA_COLUMNS, encode_parquet_page};

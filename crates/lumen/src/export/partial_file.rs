@@ -14,7 +14,7 @@ use tempfile::TempPath;
 use super::cursor_file::{CursorFile, HashingWriter};
 use super::resumed_output::ResumedOutput;
 use super::table::Table;
-use super::{ExportQuery, read_from_start};
+use super::{ExportQuery, read_from_start, rename_without_replacing};
 
 const CHECKPOINT_VERSION: u32 = 2;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
@@ -203,12 +203,10 @@ impl PartialFile {
     fn rename_to_output(&self, path: PathBuf) -> anyhow::Result<()> {
         let mut path = TempPath::try_from_path(path)?;
         path.disable_cleanup(true);
-        path.persist_noclobber(&self.output_path)
-            .or_else(|failure| {
-                check_output_is_absent(&self.output_path, &self.query)?;
-                Err(failure.error)
-                    .with_context(|| format!("cannot create {}", self.output_path.display()))
-            })
+        rename_without_replacing(path, &self.output_path).or_else(|error| {
+            check_output_is_absent(&self.output_path, &self.query)?;
+            Err(error).with_context(|| format!("cannot create {}", self.output_path.display()))
+        })
     }
 
     fn remove_checkpoint(&self) -> io::Result<()> {
