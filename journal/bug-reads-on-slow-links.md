@@ -26,4 +26,4 @@ I considered streaming a page and canceling it after a time. The bytes that the 
 100 kB/s and 2 MB/s, with a limit and with a shaped link, with payloads of 500 B and 64 KiB, and with one holder at 700 or 3,000 B/s.
 
 **Cost.** A listing starts with a window of 64 KiB, which needs about 5 rounds to reach 12 MiB (arithmetic). A holder just above 1 kB/s is not hedged: a record can take a minute,
-and a page 17 minutes. Later steps ask that holder last. Holders of release 0.2.0 ignore the window.
+and a page 17 minutes. Later steps ask that holder last. [A later fix](bug-slow-holder-delays-reads.md) hedges it in most cases. Holders of release 0.2.0 ignore the window.

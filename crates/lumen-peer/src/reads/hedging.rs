@@ -1,20 +1,113 @@
 //! Asks holders one after another without waiting for a slow one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lumen_core::PeerId;
 use lumen_net::NetError;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
+use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
 use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
+/// How long a response may be arriving before a trial request goes to another holder.
+const TRIAL_DELAY: Duration = Duration::from_secs(2);
+/// A trial needs a link that has carried this multiple of the current rate.
+const MIN_TRIAL_RATE_RATIO: f64 = 4.0;
+/// On a slower link, the buffered bytes of a canceled response make other responses look silent.
+const MIN_TRIAL_BYTES_PER_SECOND: f64 = 100_000.0;
+/// A shorter response does not measure the link.
+const MIN_MEASURED_BYTES: u64 = 16 << 10;
+
+/// Allows a peer one trial request at a time, and only if its own link has spare capacity.
+#[derive(Default)]
+pub(super) struct TrialLimiter {
+    trial_lock: tokio::sync::Mutex<()>,
+    /// The rate of the last fast response, unless a trial has failed since.
+    link_bytes_per_second: Mutex<Option<f64>>,
+}
+
+impl TrialLimiter {
+    /// Notes a request that transferred `byte_count` bytes, and ended after `duration`.
+    pub fn record_transfer(&self, byte_count: u64, duration: Duration) {
+        let rate = byte_count as f64 / duration.as_secs_f64();
+        if byte_count >= MIN_MEASURED_BYTES && rate >= MIN_TRIAL_BYTES_PER_SECOND {
+            *self.link_bytes_per_second.lock() = Some(rate);
+        }
+    }
+}
+
 /// Returns the first `Some` from `ask`, with its holder. The next holder is asked after a failure,
-/// or once all requests have been silent for the time that `get_delay` returns for the previous one.
+/// once all requests have been silent for the time that `get_delay` returns for the previous one,
+/// or in a trial while a response arrives slowly.
 pub(super) async fn ask_hedged<'a, T, F: Future<Output = Option<T>>>(
+    group: &RequestGroup<'_>,
+    holders: &'a [Arc<PeerRecord>],
+    get_delay: impl Fn(&PeerRecord) -> Duration,
+    ask: impl Fn(&'a PeerRecord) -> F,
+) -> Option<(PeerId, T)> {
+    let asked_count = AtomicUsize::new(0);
+    let ask_next = |holder| {
+        asked_count.fetch_add(1, Ordering::Relaxed);
+        ask(holder)
+    };
+    let answer = tokio::select! {
+        biased;
+        answer = ask_in_order(group, holders, get_delay, ask_next) => answer,
+        Some(answer) = run_trials(group, holders, &asked_count, &ask) => Some(answer),
+    }?;
+    if group.progress.get_totals().duration > TARGET_TRANSFER_DURATION {
+        group.reads.slow_holders.insert(holders[0].peer_id());
+    }
+    Some(answer)
+}
+
+/// Tries to overtake a slow response of the first `asked_count` holders.
+async fn run_trials<'a, T, F: Future<Output = Option<T>>>(
+    group: &RequestGroup<'_>,
+    holders: &'a [Arc<PeerRecord>],
+    asked_count: &AtomicUsize,
+    ask: &impl Fn(&'a PeerRecord) -> F,
+) -> Option<(PeerId, T)> {
+    let (limiter, mut trial_count) = (&group.reads.trial_limiter, 0);
+    loop {
+        let initial_bytes = group.count_concurrent_bytes();
+        sleep(TRIAL_DELAY).await;
+        if !group.progress.has_response() {
+            continue;
+        }
+        let rate =
+            (group.count_concurrent_bytes() - initial_bytes) as f64 / TRIAL_DELAY.as_secs_f64();
+        let _guard = limiter.trial_lock.lock().await;
+        let (asked, unasked) = holders.split_at(asked_count.load(Ordering::Relaxed));
+        let holder = unasked.iter().cycle().nth(trial_count)?;
+        let Some(link_rate) = (limiter.link_bytes_per_second.lock())
+            .take_if(|link_rate| *link_rate >= MIN_TRIAL_RATE_RATIO * rate)
+        else {
+            continue;
+        };
+        trial_count += 1;
+        group.add_trial_holder(holder.peer_id());
+        if let Ok(Some(answer)) = timeout(TARGET_TRANSFER_DURATION, Box::pin(ask(holder))).await {
+            limiter
+                .link_bytes_per_second
+                .lock()
+                .get_or_insert(link_rate);
+            for overtaken in asked {
+                group.reads.slow_holders.insert(overtaken.peer_id());
+            }
+            return Some((holder.peer_id(), answer));
+        }
+    }
+}
+
+async fn ask_in_order<'a, T, F: Future<Output = Option<T>>>(
     group: &RequestGroup<'_>,
     holders: &'a [Arc<PeerRecord>],
     get_delay: impl Fn(&PeerRecord) -> Duration,

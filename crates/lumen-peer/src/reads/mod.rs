@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::coverage::measure_coverage;
+use self::hedging::TrialLimiter;
 pub(crate) use self::listing::list_records;
 use self::listing_window::ListingWindow;
 pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
@@ -122,8 +123,9 @@ pub(crate) struct Reads {
     read_permits: Semaphore,
     listing_permits: Semaphore,
     listing_window: ListingWindow,
-    /// The holders whose page took long. A step asks them last.
+    /// The holders whose response took long. Reads and listing steps ask them last.
     slow_holders: RecentPeers,
+    trial_limiter: TrialLimiter,
     /// The holders that had more than a page of records which a complete holder lacked.
     leading_holders: RecentPeers,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
@@ -148,6 +150,7 @@ impl Reads {
             listing_permits: Semaphore::new(MAX_LISTING_COUNT),
             listing_window: ListingWindow::default(),
             slow_holders: RecentPeers::default(),
+            trial_limiter: TrialLimiter::default(),
             leading_holders: RecentPeers::default(),
             offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),

@@ -1,4 +1,4 @@
-//! What listings remember about holders from one step to the next.
+//! What reads and listings remember about holders.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -104,7 +104,8 @@ fn count_hops(reads: &Reads, holder: &PeerRecord) -> u32 {
     2 - u32::from(is_direct)
 }
 
-/// The other holders of `id`: those in the most advanced state first, and among them those without a forwarder.
+/// The other holders of `id`: those in the most advanced state first, and among them those that are
+/// not slow, then those without a forwarder.
 async fn find_ranked_holders(
     reads: &Reads,
     id: RecordId,
@@ -120,6 +121,7 @@ async fn find_ranked_holders(
     ranked.sort_by_cached_key(|holder| {
         (
             Reverse(holder.slice.get_state_at(id.address())),
+            reads.slow_holders.contains(holder.peer_id()),
             count_hops(reads, holder),
         )
     });

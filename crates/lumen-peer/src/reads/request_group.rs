@@ -10,6 +10,7 @@ use lumen_net::{NetError, Service, TransferProgress};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::Reads;
 use super::listing_window::ListingWindow;
@@ -30,6 +31,8 @@ pub(super) struct RequestGroup<'a> {
     window: Option<&'a ListingWindow>,
     /// Held by the response that moves from datagrams to a stream, until it ends or stalls.
     stream_lock: tokio::sync::Mutex<()>,
+    /// The holders whose responses do not wait for `stream_lock`.
+    trial_ids: Mutex<BTreeSet<PeerId>>,
     /// The requests since each holder's last whole response, failed and canceled ones included.
     unanswered_requests: Mutex<BTreeMap<PeerId, Vec<TransferProgress>>>,
     reporting_ids: Mutex<BTreeSet<PeerId>>,
@@ -43,9 +46,21 @@ impl<'a> RequestGroup<'a> {
             window,
             large_record_found: Notify::new(),
             stream_lock: Default::default(),
+            trial_ids: Default::default(),
             unanswered_requests: Default::default(),
             reporting_ids: Default::default(),
         }
+    }
+
+    /// The bytes of these requests or, in a listing step, of all steps.
+    pub fn count_concurrent_bytes(&self) -> u64 {
+        let progress = (self.window).map_or(&self.progress, |window| &window.progress);
+        progress.get_totals().byte_count
+    }
+
+    /// Lets `peer_id` transfer its response while another holder does.
+    pub fn add_trial_holder(&self, peer_id: PeerId) {
+        self.trial_ids.lock().insert(peer_id);
     }
 
     /// Notes that `peer_id` has a record that the reader has not obtained.
@@ -121,7 +136,12 @@ impl<'a> RequestGroup<'a> {
     ) -> Option<Response> {
         let (peer_id, progress) = (peer.peer_id(), self.progress.create_child());
         (self.unanswered_requests.lock().entry(peer_id).or_default()).push(progress.clone());
+        let started_at = Instant::now();
         let result = self.exchange_messages(peer, &request, &progress).await;
+        if result.is_ok() {
+            let byte_count = progress.get_totals().byte_count;
+            (self.reads.trial_limiter).record_transfer(byte_count, started_at.elapsed());
+        }
         if matches!(
             result,
             Ok(_) | Err(NetError::Protocol(_) | NetError::Unsupported)
@@ -166,7 +186,7 @@ impl<'a> RequestGroup<'a> {
         }
         let mut transfer = pin!(exchange_on_stream());
         // Without a datagram path, the size of the response is unknown.
-        if progress.has_response() {
+        if progress.has_response() && !self.trial_ids.lock().contains(&peer.peer_id()) {
             let _guard = self.stream_lock.lock().await;
             let delay = get_hedge_delay(self.reads, peer.peer_id()) + TRANSFER_HEDGE_DELAY;
             if let Ok(result) = self.run_until_stall(delay, &mut transfer).await {

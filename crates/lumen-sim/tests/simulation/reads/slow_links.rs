@@ -164,6 +164,53 @@ fn trickling_holder_costs_only_time() {
     }
 }
 
+/// Returns a reader, and large records outside its slice. One holder of the first uploads 10 kB/s.
+async fn start_network_with_slow_holder(
+    simulation: &Simulation,
+    slow_index: usize,
+) -> (SimulatedPeer, Vec<VerifiedRecord>) {
+    let bottleneck = (Bottleneck::ReaderLink, 100_000_000);
+    let (reader, records) = start_slow_network(simulation, bottleneck, (150, 65_536)).await;
+    // These reads measure the reader's link.
+    for record in &records[1..20] {
+        assert_eq!(reader.peer().read_record(record.id()).await.err(), None);
+    }
+    let mut holders = simulation.get_peers();
+    holders.retain(|peer| (peer.peer().get_status().slice).contains(records[0].address()));
+    let link = LinkProfile {
+        upload_bytes_per_second: Some(10_000),
+        ..LinkProfile::default()
+    };
+    (simulation.network()).set_link_profile(holders[slow_index].machine(), link);
+    (reader, records)
+}
+
+#[test]
+fn read_overtakes_one_slow_holder() {
+    for slow_index in 0..5 {
+        run_simulation(13, async |simulation| {
+            let (reader, records) = start_network_with_slow_holder(&simulation, slow_index).await;
+            for _ in 0..10 {
+                let reading = async { reader.peer().read_record(records[0].id()).await };
+                let result = timeout(Duration::from_secs(4), reading).await;
+                assert_eq!(result.expect("the read ends in 4 s").err(), None);
+            }
+        });
+    }
+}
+
+#[test]
+fn listing_overtakes_one_slow_holder() {
+    for slow_index in 0..5 {
+        run_simulation(13, async |simulation| {
+            let (reader, records) = start_network_with_slow_holder(&simulation, slow_index).await;
+            let listing = assert_listing_is_whole(&reader, &records);
+            let result = timeout(Duration::from_secs(20), listing).await;
+            result.expect("the listing ends in 20 s");
+        });
+    }
+}
+
 #[test]
 fn listing_waits_for_the_only_two_holders_of_records_over_a_slow_link() {
     run_simulation(4, async |simulation| {
