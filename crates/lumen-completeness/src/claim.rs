@@ -85,13 +85,17 @@ impl HolderSet {
         self.network_time.unwrap_or(self.recorded_at)
     }
 
-    /// Whether this set is known to have been recorded after `time`.
-    pub(crate) fn is_later_than(&self, time: Timestamp, network_time: Timestamp) -> bool {
+    /// Whether this set is known to have been recorded after `other`.
+    pub(crate) fn is_later_than(&self, other: &Self, network_time: Timestamp) -> bool {
+        let time = other.recorded_at;
+        // The claim clock can differ from network time by any amount.
+        let share_claim_clock = self.network_time.is_some() && other.network_time.is_some();
         let is_from_future = self.network_time.is_none()
             && network_time < self.recorded_at
             && self.recorded_at < Timestamp::MAX;
         let contains_time = |outage: Gap| outage.start < time && time < outage.end;
         time < self.recorded_at
+            && (share_claim_clock || other.get_network_time() < self.get_network_time())
             && !is_from_future
             && !self.estimated_outage.is_some_and(contains_time)
     }
@@ -289,6 +293,21 @@ impl Claim {
             lost_holders: Arc::default(),
             partial_history: PartialHistory::default(),
         }
+    }
+
+    /// Dates the claim by network time, for a peer without the claim clock. Such a peer compares
+    /// `recorded_at` with network times. A founder's `recorded_at` must equal the end of its gap.
+    pub fn convert_to_network_time(&mut self) {
+        let recorded_at = self.last_holders.recorded_at;
+        let network_time = self.last_holders.get_network_time();
+        if network_time == recorded_at || self.is_founding() {
+            return;
+        }
+        if self.stored_through > DAMAGED {
+            let store_age = recorded_at.saturating_duration_since(self.stored_through);
+            self.stored_through = network_time.saturating_sub(store_age);
+        }
+        self.last_holders = HolderSet::new(network_time, self.last_holders.holders.clone()).into();
     }
 
     pub(crate) fn without_holders(recorded_at: Timestamp, gaps: Arc<[Gap]>) -> Self {

@@ -356,7 +356,7 @@ impl<'a> Situation<'a> {
                         false => {
                             let holder_set = &other_claim.last_holders;
                             (!claim.is_dated()
-                                || holder_set.is_later_than(lineage.end, self.network_time))
+                                || holder_set.is_later_than(&claim.last_holders, self.network_time))
                                 && other.descends_from(&lineage)
                         }
                     });

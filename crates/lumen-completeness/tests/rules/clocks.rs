@@ -210,6 +210,62 @@ fn future_claim_of_an_earlier_release_continues_nothing() {
     assert_eq!(peer.get_state(0), Some(ChunkState::Partial));
 }
 
+fn create_upgraded_claim(claim_time: Duration, network_time: Duration, numbers: &[u8]) -> Claim {
+    let mut claim = create_claim(get_time(claim_time), numbers);
+    Arc::make_mut(&mut claim.last_holders).network_time = Some(get_time(network_time));
+    claim
+}
+
+/// The state of peer 0 after an outage and a check with peer 1.
+fn judge_claims(own_claim: &Claim, remote_claim: &Claim) -> Option<ChunkState> {
+    let claims = RingMap::from_iter([(FULL, own_claim.clone())]);
+    let mut peer = Peer::start(claims, START + DAY, create_view(&[1], ChunkState::Syncing));
+    peer.finish_round(1, remote_claim.clone(), None);
+    peer.get_state(0)
+}
+
+#[test]
+fn leading_claim_clock_continues_a_claim_of_an_earlier_release_only_by_network_time() {
+    let old_claim = create_claim(get_time(START), &[1, 2, 3, 4]);
+    for (network_time, expected) in [
+        (START - MINUTE, ChunkState::Partial),
+        (START + MINUTE, ChunkState::Complete),
+    ] {
+        for offset in [3 * MINUTE, 1000 * DAY] {
+            let claim = create_upgraded_claim(network_time + offset, network_time, &[0, 1]);
+            assert_eq!(judge_claims(&claim, &old_claim), Some(expected));
+            assert_eq!(judge_claims(&old_claim, &claim), Some(expected));
+        }
+    }
+}
+
+#[test]
+fn claim_of_an_earlier_release_does_not_continue_a_later_one_with_a_lagging_claim_clock() {
+    let old_claim = create_claim(get_time(START), &[0, 1]);
+    let claim = create_upgraded_claim(START - MINUTE, START + MINUTE, &[1, 2, 3, 4]);
+    assert_eq!(judge_claims(&old_claim, &claim), Some(ChunkState::Partial));
+}
+
+#[test]
+fn conversion_to_network_time_keeps_the_age_of_the_store() {
+    for (stored_through, expected_time) in [
+        (get_time(START + DAY), get_time(START)),
+        (get_time(START + DAY - HOUR), get_time(START - HOUR)),
+        (Timestamp::MIN, Timestamp::MIN),
+    ] {
+        let mut claim = Claim {
+            stored_through,
+            ..create_upgraded_claim(START + DAY, START, &[0, 1])
+        };
+        claim.convert_to_network_time();
+        let expected = Claim {
+            stored_through: expected_time,
+            ..create_claim(get_time(START), &[0, 1])
+        };
+        assert_eq!(claim, expected);
+    }
+}
+
 #[test]
 fn recorded_time_increases_when_network_time_steps_back() {
     let mut peer = Peer::found_network();

@@ -43,6 +43,10 @@ pub struct Request {
     /// read the offered records.
     #[serde(default)]
     pub is_audit: bool,
+    /// Whether the initiator's release has the claim clock. If not, the response dates its claims by
+    /// network time. `claim_time` does not show this, because it is also `None` in a new store.
+    #[serde(default)]
+    pub supports_claim_clock: bool,
 }
 
 /// Why the initiator runs the round.

@@ -388,6 +388,7 @@ impl Initiator<'_> {
             claim_time: self.replication.slice.get_claim_time(),
             open_lineages: self.list_open_lineages(),
             is_audit: self.is_audit,
+            supports_claim_clock: true,
         }
     }
 

@@ -146,6 +146,9 @@ async fn serve_round(
         is_low_on_space: request.is_low_on_space,
         claim_time,
     };
+    if !request.supports_claim_clock {
+        (acceptance.claims.iter_mut()).for_each(|(_, claim)| claim.convert_to_network_time());
+    }
     acceptance.holder_indices = request.known_holders.remove_holders(&mut acceptance.claims);
     stream
         .sender

@@ -58,6 +58,7 @@ pub async fn start_round(
         is_fallback: false,
         is_probe: false,
         is_audit: false,
+        supports_claim_clock: true,
         is_low_on_space: false,
         known_holders: Default::default(),
         claim_time: None,

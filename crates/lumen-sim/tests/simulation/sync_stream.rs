@@ -48,6 +48,7 @@ impl MockInitiator {
             is_fallback: false,
             is_probe: false,
             is_audit: false,
+            supports_claim_clock: true,
             is_low_on_space: false,
             known_holders: Default::default(),
             claim_time: None,
