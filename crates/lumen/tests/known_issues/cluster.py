@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
-from lumen_client import AuthorKey
+from lumen_client import AuthorKey, Record
 from lumen_client.record import encode_record_stream
 
 from expected_failures import require_setup, wait_for_setup
@@ -104,8 +104,11 @@ class Peer:
         )
 
     def write_payloads(self, payloads: Iterable[bytes], timeout_ms: int = 30_000) -> set[str]:
-        """Writes one batch as a new author, and returns the IDs of the saved records."""
-        stream = encode_record_stream(map(AuthorKey.generate().sign_record, payloads))
+        return self.write_records(map(AuthorKey.generate().sign_record, payloads), timeout_ms)
+
+    def write_records(self, records: Iterable[Record], timeout_ms: int) -> set[str]:
+        """Writes one batch, and returns the IDs of the saved records."""
+        stream = encode_record_stream(records)
         response = self.send_request(
             "POST", f"/v1/records/batch?timeout_ms={timeout_ms}", content=stream
         )

@@ -57,7 +57,7 @@ def test_peers_meet_after_all_their_addresses_have_changed(
     for peer in peers:
         peer.stop()
 
-    for site in sites[:1] if is_control else sites:
+    for site in sites[1:] if is_control else sites:
         site.assign_new_ip()
     for peer in peers:
         peer.start()
