@@ -22,6 +22,7 @@ use crate::gossip_failures::GossipFailures;
 use crate::holders::RecentHolders;
 use crate::lost_holders::LostHolders;
 use crate::merge::MergeProgress;
+use crate::separation::SeparatedHolders;
 use crate::statuses::{Status, Statuses};
 use crate::{
     Announcement, Claim, Duties, Gap, HolderSet, Lineage, MergeLevel, Neighbor, Tally, Version,
@@ -135,6 +136,7 @@ pub struct Completeness {
     gossip_failures: GossipFailures,
     partial_holders: PartialHolders,
     merge_progress: MergeProgress,
+    separated_holders: SeparatedHolders,
     announcements: Announcements,
     actions: BTreeSet<Action>,
 }
@@ -160,6 +162,7 @@ impl Completeness {
             partial_holders: PartialHolders::default(),
             lost_holders: LostHolders::default(),
             merge_progress: MergeProgress::default(),
+            separated_holders: SeparatedHolders::default(),
             announcements: Announcements::default(),
             actions: Default::default(),
         }
@@ -255,6 +258,13 @@ impl Completeness {
         let was_disrupted = self.find_view_veto().is_some();
         let previous_view = std::mem::replace(&mut self.view, view);
         (self.lost_holders).record_view_change(now, &previous_view, &self.view);
+        (self.separated_holders).record_view_change(
+            now,
+            &previous_view,
+            &self.view,
+            &self.claims,
+            self.statuses.range,
+        );
         if was_disrupted || is_new_epoch || previous_view.merge_count != self.view.merge_count {
             self.disrupted_at = self.statuses.advance_version();
         }
@@ -358,6 +368,9 @@ impl Completeness {
         }
         if round.level == Some(MergeLevel::Reconciled) {
             self.gossip_failures.record_success(round.peer_id);
+            for range in iter_complete_ranges(&round.remote_chunks) {
+                self.separated_holders.record_round(round.peer_id, range);
+            }
             let ranges = iter_complete_ranges(&round.remote_chunks);
             let ranges = ranges.flat_map(|range| range.intersect(self.statuses.range));
             let unreachable = self.gossip_failures.list_ranges_with_quorum(&self.view);
@@ -408,6 +421,13 @@ impl Completeness {
         );
         let mut lagging = list_complete_ranges(AddressRange::FULL, true);
         lagging.extend(&unreconciled);
+        let separated = &self.separated_holders;
+        lagging.extend(separated.list_ranges_with_quorum(self.statuses.range, |_| true));
+        let is_offline = |peer_id| self.view.find_neighbor(peer_id).is_none();
+        let unmerged = Vec::from_iter(
+            (list_complete_ranges(AddressRange::FULL, false).into_iter())
+                .flat_map(|range| separated.list_ranges_with_quorum(range, is_offline)),
+        );
         let recorded_at = self.get_time(now);
         let holder_set = Arc::new(HolderSet {
             recorded_at,
@@ -421,6 +441,9 @@ impl Completeness {
             for part in former.iter().flat_map(|it| it.intersect(range)) {
                 self.reset_range(part, mark_as_lagging);
             }
+        }
+        for range in unmerged {
+            self.reset_range(range, mark_as_lagging);
         }
         let is_recorded = |claim: &Claim| {
             let age = holder_set.recorded_at.0.abs_diff(claim.stored_through.0);

@@ -327,6 +327,10 @@ impl Completeness {
             let mut statuses = self.statuses.by_address.iter_range(part);
             if statuses.any(|(_, status)| status.is_lagging)
                 || !self.list_unreconciled_ranges(now, part).is_empty()
+                || !(self
+                    .separated_holders
+                    .list_ranges_with_quorum(part, |_| true))
+                .is_empty()
             {
                 claim.stored_through = Timestamp::MIN;
                 Arc::make_mut(&mut claim.last_holders).holders =

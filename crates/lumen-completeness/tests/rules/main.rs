@@ -8,6 +8,7 @@ mod holder_sets;
 mod lost_evidence;
 mod lost_replicas;
 mod outages;
+mod separation;
 
 use std::sync::Arc;
 use std::time::Duration;

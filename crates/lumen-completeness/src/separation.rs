@@ -1,0 +1,132 @@
+//! The holders that may have saved records beyond a partition, until a round has fetched those.
+//!
+//! Their return ends a suspicion before any record has moved, and a merge awaits only online peers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lumen_core::ranges::{iter_acknowledging_ranges, merge_ranges, split_at_boundaries};
+use lumen_core::{AddressRange, PeerId, RingMap};
+
+use crate::claim::MAX_SHORT_OUTAGE;
+use crate::quorum::has_quorum;
+use crate::{Claim, View};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct SeparatedHolder {
+    machine_id: Arc<str>,
+    /// The addresses that it held, and that have had no round with a separated holder since.
+    ranges: RingMap<()>,
+    has_returned: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct SeparatedHolders {
+    holders: BTreeMap<PeerId, SeparatedHolder>,
+    /// When the holders that have not returned are forgotten. A suspicion ends before the last ones return.
+    return_deadline: Duration,
+}
+
+impl SeparatedHolders {
+    /// Adds the holders in `claims` that a suspected partition hides, and those of a merged ring.
+    pub fn record_view_change(
+        &mut self,
+        now: Duration,
+        previous: &View,
+        view: &View,
+        claims: &RingMap<Claim>,
+        slice_range: AddressRange,
+    ) {
+        if view.is_partition_suspected {
+            for (range, claim) in claims.iter_range(slice_range) {
+                let holders = claim.last_holders.holders.iter();
+                for holder in holders.filter(|it| view.find_neighbor(it.peer_id).is_none()) {
+                    self.add_ranges(
+                        holder.peer_id,
+                        &holder.machine_id,
+                        holder.range.intersect(range),
+                    );
+                }
+            }
+        }
+        let was_merged = |peer_id| {
+            previous.merge_count == view.merge_count
+                && previous
+                    .merged_rings
+                    .iter()
+                    .any(|ring| ring.contains(peer_id))
+        };
+        let merged_ids = view.merged_rings.first().into_iter().flatten();
+        for peer in
+            (merged_ids.filter(|id| !was_merged(*id))).filter_map(|id| view.find_neighbor(*id))
+        {
+            let ranges = iter_acknowledging_ranges(peer.slice.chunks());
+            self.add_ranges(peer.peer_id, &peer.machine_id, ranges);
+        }
+        if previous.is_partition_suspected || view.is_partition_suspected {
+            self.return_deadline = now + MAX_SHORT_OUTAGE;
+        }
+        self.holders.retain(|peer_id, holder| {
+            holder.ranges.remove(slice_range.complement());
+            if let Some(peer) = view.find_neighbor(*peer_id) {
+                holder.has_returned = true;
+                // A peer announces and hands off what it withdraws.
+                holder.ranges.remove(peer.slice.range().complement());
+            }
+            holder.ranges != RingMap::default()
+                && (holder.has_returned || now < self.return_deadline)
+        });
+    }
+
+    fn add_ranges(
+        &mut self,
+        peer_id: PeerId,
+        machine_id: &Arc<str>,
+        ranges: impl Iterator<Item = AddressRange>,
+    ) {
+        let holder = self.holders.entry(peer_id).or_default();
+        holder.machine_id = machine_id.clone();
+        ranges.for_each(|range| holder.ranges.insert(range, ()));
+    }
+
+    /// Notes that this store has the records of `peer_id`, which is complete in `range`. Where that
+    /// peer was separated, it stands for its side.
+    pub fn record_round(&mut self, peer_id: PeerId, range: AddressRange) {
+        let parts =
+            (self.holders.get(&peer_id).into_iter()).flat_map(|it| it.ranges.iter_range(range));
+        for part in Vec::from_iter(parts.map(|(part, ())| part)) {
+            self.remove_range(part);
+        }
+    }
+
+    pub fn remove_range(&mut self, range: AddressRange) {
+        self.holders.retain(|_, holder| {
+            holder.ranges.remove(range);
+            holder.ranges != RingMap::default()
+        });
+    }
+
+    /// The parts of `range` in which the returned holders that satisfy `is_counted` form a write quorum.
+    pub fn list_ranges_with_quorum(
+        &self,
+        range: AddressRange,
+        is_counted: impl Fn(PeerId) -> bool,
+    ) -> Vec<AddressRange> {
+        let counted = (self.holders.iter()).filter(|(id, it)| it.has_returned && is_counted(**id));
+        let held = Vec::from_iter(counted.flat_map(|(_, holder)| {
+            (holder.ranges.iter_range(range)).map(|(part, ())| (part, &*holder.machine_id))
+        }));
+        if held.is_empty() {
+            return Vec::new();
+        }
+        let parts = split_at_boundaries(range, held.iter().map(|(part, _)| *part));
+        merge_ranges(parts.into_iter().filter(|part| {
+            has_quorum(
+                held.iter()
+                    .filter(|(it, _)| it.overlaps(*part))
+                    .map(|(_, id)| *id),
+            )
+        }))
+    }
+}
