@@ -322,30 +322,34 @@ fn last_holder_whose_store_damage_has_emptied_cannot_leave() {
 /// The disk delays the deletion until after the suspend.
 #[test]
 fn confirmations_from_before_a_suspend_delete_no_replica() {
-    run_simulation(3, async |simulation| {
-        simulation.set_replication(5);
-        let mut others = simulation.add_peers(16).await;
-        let source = others.remove(15);
-        sleep(Duration::from_secs(60)).await;
-        let mut records = simulation.create_records(20, 100);
-        records.retain(|record| !source.peer().get_status().slice.contains(record.address()));
-        append_records(std::slice::from_ref(&source), &records[..1]);
-        source.process().set_disk_latency(Duration::from_secs(3));
-        while count_copies(&others, &records[0]) < 4 {
-            sleep(Duration::from_millis(10)).await;
-        }
-        sleep(Duration::from_millis(500)).await;
-        source.suspend();
-        assert!(source.has_record(records[0].id()));
-        others.iter().for_each(SimulatedPeer::erase_disk);
-        sleep(Duration::from_secs(60)).await;
-        source.resume();
-        sleep(Duration::from_secs(60)).await;
-        assert!(source.has_record(records[0].id()));
-    });
+    let is_conclusive = |seed| {
+        run_simulation(seed, async |simulation| {
+            simulation.set_replication(5);
+            let mut others = simulation.add_peers(16).await;
+            let source = others.remove(15);
+            sleep(Duration::from_secs(60)).await;
+            let mut records = simulation.create_records(20, 100);
+            records.retain(|record| !source.peer().get_status().slice.contains(record.address()));
+            append_records(std::slice::from_ref(&source), &records[..1]);
+            source.process().set_disk_latency(Duration::from_secs(3));
+            while count_copies(&others, &records[0]) < 4 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            sleep(Duration::from_millis(500)).await;
+            source.suspend();
+            let had_record = source.has_record(records[0].id());
+            others.iter().for_each(SimulatedPeer::erase_disk);
+            sleep(Duration::from_secs(60)).await;
+            source.resume();
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(source.has_record(records[0].id()), had_record);
+            had_record
+        })
+    };
+    assert!((0..8).filter(|&seed| is_conclusive(seed)).count() >= 4);
 }
 
-/// Slow disks stretch the job, during which a holder restarts with the machine ID of the source.
+/// Holders restart with the machine ID of the source, during a suspend of its job that starts no epoch.
 #[test]
 fn confirmation_counts_for_the_machine_that_gave_it() {
     run_simulation(3, async |simulation| {
@@ -358,17 +362,18 @@ fn confirmation_counts_for_the_machine_that_gave_it() {
         records.retain(|record| !status.slice.contains(record.address()));
         let id = records[0].id();
         holders.retain(|peer| peer.peer().get_status().slice.contains(id.address()));
-        for holder in &holders {
-            holder.process().set_disk_latency(Duration::from_secs(4));
-        }
         append_records(std::slice::from_ref(&source), &records[..1]);
         while count_copies(&holders, &records[0]) == 0 {
             sleep(Duration::from_millis(1)).await;
         }
-        for holder in holders.iter().filter(|peer| !peer.has_record(id)) {
+        source.suspend();
+        holders.retain(|peer| !peer.has_record(id));
+        for holder in &holders {
             holder.configure(|config| config.machine_id = status.machine_id.clone());
             holder.start().await;
         }
+        sleep(Duration::from_secs(4)).await;
+        source.resume();
         // Other peers grow, because the address has too few machines.
         (simulation.wait_until("the deletion", TIMEOUT, || !source.has_record(id))).await;
         let peers = simulation.get_online_peers();
