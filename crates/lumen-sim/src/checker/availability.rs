@@ -57,8 +57,27 @@ fn get_admissible_writes<'a>(timeline: &'a Timeline) -> impl Iterator<Item = Adm
 /// At least 99% of the savable writes are saved within their timeout.
 pub(super) fn check_timely_saves(timeline: &Timeline, report: &mut Report) {
     let mut first_late_write = None;
+    let departures =
+        Vec::from_iter(
+            timeline
+                .events
+                .iter()
+                .filter_map(|event| match &event.observation {
+                    Observation::Left { peer_id, .. } => Some((*peer_id, event.time)),
+                    _ => None,
+                }),
+        );
     for write in get_admissible_writes(timeline) {
-        let mut is_judged = is_savable(timeline, write.author, write.id.address(), write.interval);
+        // Between a successful `leave` and its exit, a peer must store no further write.
+        let is_fenced = *write.outcome == WriteOutcome::Failed
+            && departures.iter().any(|&(peer_id, left_at)| {
+                peer_id == write.author_id
+                    && left_at <= write.interval.end
+                    && (write.author)
+                        .is_online_throughout(Interval::new(left_at, write.interval.end))
+            });
+        let mut is_judged =
+            !is_fenced && is_savable(timeline, write.author, write.id.address(), write.interval);
         if is_judged
             && (write.author.isolation_times.iter())
                 .any(|time| write.interval.overlaps(Interval::from_instant(*time)))

@@ -114,3 +114,36 @@ fn write_is_savable_only_while_a_public_peer_is_online() {
     assert_eq!(count_late_writes(8), 1);
     assert_eq!(count_late_writes(9), 0);
 }
+
+#[test]
+fn failed_write_is_late_unless_its_author_has_left_and_not_restarted() {
+    let count_late_writes = |left_index, is_restarted, outcome| {
+        let peer_id = get_peer_id(left_index);
+        let (started_at, copies) = (Timestamp(0), Vec::new());
+        let mut history = History::new().add_event(
+            1,
+            Observation::Left {
+                peer_id,
+                started_at,
+                copies,
+            },
+        );
+        if is_restarted {
+            let machine = left_index.to_string();
+            history = history
+                .add_event(2, Observation::PeerOffline { peer_id })
+                .add_event(3, Observation::PeerOnline { peer_id, machine });
+        }
+        let write = Observation::Write {
+            peer_id: get_peer_id(1),
+            started_at: Timestamp(SAVE_SECONDS * 1_000_000),
+            record: create_record(1).bytes().to_vec(),
+            outcome,
+        };
+        check_history(&history.add_event(SAVE_SECONDS + 1, write).events).late_write_count
+    };
+    assert_eq!(count_late_writes(1, false, WriteOutcome::Failed), 0);
+    assert_eq!(count_late_writes(1, false, WriteOutcome::Pending), 1);
+    assert_eq!(count_late_writes(1, true, WriteOutcome::Failed), 1);
+    assert_eq!(count_late_writes(2, false, WriteOutcome::Failed), 1);
+}
