@@ -190,8 +190,8 @@ fn read_overtakes_one_slow_holder() {
     for slow_index in 0..5 {
         run_simulation(13, async |simulation| {
             let (reader, records) = start_network_with_slow_holder(&simulation, slow_index).await;
-            for _ in 0..10 {
-                let reading = async { reader.peer().read_record(records[0].id()).await };
+            for record in &records {
+                let reading = async { reader.peer().read_record(record.id()).await };
                 let result = timeout(Duration::from_secs(4), reading).await;
                 assert_eq!(result.expect("the read ends in 4 s").err(), None);
             }
