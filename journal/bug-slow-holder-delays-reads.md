@@ -12,7 +12,7 @@ Reads share the set of slow holders with listings.
 My first attempt sent trials without that measurement, one at a time with a backoff. On a simulated link of 10 kB/s, a listing then received 2.7 times its size,
 and a read was `unavailable`, probably because the buffered bytes of canceled responses made others look silent.
 
-**Tests.** `read_overtakes_one_slow_holder` and `listing_overtakes_one_slow_holder` in the simulator.
+**Tests.** `listing_overtakes_one_slow_holder` in the simulator fails without the fix. `read_overtakes_one_slow_holder` passes without it too, so only real processes show the effect on reads.
 
 **Result** (real processes). 400 reads take 1.0 to 2.8 s instead of 265 s, and the slowest 2.0 s (6 runs, of which 3 met the slow holder).
 The export takes 1.4 to 4.5 s (5 runs). Under download limits of 10 and 50 kB/s, a read of 64 kB receives about 70 kB.
