@@ -7,7 +7,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-REPOSITORY = Path(__file__).parents[4]
+REPOSITORY = Path(__file__).resolve().parents[4]
 BINARY = REPOSITORY / os.environ.get("CARGO_TARGET_DIR", "target") / "debug/lumen"
 MARKUP = '<img src=x onerror="alert(1)"><b>&amp;</b>'
 

@@ -14,12 +14,18 @@ from cluster import Cluster
 from expected_failures import skip_failed_setup
 from hosts import Host, Namespace
 from internet import Internet
+from peers import BINARY
 
 ENABLING_VARIABLES = {"slow": "LUMEN_SLOW_TESTS", "large": "LUMEN_LARGE_TESTS"}
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--control", action="store_true", help="run the tests without their triggers")
+
+
+def pytest_configure() -> None:
+    if not BINARY.is_file():
+        raise pytest.UsageError(f"{BINARY} does not exist; run `cargo build`")
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:

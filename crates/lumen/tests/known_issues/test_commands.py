@@ -1,7 +1,7 @@
 """Commands that do not end."""
 
 import contextlib
-import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -11,8 +11,7 @@ import pytest
 
 from cluster import Cluster
 from expected_failures import expect_failure, poll_until, require_setup
-from hosts import Host, Namespace
-from peers import BINARY, get_status, run_lumen, start_cluster
+from hosts import Namespace
 
 pytestmark = pytest.mark.timeout(200)
 
@@ -49,19 +48,14 @@ def test_sync_ends_when_the_own_disk_stalls(
         assert poll_until(lambda: process.poll() is not None, 90), peer
 
 
-@expect_failure("the peers wait for the deleted one, which was among the last holders")
-def test_cluster_starts_without_the_directory_of_its_founder(
-    tmp_path: Path, local_host: Host, is_control: bool
-) -> None:
-    """The directory is deleted after `cluster down`; the wait is 1 minute instead of 10."""
-    with start_cluster(tmp_path, 6, "--replication=5") as directories:
-        run_lumen(directories[1], "put", input=b"heron")
-        run_lumen(tmp_path, "cluster", "down")
-        if not is_control:
-            shutil.rmtree(directories[0])
+@expect_failure("the request that starts an import has no timeout")
+def test_import_ends_when_its_peer_is_frozen(cluster: Cluster, is_control: bool) -> None:
+    """Other commands, such as the control's `status`, end after 60 s without a response."""
+    [peer] = cluster.add_peers(1)
+    path = cluster.directory / "list.csv"
+    path.write_text("species,count\nArdea cinerea,1\n")
+    peer.process.send_signal(signal.SIGSTOP)
 
-        process = local_host.start_process(BINARY, "--data-dir", tmp_path, "cluster", "up")
+    process = peer.start_command("status") if is_control else peer.start_command("import", path)
 
-        has_started = poll_until(lambda: process.poll() == 0, 60)
-        process.kill()
-        assert has_started, [get_status(directory)["problems"] for directory in directories]
+    assert poll_until(lambda: process.poll() is not None, 75)

@@ -144,26 +144,3 @@ def test_status_names_a_lost_relay(
     time.sleep(60)
 
     assert "relay" in str(peer.get_status()["problems"]).lower(), peer
-
-
-@expect_failure("probes of lost peers never try the relay")
-def test_ring_merges_if_the_relay_starts_after_the_peers(
-    cluster: Cluster, internet: Internet, relay: Relay, is_control: bool
-) -> None:
-    """Two offices restart 30 s before their relay does, as in an upgrade."""
-    offices = [internet.add_site("symmetric").host for _ in range(2)]
-    start_network(cluster, [offices[0]] * 4 + [offices[1]] * 4, relay)
-    time.sleep(30)
-    for peer in cluster.peers:
-        peer.stop()
-    if not is_control:
-        relay.kill()
-    for peer in cluster.peers:
-        peer.start("--relay", relay.url)
-    time.sleep(30)
-
-    if not is_control:
-        relay.start()
-
-    peer = cluster.peers[-1]
-    assert poll_until(lambda: peer.get_status()["neighbor_count"] == 7, 60), peer
