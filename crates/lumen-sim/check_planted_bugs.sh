@@ -37,7 +37,7 @@ plant_bug ack-before-fsync 'crash-in-disk-operation Durability.* is not fsynced'
     lumen-store/src/writer.rs 'self.sync_data()?' '()'
 plant_bug replicas-on-one-machine 'pair-destruction Durability.* are on 3 machines' \
     lumen-peer/src/writes/tally.rs 'other.machine_id == replica.machine_id' 'other.peer_id == replica.peer_id'
-plant_bug deletion-before-handoff 'range-shrink Durability.* deleted record' \
+plant_bug deletion-before-handoff 'full-quotas Durability.* deleted record' \
     lumen-peer/src/repair/confirmations.rs 'machine_ids.len() >= self.required_count' 'true'
 plant_bug no-signature-check 'random-crash Integrity.*(invalid_signature|forged)' \
     lumen-peer/src/ingest.rs 'verify_batch(records)' \
