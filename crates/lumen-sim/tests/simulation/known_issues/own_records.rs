@@ -48,8 +48,7 @@ fn known_issue_write_that_is_destroyed_before_a_snapshot_counts_as_never_taken()
 }
 
 #[test]
-#[should_panic(expected = "the readable record is not saved, and has_bad_sector is true")]
-fn known_issue_unreadable_pending_record_delays_the_others_of_its_batch() {
+fn unreadable_pending_record_delays_no_other_of_its_batch() {
     for has_bad_sector in [false, true] {
         run_simulation(1, async |simulation| {
             let author = &simulation.add_peers(5).await[4];
