@@ -1,6 +1,6 @@
 # Third review of changed tests
 
-A model that wrote none of them read the changes from `7c5a24b` to `94562cc` that altered or removed a test (also inside a source file), a checker rule, the simulator or a
+A model that wrote none of them read the changes from `7c5a24b` to `0a1eb99` that altered or removed a test (also inside a source file), a checker rule, the simulator or a
 statement of the manual. Verdicts are from reading, unless they name a run. All figures are simulated. New tests were read only in part. Nobody else has reviewed the restorations.
 
 ## Weaker
