@@ -27,7 +27,7 @@ type Ancestry = BTreeMap<StoreId, Timestamp>;
 #[derive(Clone)]
 struct LastHolders {
     time: Timestamp,
-    /// The machines of `store_ids` and of the store itself.
+    /// The machines of `store_ids`, of the store itself, and of holders too new to be in `store_ids`.
     machine_count: usize,
     store_ids: BTreeSet<StoreId>,
     /// Those that the store has not met since.
@@ -259,11 +259,17 @@ impl Tracer<'_> {
             let holders = self.lineages.iter().filter(is_last_holder);
             let store_ids =
                 BTreeSet::from_iter(holders.map(|(id, other)| (*id, other.restore_count)));
+            let peer = self.timeline.get_peer(peer_id);
+            let complete_peers = (self.lineages.iter())
+                .filter(|(_, other)| other.is_unbroken_since(time))
+                .map(|(id, _)| self.timeline.get_peer(id))
+                .filter(|other| !self.timeline.are_separated(peer, other, recent));
             lineage.last_holders.push(LastHolders {
                 time,
                 machine_count: count_distinct_machines(
                     (store_ids.iter().map(|(id, _)| id).chain([peer_id]))
-                        .map(|id| self.timeline.get_peer(id)),
+                        .map(|id| self.timeline.get_peer(id))
+                        .chain(complete_peers),
                 ),
                 awaited_ids: store_ids.iter().map(|(id, _)| *id).collect(),
                 store_ids,
