@@ -1,6 +1,7 @@
 //! Which rows and files an import takes as published, and what its preview then shows.
 
 mod garbled_rows;
+mod row_pairing;
 mod similar_rows;
 mod workbooks;
 

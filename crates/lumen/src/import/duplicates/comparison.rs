@@ -241,7 +241,7 @@ impl Comparator<'_> {
             })
             .await?;
         }
-        let similar_rows = matcher.into_similar_rows();
+        let similar_rows = block_in_place(|| matcher.into_similar_rows(&publications.date_orders));
         let mut paired_rows = foldhash::HashSet::default();
         for row in &similar_rows {
             row_indexes.remove(&row.row_index);

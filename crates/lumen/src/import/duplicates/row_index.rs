@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
@@ -15,6 +16,8 @@ use crate::import::columns::Column;
 
 /// Further columns are compared only in the rows that these select.
 const MAX_INDEXED_COLUMN_COUNT: usize = u32::BITS as usize;
+/// So many of the indexed columns are selected by their cell count alone.
+const DENSE_COLUMN_COUNT: usize = 8;
 const MAX_SORT_ORDER_COUNT: usize = 16;
 /// So few rows are compared one by one.
 const MAX_SCANNED_ROW_COUNT: usize = 8;
@@ -24,6 +27,8 @@ const MAX_SCANNED_ROW_COUNT: usize = 8;
 struct ColumnValues {
     spellings: IndexMap<Box<str>, Spelling, RandomState>,
     cell_count: usize,
+    /// A published row has a value in this column.
+    is_published: bool,
     /// Each key with the index of its value, sorted.
     keys: Vec<(u64, u32)>,
     /// The same for numbers, by their decimal count.
@@ -48,8 +53,9 @@ impl ColumnValues {
         }
     }
 
-    /// The indexes of the values that agree with `spelling`, the best first.
-    fn find_values(&self, spelling: &Spelling) -> Vec<(Agreement, u32)> {
+    /// The agreement, the bits of the distance and the index of each value that agrees with `spelling`,
+    /// the best first.
+    fn find_values(&self, spelling: &Spelling) -> Vec<(Agreement, u64, u32)> {
         let mut indexes = Vec::new();
         for key in spelling.iter_keys() {
             indexes.extend(
@@ -70,8 +76,10 @@ impl ColumnValues {
             }
         }
         let compare_value = |index| {
+            let value = &self.spellings[index as usize];
             Some((
-                spelling.compare_value(&self.spellings[index as usize])?,
+                spelling.compare_value(value)?,
+                compute_distance(spelling, value).to_bits(),
                 index,
             ))
         };
@@ -80,6 +88,18 @@ impl ColumnValues {
         values.dedup();
         values
     }
+}
+
+/// The difference of the closest numeric readings. In a tie, rounding away from zero is closer.
+fn compute_distance(left: &Spelling, right: &Spelling) -> f64 {
+    let pairs =
+        (left.numbers.iter()).flat_map(|left| right.numbers.iter().map(move |right| (left, right)));
+    let distances = pairs.map(|(left, right)| {
+        let is_away_from_zero =
+            (left.decimal_count < right.decimal_count) == (left.value.abs() > right.value.abs());
+        (left.value - right.value).abs() * if is_away_from_zero { 0.999 } else { 1.0 }
+    });
+    distances.reduce(f64::min).unwrap_or(0.0)
 }
 
 /// The items whose key is from `min` to `max`.
@@ -103,8 +123,28 @@ struct SortOrder {
     rows: Vec<u32>,
 }
 
+/// The differences that a search accepts, besides other spellings and added cells.
+#[derive(Clone, Copy)]
+pub struct Tolerance {
+    pub allows_rounding: bool,
+    pub allows_cleared_cells: bool,
+    pub allows_fragments: bool,
+}
+
+impl Tolerance {
+    const MAX: Self = Self {
+        allows_rounding: true,
+        allows_cleared_cells: true,
+        allows_fragments: true,
+    };
+}
+
+#[derive(Clone, Copy)]
 pub struct RowMatch {
-    pub row_index: usize,
+    pub distinct_row: u32,
+    shared_count: usize,
+    /// The sum of [`compute_distance`] over the rounded cells.
+    distance: f64,
     pub is_rounded: bool,
     /// One row has all cells of the other, and these are under two thirds of its own.
     pub is_fragment: bool,
@@ -121,7 +161,13 @@ pub struct RowIndex {
 }
 
 impl RowIndex {
-    pub fn add_row(&mut self, row_index: usize, row: &ComparableRow, date_orders: &DateOrders) {
+    /// Returns the index of the distinct row.
+    pub fn add_row(
+        &mut self,
+        row_index: usize,
+        row: &ComparableRow,
+        date_orders: &DateOrders,
+    ) -> u32 {
         let mut cells = Vec::with_capacity(row.cells.len());
         for cell in &row.cells {
             let entry = self.columns.entry(cell.column);
@@ -141,10 +187,10 @@ impl RowIndex {
             cells.push((column_index as u32, value_index as u32));
         }
         cells.sort_unstable();
-        self.rows
-            .entry(cells.into())
-            .or_default()
-            .push_back(row_index);
+        let entry = self.rows.entry(cells.into());
+        let distinct_row = entry.index() as u32;
+        entry.or_default().push_back(row_index);
+        distinct_row
     }
 
     /// Call this after the last [`Self::add_row`].
@@ -154,7 +200,13 @@ impl RowIndex {
             let values = &self.columns[index as usize];
             Reverse(values.cell_count.saturating_mul(values.spellings.len()))
         });
+        // A blank cell agrees with any value, so only a dense column can exclude most rows.
+        let get_cell_count = |&index: &u32| self.columns[index as usize].cell_count;
+        if let Some(remainder) = columns.get_mut(MAX_INDEXED_COLUMN_COUNT - DENSE_COLUMN_COUNT..) {
+            remainder.sort_by_key(|index| Reverse(get_cell_count(index)));
+        }
         columns.truncate(MAX_INDEXED_COLUMN_COUNT);
+        columns.sort_by_key(|index| 2 * get_cell_count(index) < self.rows.len());
         for &index in &columns {
             self.columns[index as usize].index_values();
         }
@@ -175,13 +227,47 @@ impl RowIndex {
         Some(self.columns.get_index_of(&key)? as u32)
     }
 
-    /// Removes and returns a row that is similar to `published_row`.
-    pub fn take_match(
-        &mut self,
+    pub fn mark_published_columns(&mut self, published_row: &ComparableRow) {
+        for cell in &published_row.cells {
+            if let Some(values) = self.columns.get_mut(&cell.column) {
+                values.is_published = true;
+            }
+        }
+    }
+
+    /// Removes an unpaired copy of `distinct_row`, and returns its index in the file.
+    pub fn take_row(&mut self, distinct_row: u32) -> Option<usize> {
+        self.rows[distinct_row as usize].pop_front()
+    }
+
+    pub fn compare_row(
+        &self,
+        distinct_row: u32,
         published_row: &ComparableRow,
         date_orders: &DateOrders,
     ) -> Option<RowMatch> {
-        let cells = foldhash::HashMap::from_iter(published_row.cells.iter().filter_map(|cell| {
+        let query = Query {
+            index: self,
+            cells: self.create_query_cells(published_row),
+            cell_count: published_row.cells.len(),
+            date_orders,
+            tolerance: Tolerance::MAX,
+            max_match_count: 1,
+        };
+        query.compare_row(distinct_row)
+    }
+
+    pub fn has_match(&mut self, published_row: &ComparableRow, date_orders: &DateOrders) -> bool {
+        !self
+            .find_matches(published_row, date_orders, Tolerance::MAX, 1)
+            .is_empty()
+    }
+
+    fn create_query_cells<'a>(
+        &self,
+        published_row: &'a ComparableRow,
+    ) -> foldhash::HashMap<u32, QueryCell<'a>> {
+        foldhash::HashMap::from_iter(published_row.cells.iter().filter_map(|cell| {
             let query_cell = QueryCell {
                 text: &cell.text,
                 column: cell.column,
@@ -189,10 +275,22 @@ impl RowIndex {
                 values: OnceCell::new(),
             };
             Some((self.find_column(cell.column)?, query_cell))
-        }));
+        }))
+    }
+
+    /// Up to `max_match_count` unpaired rows that are similar to `published_row`, with one match per copy.
+    pub fn find_matches(
+        &mut self,
+        published_row: &ComparableRow,
+        date_orders: &DateOrders,
+        tolerance: Tolerance,
+        max_match_count: usize,
+    ) -> Vec<RowMatch> {
+        let cells = self.create_query_cells(published_row);
         let cell_count = published_row.cells.len();
+        let mut matches = Vec::new();
         if cells.len() < cell_count.clamp(1, 2) {
-            return None;
+            return matches;
         }
         let order_index = self.select_sort_order(|column| cells.contains_key(column));
         let order = &self.sort_orders[order_index];
@@ -206,10 +304,11 @@ impl RowIndex {
             cells,
             cell_count,
             date_orders,
+            tolerance,
+            max_match_count,
         };
-        let (row, row_match) = query.search_rows(&order.rows, &order.columns[..depth])?;
-        self.rows[row as usize].pop_front();
-        Some(row_match)
+        let _ = query.search_rows(&order.rows, &order.columns[..depth], &mut matches);
+        matches
     }
 
     fn select_sort_order(&mut self, has_column: impl Fn(&u32) -> bool) -> usize {
@@ -259,7 +358,7 @@ struct QueryCell<'a> {
     text: &'a str,
     column: u64,
     spelling: OnceCell<Spelling>,
-    values: OnceCell<Vec<(Agreement, u32)>>,
+    values: OnceCell<Vec<(Agreement, u64, u32)>>,
 }
 
 impl QueryCell<'_> {
@@ -277,28 +376,46 @@ struct Query<'a> {
     /// Includes the cells in other columns.
     cell_count: usize,
     date_orders: &'a DateOrders,
+    tolerance: Tolerance,
+    max_match_count: usize,
 }
 
 impl Query<'_> {
-    /// `rows` are sorted by `columns`.
-    fn search_rows(&self, rows: &[u32], columns: &[u32]) -> Option<(u32, RowMatch)> {
+    /// `rows` are sorted by `columns`. Breaks when `matches` has `max_match_count` items.
+    fn search_rows(
+        &self,
+        rows: &[u32],
+        columns: &[u32],
+        matches: &mut Vec<RowMatch>,
+    ) -> ControlFlow<()> {
         let Some((&column, columns)) = columns
             .split_first()
             .filter(|_| rows.len() > MAX_SCANNED_ROW_COUNT)
         else {
-            let matches = rows
-                .iter()
-                .filter_map(|&row| Some((row, self.compare_row(row)?)));
-            let (row, (_, row_match)) = matches.take(MAX_SCANNED_ROW_COUNT).min_by_key(
-                |(_, (shared_count, row_match))| {
-                    (
-                        Reverse(*shared_count),
-                        row_match.is_rounded,
-                        row_match.row_index,
-                    )
-                },
-            )?;
-            return Some((row, row_match));
+            let candidates = rows.iter().filter_map(|&row| {
+                Some((
+                    self.compare_row(row)?,
+                    self.index.rows.get_index(row as usize)?,
+                ))
+            });
+            let mut candidates =
+                Vec::from_iter(candidates.take(MAX_SCANNED_ROW_COUNT.max(self.max_match_count)));
+            candidates.sort_by_key(|(row_match, (cells, row_indexes))| {
+                (
+                    Reverse(row_match.shared_count),
+                    row_match.distance.to_bits(),
+                    cells.len(),
+                    row_indexes[0],
+                )
+            });
+            for (row_match, (_, row_indexes)) in candidates {
+                let copy_count = row_indexes.len().min(self.max_match_count - matches.len());
+                matches.extend(std::iter::repeat_n(row_match, copy_count));
+                if matches.len() == self.max_match_count {
+                    return ControlFlow::Break(());
+                }
+            }
+            return ControlFlow::Continue(());
         };
         let get_value = |&row: &u32| self.index.get_value(row, column);
         let Some(cell) = self.cells.get(&column) else {
@@ -307,46 +424,60 @@ impl Query<'_> {
                 let value = get_value(remainder.first()?);
                 remainder.split_off(..remainder.partition_point(|row| get_value(row) == value))
             });
-            return groups.find_map(|rows| self.search_rows(rows, columns));
+            return groups.try_for_each(|rows| self.search_rows(rows, columns, matches));
         };
         let values = cell.values.get_or_init(|| {
             self.index.columns[column as usize].find_values(cell.get_spelling(self.date_orders))
         });
-        let mut values = values.iter().map(|&(_, value)| Some(value)).chain([None]);
-        values
-            .find_map(|value| self.search_rows(find_range(rows, value, value, get_value), columns))
+        (values.iter())
+            .take_while(|(agreement, ..)| {
+                self.tolerance.allows_rounding || *agreement == Agreement::Equal
+            })
+            .map(|&(.., value)| Some(value))
+            .chain(self.tolerance.allows_cleared_cells.then_some(None))
+            .try_for_each(|value| {
+                self.search_rows(find_range(rows, value, value, get_value), columns, matches)
+            })
     }
 
-    /// Also returns the number of values that both rows state.
-    fn compare_row(&self, row: u32) -> Option<(usize, RowMatch)> {
-        let (cells, row_indexes) = self.index.rows.get_index(row as usize)?;
-        let row_index = *row_indexes.front()?;
+    fn compare_row(&self, distinct_row: u32) -> Option<RowMatch> {
+        let (cells, row_indexes) = self.index.rows.get_index(distinct_row as usize)?;
+        if row_indexes.is_empty() {
+            return None;
+        }
         let (mut shared_count, mut is_rounded) = (0, false);
+        let (mut distance, mut has_filled_cell) = (0.0, false);
         for &(column, value) in cells {
             match self.cells.get(&column) {
                 Some(cell) => {
                     let spelling = &self.index.columns[column as usize].spellings[value as usize];
-                    is_rounded |= cell
-                        .get_spelling(self.date_orders)
-                        .compare_value(spelling)?
-                        == Agreement::Rounded;
+                    let published_spelling = cell.get_spelling(self.date_orders);
+                    if published_spelling.compare_value(spelling)? == Agreement::Rounded {
+                        is_rounded = true;
+                        distance += compute_distance(published_spelling, spelling);
+                    }
                     shared_count += 1;
                 }
                 // Unlike another added column, this one declares the rows distinct.
                 None if Some(column) == self.index.source_column => return None,
-                None => {}
+                None => has_filled_cell |= self.index.columns[column as usize].is_published,
             }
         }
         let is_fragment = 3 * shared_count < 2 * self.cell_count.max(cells.len());
         let is_similar = !is_fragment || shared_count >= self.cell_count.min(cells.len()).max(2);
-        is_similar.then_some((
+        let has_cleared_cell = shared_count < self.cells.len();
+        // A count under `wren` instead of `robin` is another observation.
+        let is_allowed = (!has_cleared_cell
+            || self.tolerance.allows_cleared_cells && !has_filled_cell)
+            && (!is_rounded || self.tolerance.allows_rounding)
+            && (!is_fragment || self.tolerance.allows_fragments);
+        (is_similar && is_allowed).then_some(RowMatch {
+            distinct_row,
             shared_count,
-            RowMatch {
-                row_index,
-                is_rounded,
-                is_fragment,
-            },
-        ))
+            distance,
+            is_rounded,
+            is_fragment,
+        })
     }
 }
 
@@ -364,12 +495,8 @@ fn rows_must_share_most_columns_to_match() {
             let (mut index, date_orders) = (RowIndex::default(), DateOrders::default());
             index.add_row(0, &parse_row(file_row), &date_orders);
             index.index_columns();
-            let row_match = index.take_match(&parse_row(published_row), &date_orders);
-            assert_eq!(
-                row_match.is_some(),
-                expected,
-                "{file_row} and {published_row}"
-            );
+            let has_match = index.has_match(&parse_row(published_row), &date_orders);
+            assert_eq!(has_match, expected, "{file_row} and {published_row}");
         }
     }
 }

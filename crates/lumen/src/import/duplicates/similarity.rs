@@ -3,13 +3,15 @@
 //! Rounding, a fragment of a row, and the same text in other columns also occur by chance. Such a
 //! pair counts only if most rows of its group, in the file or among the published rows, are paired.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
+use indexmap::IndexMap;
 
-use super::comparable_row::ComparableRow;
+use super::comparable_row::{Cell, ComparableRow};
 use super::digest::{DateOrders, PublishedRow};
-use super::row_index::{RowIndex, RowMatch};
+use super::row_index::{RowIndex, RowMatch, Tolerance};
 use super::spelling::hash_value;
 use crate::import::SOURCE_COLUMN;
 use crate::import::columns::Column;
@@ -30,6 +32,8 @@ pub struct SimilarRow {
 struct Group {
     row_count: usize,
     pair_count: usize,
+    /// The published rows that occur once, and match more rows of the file than their own pair.
+    ambiguous_count: usize,
     /// The maximum of [`count_fraction_digits`].
     fraction_digit_count: usize,
 }
@@ -71,7 +75,7 @@ struct Pair {
     cell_count: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 enum PairKind {
     Respelled,
     Rounded,
@@ -80,10 +84,33 @@ enum PairKind {
     OtherLayout,
 }
 
+impl PairKind {
+    fn from_match(row_match: RowMatch) -> Self {
+        match (row_match.is_fragment, row_match.is_rounded) {
+            (true, _) => Self::Fragment,
+            (false, true) => Self::Rounded,
+            (false, false) => Self::Respelled,
+        }
+    }
+}
+
+/// A distinct published row that is similar to a row of the file.
+struct Candidate {
+    row: ComparableRow<'static>,
+    unpaired_copies: VecDeque<PublishedRow>,
+    copy_count: usize,
+    /// The number of cells in the file's columns.
+    comparable_cell_count: usize,
+    group_key: u64,
+    table_key: u64,
+}
+
 #[derive(Default)]
 pub struct RowMatcher {
     index: RowIndex,
-    rows_by_content: HashMap<u64, VecDeque<usize>>,
+    /// The indexes of distinct rows, one per copy.
+    rows_by_content: HashMap<u64, VecDeque<u32>>,
+    candidates: IndexMap<(u64, u64), Candidate>,
     /// By row index.
     file_group_keys: HashMap<usize, u64>,
     file_groups: HashMap<u64, Group>,
@@ -100,11 +127,11 @@ impl RowMatcher {
         row: &ComparableRow,
         date_orders: &DateOrders,
     ) {
-        self.index.add_row(row_index, row, date_orders);
+        let distinct_row = self.index.add_row(row_index, row, date_orders);
         self.rows_by_content
             .entry(row.content_hash)
             .or_default()
-            .push_back(row_index);
+            .push_back(distinct_row);
         self.file_group_keys
             .insert(row_index, add_to_group(&mut self.file_groups, row));
     }
@@ -130,9 +157,53 @@ impl RowMatcher {
             .entry(table_key)
             .or_default()
             .row_count += 1;
-        let Some((row_index, kind)) = self.take_match(row, date_orders) else {
-            return;
-        };
+        self.index.mark_published_columns(row);
+        let key = (row.exact_hash, row.content_hash);
+        if let Some(candidate) = self.candidates.get_mut(&key) {
+            candidate.unpaired_copies.push_back(published_row);
+            candidate.copy_count += 1;
+        } else if self.rows_by_content.contains_key(&row.content_hash)
+            || self.index.has_match(row, date_orders)
+        {
+            let cells = row.cells.iter().map(|cell| Cell {
+                column: cell.column,
+                text: cell.text.to_string().into(),
+            });
+            let candidate = Candidate {
+                row: ComparableRow {
+                    exact_hash: row.exact_hash,
+                    history_key: row.history_key,
+                    content_hash: row.content_hash,
+                    cells: cells.collect(),
+                },
+                unpaired_copies: [published_row].into(),
+                copy_count: 1,
+                comparable_cell_count: (row.cells.iter())
+                    .filter_map(|cell| self.index.find_column(cell.column))
+                    .count(),
+                group_key,
+                table_key,
+            };
+            self.candidates.insert(key, candidate);
+        }
+    }
+
+    /// Pairs one copy of `candidate` with one of `distinct_row`. Both must have an unpaired copy.
+    fn add_pair(&mut self, candidate: &mut Candidate, distinct_row: u32, kind: PairKind) {
+        let row_index = self
+            .index
+            .take_row(distinct_row)
+            .expect("distinct_row has an unpaired copy");
+        let published_row = candidate
+            .unpaired_copies
+            .pop_front()
+            .expect("candidate has an unpaired copy");
+        let Candidate {
+            ref row,
+            group_key,
+            table_key,
+            ..
+        } = *candidate;
         let source_column = Column::from_name(SOURCE_COLUMN).key;
         let source = (row.cells.iter())
             .find(|cell| {
@@ -154,39 +225,87 @@ impl RowMatcher {
         });
     }
 
-    fn take_match(
-        &mut self,
-        row: &ComparableRow,
-        date_orders: &DateOrders,
-    ) -> Option<(usize, PairKind)> {
-        if let Some(RowMatch {
-            row_index,
-            is_rounded,
-            is_fragment,
-        }) = self.index.take_match(row, date_orders)
+    fn pair_by_content(&mut self, candidate: &mut Candidate, date_orders: &DateOrders) {
+        while !candidate.unpaired_copies.is_empty()
+            && let Some(rows) = self.rows_by_content.get_mut(&candidate.row.content_hash)
+            && let Some(distinct_row) = rows.pop_front()
         {
-            let kind = match (is_fragment, is_rounded) {
-                (true, _) => PairKind::Fragment,
-                (false, true) => PairKind::Rounded,
-                (false, false) => PairKind::Respelled,
-            };
-            return Some((row_index, kind));
+            let kind = (self
+                .index
+                .compare_row(distinct_row, &candidate.row, date_orders))
+            .map_or(PairKind::OtherLayout, PairKind::from_match);
+            self.add_pair(candidate, distinct_row, kind);
         }
-        if row
-            .cells
-            .iter()
-            .all(|cell| self.index.find_column(cell.column).is_some())
-        {
-            return None;
-        }
-        let row_index = self
-            .rows_by_content
-            .get_mut(&row.content_hash)?
-            .pop_front()?;
-        Some((row_index, PairKind::OtherLayout))
     }
 
-    pub fn into_similar_rows(mut self) -> Vec<SimilarRow> {
+    /// Pairs the closest matches and the rows with the most cells first, so that a row with several
+    /// matches does not take the only match of another row.
+    fn pair_candidates(&mut self, date_orders: &DateOrders) {
+        let mut candidates = Vec::from_iter(std::mem::take(&mut self.candidates).into_values());
+        candidates.sort_by_cached_key(|candidate| {
+            let row = &candidate.row;
+            (
+                Reverse(candidate.comparable_cell_count),
+                row.cells.len(),
+                Reverse(count_fraction_digits(row)),
+                row.exact_hash,
+            )
+        });
+        for candidate in &mut candidates {
+            if candidate.comparable_cell_count < candidate.row.cells.len() {
+                self.pair_by_content(candidate, date_orders);
+            }
+        }
+        for (allows_fragments, allows_cleared_cells, allows_rounding) in [
+            (false, false, false),
+            (false, false, true),
+            (false, true, false),
+            (false, true, true),
+            (true, false, true),
+            (true, true, true),
+        ] {
+            let tolerance = Tolerance {
+                allows_rounding,
+                allows_cleared_cells,
+                allows_fragments,
+            };
+            for candidate in candidates
+                .iter_mut()
+                .filter(|candidate| !candidate.unpaired_copies.is_empty())
+            {
+                let copy_count = candidate.unpaired_copies.len();
+                for row_match in
+                    self.index
+                        .find_matches(&candidate.row, date_orders, tolerance, copy_count)
+                {
+                    self.add_pair(
+                        candidate,
+                        row_match.distinct_row,
+                        PairKind::from_match(row_match),
+                    );
+                }
+            }
+        }
+        if self.is_file_mostly_paired() {
+            return;
+        }
+        for candidate in candidates {
+            if candidate.copy_count == 1 && self.index.has_match(&candidate.row, date_orders) {
+                self.published_tables
+                    .entry(candidate.table_key)
+                    .or_default()
+                    .ambiguous_count += 1;
+            }
+        }
+    }
+
+    fn is_file_mostly_paired(&self) -> bool {
+        2 * self.pairs.len() >= self.file_group_keys.len()
+    }
+
+    /// `date_orders` are those of the published rows.
+    pub fn into_similar_rows(mut self, date_orders: &DateOrders) -> Vec<SimilarRow> {
+        self.pair_candidates(date_orders);
         for pair in &self.pairs {
             for (groups, key) in [
                 (
@@ -200,30 +319,29 @@ impl RowMatcher {
             }
         }
         let pair_count = self.pairs.len();
-        let is_file_mostly_paired = 2 * pair_count >= self.file_group_keys.len();
-        let mut row_indexes = HashSet::default();
-        self.pairs.sort_by_key(|pair| pair.kind);
+        let is_file_mostly_paired = self.is_file_mostly_paired();
         self.pairs.retain(|pair| {
             let file_group = &self.file_groups[&self.file_group_keys[&pair.row.row_index]];
             let group = &self.published_groups[&pair.group_key];
             let table = &self.published_tables[&pair.table_key];
             let is_table_paired =
                 table.is_mostly_paired() && table.pair_count >= MIN_TABLE_PAIR_COUNT;
-            let is_supported = match pair.kind {
+            // Many observations repeat each row of a site list or a checklist.
+            let is_lookup_table = 2 * table.ambiguous_count > table.pair_count;
+            match pair.kind {
                 PairKind::Respelled => true,
                 PairKind::Rounded => {
                     file_group.is_mostly_paired()
                         || group.is_mostly_paired()
                         || file_group.fraction_digit_count != group.fraction_digit_count
                 }
-                PairKind::Fragment => is_table_paired || is_file_mostly_paired,
+                PairKind::Fragment => is_table_paired && !is_lookup_table || is_file_mostly_paired,
                 PairKind::OtherLayout => {
                     is_table_paired
                         || is_file_mostly_paired
                             && pair_count * pair.cell_count >= MIN_RENAMED_CELL_COUNT
                 }
-            };
-            is_supported && row_indexes.insert(pair.row.row_index)
+            }
         });
         self.pairs.into_iter().map(|pair| pair.row).collect()
     }
