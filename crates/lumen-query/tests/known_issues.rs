@@ -31,3 +31,17 @@ fn known_issue_typed_column_replaces_a_misfit_with_its_next_alternative() {
         "the projection is {projection}"
     );
 }
+
+#[test]
+#[should_panic(expected = "x=4.3 does not match the same double")]
+fn known_issue_value_does_not_match_its_double_with_17_digits() {
+    let options = FilterOptions {
+        equalities: vec!["x=4.3".into()],
+        ..FilterOptions::default()
+    };
+    let filter = options.build_exact_filter().unwrap().unwrap();
+    assert!(
+        filter.matches_payload(br#"{"x":4.2999999999999998}"#),
+        "x=4.3 does not match the same double"
+    );
+}

@@ -200,4 +200,15 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    #[should_panic(expected = "a time that is cut to milliseconds does not agree")]
+    fn known_issue_rounded_time_counts_as_another_value() {
+        let [first, second] =
+            ["06:30:45.123456", "06:30:45.123"].map(|text| Spelling::from_text(text, None));
+        assert!(
+            first.compare_value(&second).is_some(),
+            "a time that is cut to milliseconds does not agree"
+        );
+    }
 }
