@@ -70,3 +70,8 @@ Neither script was run whole. All their patterns match.
   few `range-shrink` seeds that were run, and uses `full-quotas`, where 2 of 2 fail.
 - Open: `no-growth-check` is undetected. `no-signature-check` fails 2 of 2 seeds, but not with the violation that the script expects. `withdrawal-without-holders` was not detected
   in 130 s, a small part of its 100 seeds.
+
+## The majority of last holders
+
+Seed 8736 failed with 2 of 6 complete holders missing after an outage of 47 s. The checker counted 2 of 3, because the others had been complete for under a minute. Another model
+confirmed that the run is within the exception as 0.2.0 stated it. It rejected the first correction, which counted new holders even if they never returned, and proposed the present one: a new holder counts once it has returned.

@@ -27,8 +27,10 @@ type Ancestry = BTreeMap<StoreId, Timestamp>;
 #[derive(Clone)]
 struct LastHolders {
     time: Timestamp,
-    /// The machines of `store_ids`, of the store itself, and of holders too new to be in `store_ids`.
-    machine_count: usize,
+    /// The peers of `store_ids`, the store's own, and those of `new_ids` that have returned.
+    counted_ids: BTreeSet<PeerId>,
+    /// The complete holders, including those too new to be in `store_ids`.
+    new_ids: BTreeSet<PeerId>,
     store_ids: BTreeSet<StoreId>,
     /// Those that the store has not met since.
     awaited_ids: BTreeSet<PeerId>,
@@ -39,7 +41,9 @@ impl LastHolders {
         let awaited_peers = self.awaited_ids.iter().map(|id| timeline.get_peer(id));
         Outage {
             duration: end.saturating_duration_since(self.time),
-            last_machine_count: self.machine_count,
+            last_machine_count: count_distinct_machines(
+                self.counted_ids.iter().map(|id| timeline.get_peer(id)),
+            ),
             missing_machine_count: count_distinct_machines(awaited_peers),
             // A store that returns outdated counts as returned, which only widens the exception.
             outdated_machine_count: 0,
@@ -259,18 +263,15 @@ impl Tracer<'_> {
             let holders = self.lineages.iter().filter(is_last_holder);
             let store_ids =
                 BTreeSet::from_iter(holders.map(|(id, other)| (*id, other.restore_count)));
-            let peer = self.timeline.get_peer(peer_id);
-            let complete_peers = (self.lineages.iter())
-                .filter(|(_, other)| other.is_unbroken_since(time))
-                .map(|(id, _)| self.timeline.get_peer(id))
-                .filter(|other| !self.timeline.are_separated(peer, other, recent));
+            let is_complete = |(id, other): &(&PeerId, &Lineage)| {
+                let [peer, other_peer] = [peer_id, id].map(|id| self.timeline.get_peer(id));
+                other.is_unbroken_since(time)
+                    && !self.timeline.are_separated(peer, other_peer, recent)
+            };
             lineage.last_holders.push(LastHolders {
                 time,
-                machine_count: count_distinct_machines(
-                    (store_ids.iter().map(|(id, _)| id).chain([peer_id]))
-                        .map(|id| self.timeline.get_peer(id))
-                        .chain(complete_peers),
-                ),
+                counted_ids: (store_ids.iter().map(|(id, _)| *id).chain([*peer_id])).collect(),
+                new_ids: (self.lineages.iter().filter(is_complete).map(|(id, _)| *id)).collect(),
                 awaited_ids: store_ids.iter().map(|(id, _)| *id).collect(),
                 store_ids,
             });
@@ -324,6 +325,9 @@ impl Tracer<'_> {
                 holders
                     .awaited_ids
                     .retain(|id| !peer_ids.contains(id) && !has_withdrawn(*id));
+                holders
+                    .counted_ids
+                    .extend(holders.new_ids.intersection(peer_ids));
                 if holders.get_outage(self.timeline, time).resembles_churn() {
                     holders.awaited_ids.clear();
                 }

@@ -295,3 +295,19 @@ fn peer_without_an_address_of_any_holder_may_not_confirm_an_absence() {
         .add_unreachable_peers(SAVE_SECONDS + 1001, &[9], &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
     assert!(is_miss_wrong(history));
 }
+
+#[test]
+fn new_last_holders_count_toward_the_majority_only_once_they_have_returned() {
+    let restart_network = |returning_peers: &[u8]| {
+        let history = [6, 7, 8].iter().fold(create_history(), |history, &index| {
+            let state = ChunkState::Complete;
+            history
+                .add_slice(SAVE_SECONDS + 50, index, AddressRange::new(0, 1), state)
+                .add_slice(SAVE_SECONDS + 90, index, AddressRange::FULL, state)
+        });
+        (history.stop_peers(SAVE_SECONDS + 100, &[4, 5, 6, 7, 8, 9]))
+            .start_peers(SAVE_SECONDS + 200, returning_peers)
+    };
+    assert!(!is_miss_wrong(restart_network(&[6, 7, 8, 9])));
+    assert!(is_miss_wrong(restart_network(&[9])));
+}
