@@ -2,7 +2,7 @@
 //! table. No I/O.
 //!
 //! Every absent contact has a backoff, and all share one rate limit, so the traffic is bounded
-//! however many contacts are offline. A probe is one datagram; only a reply causes a look-up.
+//! however many contacts are offline. A probe is one datagram per route; only a reply causes a look-up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

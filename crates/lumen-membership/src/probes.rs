@@ -32,7 +32,7 @@ pub(super) fn start_probes(membership: &Arc<Membership>) {
                 let network = &membership.network;
                 drop(
                     network
-                        .send_notification(&address, Service::Membership, &Request::Probe)
+                        .send_probe(&address, Service::Membership, &Request::Probe)
                         .await,
                 )
             }),

@@ -206,8 +206,32 @@ impl Network {
         service: Service,
         message: &Message,
     ) -> Result<(), NetError> {
+        self.send_one_way_message(address, service, message, 0)
+            .await
+    }
+
+    /// Like [`Self::send_notification`], on every known route at once, because `address` may be stale.
+    pub async fn send_probe<Message: Serialize + Sync>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        message: &Message,
+    ) -> Result<(), NetError> {
+        self.send_one_way_message(address, service, message, crate::Router::ALL_ROUTES_ATTEMPT)
+            .await
+    }
+
+    async fn send_one_way_message<Message: Serialize + Sync>(
+        &self,
+        address: &PeerAddress,
+        service: Service,
+        message: &Message,
+        attempt: u32,
+    ) -> Result<(), NetError> {
         let frame = encode_message(message)?;
-        let sending = self.state.send_one_way_frame(address, service, &frame);
+        let sending = self
+            .state
+            .send_one_way_frame(address, service, &frame, attempt);
         timeout(NOTIFICATION_TIMEOUT, sending).await?
     }
 

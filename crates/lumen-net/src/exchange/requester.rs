@@ -100,12 +100,16 @@ impl<'a> Request<'a> {
         })
     }
 
-    async fn send_under_limit(&self, progress: Option<&TransferProgress>) -> Result<(), NetError> {
+    async fn send_under_limit(
+        &self,
+        attempt: u32,
+        progress: Option<&TransferProgress>,
+    ) -> Result<(), NetError> {
         let mut throttle = Throttle::new(&self.network.rate_limits.upload, self.service);
         throttle.progress = progress.cloned();
         throttle.charge_bytes(self.message.len()).await;
         self.network.pool.lock().check_running()?;
-        self.send_fragments(0);
+        self.send_fragments(attempt);
         Ok(())
     }
 
@@ -139,7 +143,7 @@ impl<'a> Request<'a> {
     ) -> Result<Option<Bytes>, NetError> {
         let (exchanges, peer_id) = (&self.network.exchanges, self.key.remote_id);
         let mut registration = Registration::new(exchanges, self.key);
-        self.send_under_limit(progress).await?;
+        self.send_under_limit(0, progress).await?;
         let min_delay = match self.service {
             Service::Write => MIN_WRITE_RETRANSMISSION_DELAY,
             _ => MIN_RETRANSMISSION_DELAY,
@@ -260,16 +264,17 @@ impl NetworkState {
         }
     }
 
-    /// Sends `frame` once. On a stream, it waits until the handler has ended.
+    /// Sends `frame` once, on the routes of `attempt`. On a stream, it waits until the handler has ended.
     pub async fn send_one_way_frame(
         self: &Arc<Self>,
         address: &PeerAddress,
         service: Service,
         frame: &[u8],
+        attempt: u32,
     ) -> Result<(), NetError> {
         let delivery = Delivery::DatagramsOrStream;
         if let Some(request) = Request::new(self, address, service, frame, None, delivery) {
-            return request.send_under_limit(None).await;
+            return request.send_under_limit(attempt, None).await;
         }
         let mut receiver = Box::pin(self.send_on_stream(address, service, frame)).await?;
         match Box::pin(receiver.receive_frame(MAX_FRAME_BYTES)).await {

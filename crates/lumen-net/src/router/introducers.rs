@@ -96,11 +96,11 @@ impl Introducers {
             .fold(entry.sent_at + KEEP_ALIVE_INTERVAL, Instant::min)
     }
 
+    /// Keeps the other addresses of the same peer, because `introducer` may be the stale one.
     pub fn insert_candidate(&mut self, now: Instant, introducer: Introducer) {
         if (self.candidates.iter()).any(|candidate| candidate.introducer == introducer) {
             return;
         }
-        self.remove_candidate(introducer.peer_id);
         if self.candidates.len() >= MAX_CANDIDATES {
             let candidates = self.candidates.iter().enumerate();
             let worst = candidates.max_by_key(|(_, candidate)| candidate.backoff.attempt_count);

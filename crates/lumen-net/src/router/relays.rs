@@ -24,6 +24,8 @@ struct Relay {
     is_configured: bool,
     /// Where the latest query went.
     socket_addresses: Vec<SocketAddr>,
+    /// What the host name has resolved to at other peers, newest first.
+    advertised_addresses: Vec<SocketAddr>,
     /// The key that the relay has proved, and where it answers. Until then, the URL may pin a peer's key.
     introducer: Option<Introducer>,
     /// `None` once the relay has answered.
@@ -67,9 +69,20 @@ impl Relays {
             url,
             is_configured,
             socket_addresses: Vec::new(),
+            advertised_addresses: Vec::new(),
             introducer: None,
             query_backoff: create_query_backoff(now),
         });
+    }
+
+    fn record_advertised_address(&mut self, url: &RelayUrl, address: SocketAddr) {
+        if url.authority().parse::<SocketAddr>().is_err()
+            && let Some(relay) = self.relays.iter_mut().find(|relay| relay.url == *url)
+        {
+            relay.advertised_addresses.retain(|other| *other != address);
+            relay.advertised_addresses.insert(0, address);
+            relay.advertised_addresses.truncate(MAX_SOCKET_ADDRESSES);
+        }
     }
 
     fn find_relay(&self, peer_id: PeerId) -> Option<&Relay> {
@@ -104,8 +117,12 @@ impl Relays {
 
     /// The URLs of the relays among `introducers`, then of the configured ones.
     pub fn list_advertised_urls(&self, introducers: &[Introducer]) -> Vec<String> {
-        let used =
-            (introducers.iter()).filter_map(|introducer| self.find_relay(introducer.peer_id));
+        // A relay that has moved has several URLs with one key.
+        let used = introducers.iter().filter_map(|introducer| {
+            (self.relays.iter())
+                .find(|relay| relay.introducer == Some(*introducer))
+                .or_else(|| self.find_relay(introducer.peer_id))
+        });
         let mut urls = Vec::new();
         for relay in used.chain(self.relays.iter().filter(|relay| relay.is_configured)) {
             let url = relay.url.to_string();
@@ -137,8 +154,19 @@ impl Router {
 
     pub(super) fn learn_relays(&mut self, now: Instant, address: &PeerAddress) {
         let texts = address.relay_urls.iter().take(MAX_RELAYS_PER_ADDRESS);
-        for url in texts.filter_map(|text| text.parse().ok()) {
-            self.relays.insert_relay(now, url, false);
+        let urls = Vec::from_iter(texts.filter_map(|text| text.parse::<RelayUrl>().ok()));
+        for url in &urls {
+            self.relays.insert_relay(now, url.clone(), false);
+        }
+        for introducer in address
+            .introducers
+            .iter()
+            .take(PeerAddress::MAX_INTRODUCERS)
+        {
+            let is_pinned = |url: &&RelayUrl| url.public_key_pin == compute_pin(introducer.peer_id);
+            if let Some(url) = urls.iter().find(is_pinned) {
+                (self.relays).record_advertised_address(url, introducer.socket_address);
+            }
         }
     }
 
@@ -159,15 +187,17 @@ impl Router {
                 .copied()
                 .take(MAX_SOCKET_ADDRESSES)
                 .collect();
-            let packet = encode_relay_query(
-                compute_query_proof(&relay.secret, self.local_id).into(),
-                self.local_id,
-            );
             for address in relay.socket_addresses.clone() {
-                let (link, packet) = (self.links.select_link(address), packet.clone());
-                self.send_to_advertised(now, Transmit { link, packet }, false);
+                self.send_relay_query(now, index, address);
             }
         }
+    }
+
+    fn send_relay_query(&mut self, now: Instant, relay_index: usize, address: SocketAddr) {
+        let proof = compute_query_proof(&self.relays.relays[relay_index].secret, self.local_id);
+        let packet = encode_relay_query(proof.into(), self.local_id);
+        let link = self.links.select_link(address);
+        self.send_to_advertised(now, Transmit { link, packet }, false);
     }
 
     pub(super) fn query_relays(&mut self, now: Instant) {
@@ -177,6 +207,12 @@ impl Router {
                 .is_some_and(|backoff| backoff.try_start_attempt(now, QUERY_RETRY_INTERVAL))
             {
                 let authority = relay.url.authority().to_owned();
+                // The first attempt got no answer, so the name server may have failed.
+                if (relay.query_backoff).is_some_and(|backoff| backoff.attempt_count > 1) {
+                    for address in relay.advertised_addresses.clone() {
+                        self.send_relay_query(now, index, address);
+                    }
+                }
                 match authority.parse() {
                     Ok(address) => self.handle_host_lookup(now, &authority, &[address]),
                     Err(_) if self.relays.host_lookups.contains(&authority) => {}
@@ -208,7 +244,9 @@ impl Router {
     ) {
         let socket_address = link.remote_address();
         let Some(relay) = self.relays.relays.iter_mut().find(|relay| {
-            relay.socket_addresses.contains(&socket_address)
+            (relay.socket_addresses.contains(&socket_address)
+                || (relay.query_backoff.is_some()
+                    && relay.advertised_addresses.contains(&socket_address)))
                 && relay.secret == secret
                 && relay.url.public_key_pin == compute_pin(peer_id)
         }) else {

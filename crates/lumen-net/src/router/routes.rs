@@ -144,6 +144,9 @@ impl Peer {
 }
 
 impl Router {
+    /// The `attempt` of [`Self::send_request`] that uses every known route at once.
+    pub const ALL_ROUTES_ATTEMPT: u32 = u32::MAX;
+
     pub(super) fn get_peer(&mut self, now: Instant, peer_id: PeerId) -> &mut Peer {
         let short_id = ShortId::from(peer_id);
         let route_offset = match self.peers.get(&short_id) {
@@ -315,8 +318,12 @@ impl Router {
             .into_iter())
         .chain(own_relays)
         {
-            let group = create_group(&relay);
-            if !address.is_public && address.has_route() && !groups.contains(&group) {
+            let mut group = create_group(&relay);
+            if address.has_route() && !groups.iter().any(|other| other.contains(&group[0])) {
+                // `is_public` may be stale, but packet loss is the likelier cause of a retransmission.
+                if address.is_public {
+                    group.extend(groups.first().map(|first| first[0]));
+                }
                 groups.push(group);
             }
         }
@@ -368,6 +375,15 @@ impl Router {
         groups.extend(advertised.filter(|group| *group != Vec::from_iter(selected)));
         match groups.len() {
             0 => Vec::from_iter(expired),
+            _ if attempt == Self::ALL_ROUTES_ATTEMPT => {
+                let mut routes = Vec::new();
+                for route in groups.concat() {
+                    if !routes.contains(&route) {
+                        routes.push(route);
+                    }
+                }
+                routes
+            }
             count => groups.swap_remove(attempt as usize % count),
         }
     }

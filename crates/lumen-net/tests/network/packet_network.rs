@@ -214,10 +214,11 @@ impl Host {
         self.gateway.lock().ip = None;
     }
 
-    /// Moves the host behind another gateway, without notice to its router.
-    pub fn change_gateway(self: &Arc<Self>, kind: HostKind) {
+    /// Moves the host behind another gateway, without notice to its router. Returns its new address.
+    pub fn change_gateway(self: &Arc<Self>, kind: HostKind) -> SocketAddr {
         let ip = self.network.allocate_ip(Arc::downgrade(self));
         *self.gateway.lock() = Gateway::new(kind, ip);
+        (ip, PORT).into()
     }
 
     pub fn send_quic(&self, receiver_id: PeerId, packet: &[u8]) {

@@ -5,6 +5,7 @@ mod forwarding;
 mod introducers;
 mod reachability;
 mod round;
+mod stale_addresses;
 
 use std::sync::Arc;
 use std::time::Duration;
