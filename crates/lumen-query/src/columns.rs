@@ -88,14 +88,14 @@ impl Column {
     }
 
     fn project_value<'a>(&self, members: &Members<'a>) -> Option<ProjectedValue<'a>> {
-        self.field.find_value(members, &|value| {
+        let (value, text) = self.field.find_value(members, &|value| {
             let text = get_cell_text(value);
-            match self.declared_type {
-                _ if text.trim().is_empty() => None,
-                Some(column_type) => column_type.parse_cell(text).map(ProjectedValue::Converted),
-                None => Some(ProjectedValue::Unchanged(value)),
-            }
-        })
+            (!text.trim().is_empty()).then_some((value, text))
+        })?;
+        match self.declared_type {
+            Some(column_type) => column_type.parse_cell(text).map(ProjectedValue::Converted),
+            None => Some(ProjectedValue::Unchanged(value)),
+        }
     }
 }
 
@@ -127,8 +127,8 @@ impl Columns {
         (self.0.iter()).map(|column| (column.name.as_str(), column.declared_type))
     }
 
-    /// A JSON object with one member per column: the first value of its field that is not blank and
-    /// has the declared type, or else null.
+    /// A JSON object with one member per column: the first value of its field that is not blank, or
+    /// null if it has none or that value lacks the declared type.
     pub fn project_payload(&self, payload: &[u8]) -> Vec<u8> {
         let members = Members::from_payload(payload).unwrap_or(Members(Vec::new()));
         let columns = self.0.iter();

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use crate::number::parse_number_with;
+use crate::number::{MAX_EXACT_DIGIT_COUNT, parse_number_with};
 use crate::parse_finite_number;
 
 /// The number `sign * 0.digits * 10^exponent`, within the range of an `f64`.
@@ -18,10 +18,17 @@ pub(crate) struct Decimal {
 }
 
 impl Decimal {
-    /// Accepts the spellings of [`parse_finite_number`].
+    /// Accepts the spellings of [`parse_finite_number`]. A fraction that is a printed `f64`, such as
+    /// `4.2999999999999998`, has the value of that float's shortest form.
     pub fn parse(text: &str) -> Option<Self> {
         parse_finite_number(text)?;
-        parse_number_with(&text.trim().replace('−', "-"), Self::parse_literal)
+        let number = parse_number_with(&text.trim().replace('−', "-"), Self::parse_literal)?;
+        let digit_count = number.digits.len();
+        let is_fraction = digit_count as i64 > number.exponent;
+        if digit_count > MAX_EXACT_DIGIT_COUNT && is_fraction && number.fits_float() {
+            return Self::parse_literal(&format!("{:e}", number.rounded));
+        }
+        Some(number)
     }
 
     fn parse_literal(text: &str) -> Option<Self> {

@@ -6,7 +6,9 @@ use serde_json::value::RawValue;
 
 use crate::decimal::Decimal;
 use crate::field::{Field, find_in_members, parse_array};
-use crate::filter::{Condition, Predicate, normalize_text, starts_with_words};
+use crate::filter::{
+    Condition, MAX_FILTER_VALUE_COUNT, Predicate, normalize_text, starts_with_words,
+};
 use crate::number::{is_code, is_json_number, parse_quantity};
 use crate::{Filter, Members, QueryError, get_cell_text, parse_finite_number};
 
@@ -24,7 +26,7 @@ pub(crate) struct ComparedValue {
 
 impl ComparedValue {
     pub fn parse(value: &str) -> Self {
-        let text = normalize_text(value);
+        let text = fold_case(normalize_text(value));
         let is_digit_symbol = |character: char| {
             character.is_numeric() && !matches!(character, '0'..='9' | '０'..='９')
         };
@@ -44,7 +46,7 @@ impl ComparedValue {
 #[derive(Clone, Debug)]
 pub(crate) enum ExactPredicate {
     Equals(ComparedValue),
-    /// The words are normalized.
+    /// The words are normalized, and their case is folded.
     StartsWithWords(String),
     /// The bounds are inclusive.
     InRange {
@@ -86,18 +88,34 @@ impl ExactPredicate {
     }
 }
 
-/// The normalized `text`, and what its uppercase and lowercase forms normalize to. They differ for `ς` and `ß`.
+/// The letters that have the uppercase form of other lowercase letters, each with those.
+const CASE_FOLDINGS: [(char, &str); 2] = [('ß', "ss"), ('ς', "σ")];
+
+/// Applies [`CASE_FOLDINGS`] to the normalized `text`.
+pub(crate) fn fold_case(mut text: String) -> String {
+    for (letter, replacement) in CASE_FOLDINGS {
+        if text.contains(letter) {
+            text = text.replace(letter, replacement);
+        }
+    }
+    text
+}
+
+/// The normalized texts that [`fold_case`] maps to `text`, which is the first. The list ends once it
+/// is too long for a [`Filter`].
 fn list_case_spellings(text: &str) -> Vec<String> {
     let mut spellings = vec![text.to_owned()];
-    if text.contains(['σ', 'ς', 'ß']) {
-        let uppercase = text.to_uppercase();
-        for spelling in [
-            normalize_text(&uppercase),
-            normalize_text(&uppercase.to_lowercase()),
-        ] {
-            if !spellings.contains(&spelling) {
-                spellings.push(spelling);
-            }
+    // From the end, so that a replacement changes no earlier index.
+    for (index, _) in text.char_indices().rev() {
+        for (letter, replacement) in CASE_FOLDINGS {
+            let variants = Vec::from_iter(spellings.iter().filter_map(|spelling| {
+                let suffix = spelling[index..].strip_prefix(replacement)?;
+                Some(format!("{}{letter}{suffix}", &text[..index]))
+            }));
+            spellings.extend(variants);
+        }
+        if spellings.len() > MAX_FILTER_VALUE_COUNT {
+            break;
         }
     }
     spellings
@@ -136,10 +154,9 @@ impl ExactCondition {
                 };
                 (quantity.is_some() && *quantity == expected.quantity)
                     || (cell.has_digit_symbol == expected.has_digit_symbol
-                        && list_case_spellings(&expected.text).contains(&cell.text))
+                        && cell.text == expected.text)
             }
-            ExactPredicate::StartsWithWords(words) => (list_case_spellings(words).iter())
-                .any(|words| starts_with_words(&cell.text, words)),
+            ExactPredicate::StartsWithWords(words) => starts_with_words(&cell.text, words),
             ExactPredicate::InRange { min, max } => number
                 .as_ref()
                 .is_some_and(|number| (min..=max).contains(&number)),

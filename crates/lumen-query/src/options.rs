@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::decimal::Decimal;
-use crate::exact_filter::{ComparedValue, ExactCondition, ExactPredicate};
+use crate::exact_filter::{ComparedValue, ExactCondition, ExactPredicate, fold_case};
 use crate::field::{Field, LATITUDE_ALIAS, LONGITUDE_ALIAS, SPECIES_ALIAS};
 use crate::filter::normalize_text;
 use crate::{ExactFilter, Filter, MAX_FILTER_VALUE_COUNT, QueryError};
@@ -114,7 +114,7 @@ fn check_option(is_valid: bool, cause: &str) -> Result<(), QueryError> {
 }
 
 fn parse_species(name: &str) -> Result<(Field, ExactPredicate), QueryError> {
-    let words = normalize_text(name);
+    let words = fold_case(normalize_text(name));
     check_option(!words.is_empty(), "the name is empty")?;
     let predicate = ExactPredicate::StartsWithWords(words);
     Ok((Field::parse(SPECIES_ALIAS)?, predicate))

@@ -1,6 +1,6 @@
 //! Values that rounding or normalization must not change.
 
-use lumen_query::{Cell, ColumnType, FilterOptions, TypeHint, TypeInference};
+use lumen_query::{Cell, ColumnType, Columns, FilterOptions, TypeHint, TypeInference};
 use serde_json::value::RawValue;
 
 #[track_caller]
@@ -151,6 +151,50 @@ fn integer_conversion_does_not_round() {
             ColumnType::Integer.parse_cell(text.into()),
             expected.map(Cell::Integer),
             "{text}"
+        );
+    }
+}
+
+#[test]
+fn printed_doubles_equal_their_shortest_form() {
+    for options in [
+        serde_json::json!({"equalities": ["x=4.3"]}),
+        serde_json::json!({"equalities": ["x=4.2999999999999998"]}),
+        serde_json::json!({"ranges": ["x=4.3..51.2"]}),
+    ] {
+        assert_matches(
+            options,
+            &[r#"{"x":4.2999999999999998}"#, r#"{"x":"4,3"}"#],
+            &[r#"{"x":4.2999999999999997}"#, r#"{"x":4.2999999999999989}"#],
+        );
+    }
+}
+
+#[test]
+fn sharp_s_matches_its_uppercase_form() {
+    assert_matches(
+        serde_json::json!({"equalities": ["x=SCHLOSSSTRASSE"]}),
+        &[r#"{"x":"Schloßstraße"}"#, r#"{"x":"Schlossstraße"}"#],
+        &[r#"{"x":"Schloßtraße"}"#],
+    );
+    // Holders cannot receive every spelling of this value.
+    assert_matches(
+        serde_json::json!({"equalities": [format!("x={}", "MASS ".repeat(40))]}),
+        &[&format!(r#"{{"x":"{}"}}"#, "Maß ".repeat(40))],
+        &[r#"{"x":"Maß"}"#],
+    );
+}
+
+#[test]
+fn misfit_of_a_typed_column_is_null_despite_an_alternative() {
+    let columns = Columns::parse(&["a|b:integer".into()]).unwrap().unwrap();
+    for (payload, expected) in [
+        (r#"{"a":2.5,"b":7}"#, r#"{"a":null}"#),
+        (r#"{"a":" ","b":7}"#, r#"{"a":7}"#),
+    ] {
+        assert_eq!(
+            columns.project_payload(payload.as_bytes()),
+            expected.as_bytes()
         );
     }
 }
