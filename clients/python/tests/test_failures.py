@@ -34,6 +34,16 @@ def test_cursor_is_locked_from_the_listing_until_it_is_saved_or_closed(writer, t
     assert writer.read_table(author=key.author, cursor=first).num_rows == 0
 
 
+@pytest.mark.parametrize("method", ["read_table", "list_records"])
+def test_failed_listing_releases_its_cursor(writer, tmp_path, method):
+    key = AuthorKey.generate()
+    save_payloads(writer, key, [{"n": 1}])
+    first, second = Cursor(tmp_path / "cursor"), Cursor(tmp_path / "cursor")
+    with pytest.raises(LumenError):
+        list(getattr(create_mock_client(b"1"), method)(author=key.author, cursor=first))
+    assert writer.read_table(author=key.author, cursor=second).num_rows == 1
+
+
 def test_joined_pages_equal_the_parquet_export(writer, data_directories, monkeypatch):
     monkeypatch.setattr(ring_walk, "PAGE_RECORD_COUNT", 1)
     key = AuthorKey.generate()

@@ -142,11 +142,12 @@ class Client:
         Raises `IncompleteListingError` after the last record if any range was uncovered.
         """
         selection = self._build_selection(since_us, until_us, author, filter)
-        for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE, {}):
-            for record in decode_record_stream(page):
-                yield record
-                if cursor is not None:
-                    cursor.add_id(record.id)
+        with _release_lock_on_error(cursor):
+            for page in self._list_pages(selection, cursor, RECORD_STREAM_MEDIA_TYPE, {}):
+                for record in decode_record_stream(page):
+                    yield record
+                    if cursor is not None:
+                        cursor.add_id(record.id)
 
     def read_table(
         self,
@@ -169,7 +170,8 @@ class Client:
         selection = self._build_selection(since_us, until_us, author, filter)
         names = None if columns is None else list_texts("columns", columns)
         layout: Parameters = {"columns": names, "text_copies": "true"}
-        table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, layout))
+        with _release_lock_on_error(cursor):
+            table = join_pages(self._list_pages(selection, cursor, PARQUET_MEDIA_TYPE, layout))
         if cursor is not None:
             for record_id in table["record_id"].to_pylist():
                 cursor.add_id(record_id)
@@ -268,6 +270,17 @@ class Client:
         except (ValueError, KeyError, TypeError):
             api_error = LumenError("invalid_response", f"HTTP status {response.status_code}")
         raise api_error
+
+
+@contextlib.contextmanager
+def _release_lock_on_error(cursor: Cursor | None) -> Iterator[None]:
+    """The traceback of an exception keeps `cursor` alive, which would block a retry."""
+    try:
+        yield
+    except Exception:
+        if cursor is not None:
+            cursor.release_lock()
+        raise
 
 
 @contextlib.contextmanager

@@ -41,7 +41,8 @@ class Cursor:
     """The records that earlier listings have returned. The file at `path` need not exist yet.
 
     The file changes only in `save`. Call that once the listed records are stored.
-    A listing locks the cursor until `save`, `close` or the deletion of this object.
+    A listing locks the cursor until it raises, or until `save`, `close` or the deletion of this
+    object.
     """
 
     def __init__(self, path: str | Path) -> None:
@@ -92,6 +93,10 @@ class Cursor:
     def close(self) -> None:
         """Releases the lock, and discards the IDs that are not saved."""
         self._new_ids = set()
+        self.release_lock()
+
+    def release_lock(self) -> None:
+        """Lets other listings use the file. `save` can still add the received records."""
         if self._lock is not None:
             (_, close_file), self._lock = self._lock, None
             close_file()
