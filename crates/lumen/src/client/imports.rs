@@ -43,7 +43,7 @@ impl Client {
             let id = id.to_str()?.parse()?;
             Ok(Ok(ImportLease { id, _body: body }))
         };
-        exchange.await.map_err(ClientError::Connection)?
+        self.run_exchange(exchange).await?
     }
 
     pub(crate) async fn update_import(

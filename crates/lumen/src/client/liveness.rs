@@ -6,7 +6,7 @@ use http_body_util::Full;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
 
-use super::Client;
+use super::{Client, ClientError};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(25);
@@ -14,8 +14,21 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(25);
 const MAX_PROBE_TIMEOUT_COUNT: u32 = 2;
 
 impl Client {
+    /// Awaits `exchange`, unless the peer stops responding.
+    pub(super) async fn run_exchange<T>(
+        &self,
+        exchange: impl Future<Output = Result<T, Box<dyn std::error::Error + Send + Sync>>>,
+    ) -> Result<T, ClientError> {
+        let result = tokio::select! {
+            biased;
+            result = exchange => result,
+            error = self.wait_until_unresponsive() => Err(error),
+        };
+        result.map_err(ClientError::Connection)
+    }
+
     /// Returns an error once consecutive requests for `/health` have timed out.
-    pub(super) async fn wait_until_unresponsive(&self) -> Box<dyn std::error::Error + Send + Sync> {
+    async fn wait_until_unresponsive(&self) -> Box<dyn std::error::Error + Send + Sync> {
         let mut timeout_count = 0;
         while timeout_count < MAX_PROBE_TIMEOUT_COUNT {
             sleep(PROBE_INTERVAL).await;
@@ -58,6 +71,15 @@ mod tests {
             .await?
             .unwrap_err();
         assert!(format!("{error:?}").contains("has not responded for 60 s"));
+        Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn import_at_frozen_peer_fails() -> anyhow::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let client = Client::new(listener.local_addr()?, "token");
+        let result = timeout(OPERATION_DURATION, client.start_import(&Default::default())).await?;
+        assert!(matches!(result, Err(ClientError::Connection(_))));
         Ok(())
     }
 

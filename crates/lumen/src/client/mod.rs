@@ -347,12 +347,7 @@ impl Client {
                 body.collect().await?.to_bytes(),
             ))
         };
-        let result = tokio::select! {
-            biased;
-            result = exchange => result,
-            error = self.wait_until_unresponsive() => Err(error),
-        };
-        result.map_err(ClientError::Connection)
+        self.run_exchange(exchange).await
     }
 
     async fn read_verified_record(

@@ -1,7 +1,6 @@
 """Commands that do not end."""
 
 import contextlib
-import signal
 import subprocess
 import time
 from collections.abc import Iterator
@@ -46,16 +45,3 @@ def test_sync_ends_when_the_own_disk_stalls(
 
     with freeze_file_system(namespace, mount_point):
         assert poll_until(lambda: process.poll() is not None, 90), peer
-
-
-@expect_failure("the request that starts an import has no timeout")
-def test_import_ends_when_its_peer_is_frozen(cluster: Cluster, is_control: bool) -> None:
-    """Other commands, such as the control's `status`, end after 60 s without a response."""
-    [peer] = cluster.add_peers(1)
-    path = cluster.directory / "list.csv"
-    path.write_text("species,count\nArdea cinerea,1\n")
-    peer.process.send_signal(signal.SIGSTOP)
-
-    process = peer.start_command("status") if is_control else peer.start_command("import", path)
-
-    assert poll_until(lambda: process.poll() is not None, 75)
