@@ -215,7 +215,7 @@ impl Comparator<'_> {
                     matcher.add_file_row(row_index, row, file_date_orders);
                 }
             })
-            .map(|()| matcher.finish_file())
+            .map(|()| matcher.finish_file(self.file.summary.row_count))
         })?;
         let mut unvisited_rows =
             foldhash::HashSet::from_iter(remainder.published_rows.iter().copied());

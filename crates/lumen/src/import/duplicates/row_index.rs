@@ -227,6 +227,7 @@ impl RowIndex {
         Some(self.columns.get_index_of(&key)? as u32)
     }
 
+    /// A row that fills a cell in one of these columns, and clears another, matches nothing.
     pub fn mark_published_columns(&mut self, published_row: &ComparableRow) {
         for cell in &published_row.cells {
             if let Some(values) = self.columns.get_mut(&cell.column) {

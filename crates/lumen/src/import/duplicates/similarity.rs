@@ -118,6 +118,8 @@ pub struct RowMatcher {
     /// The published rows by their set of columns.
     published_tables: HashMap<u64, Group>,
     pairs: Vec<Pair>,
+    /// Most rows of the file are published, so a published row that it lacks may have been edited.
+    is_edited_file: bool,
 }
 
 impl RowMatcher {
@@ -136,8 +138,10 @@ impl RowMatcher {
             .insert(row_index, add_to_group(&mut self.file_groups, row));
     }
 
-    /// Call this between the rows of the file and the published ones.
-    pub fn finish_file(&mut self) {
+    /// Call this between the rows of the file and the published ones. `row_count` includes the rows
+    /// of the file that were not added.
+    pub fn finish_file(&mut self, row_count: usize) {
+        self.is_edited_file = 2 * self.file_group_keys.len() <= row_count;
         self.index.index_columns();
     }
 
@@ -157,7 +161,9 @@ impl RowMatcher {
             .entry(table_key)
             .or_default()
             .row_count += 1;
-        self.index.mark_published_columns(row);
+        if !self.is_edited_file {
+            self.index.mark_published_columns(row);
+        }
         let key = (row.exact_hash, row.content_hash);
         if let Some(candidate) = self.candidates.get_mut(&key) {
             candidate.unpaired_copies.push_back(published_row);

@@ -64,13 +64,16 @@ impl Spelling {
 
     /// `None` if no reading of this cell is one of `other`.
     pub fn compare_value(&self, other: &Self) -> Option<Agreement> {
-        let has_time =
-            |left: &TimeReading| other.times.iter().any(|right| left.matches_reading(*right));
         if self.text_hash == other.text_hash && self.numbers.is_empty() && other.numbers.is_empty()
-            || self.times.iter().any(has_time)
         {
             return Some(Agreement::Equal);
         }
+        let time_agreements = (self.times.iter()).flat_map(|left| {
+            other
+                .times
+                .iter()
+                .filter_map(|right| left.compare_reading(*right))
+        });
         let pairs = (self.numbers.iter())
             .flat_map(|left| other.numbers.iter().map(move |right| (left, right)));
         pairs
@@ -84,6 +87,7 @@ impl Spelling {
                 (left.matches_reading(*right) || is_equal && self.text_hash == other.text_hash)
                     .then_some(agreement)
             })
+            .chain(time_agreements)
             .min()
     }
 }
@@ -181,6 +185,15 @@ mod tests {
             ("2024-05-17", "20240517", true),
             ("06:30", "06.30", true),
             ("51.25", "51.25°", true),
+            ("06:30:45.123456", "06:30:45.123", true),
+            ("06:30:45.16", "06:30:45.2", true),
+            ("2024-05-17T23:59:59.9996Z", "2024-05-18 00:00:00.000", true),
+            ("2024-05-17T06:30:45", "45429.2714", true),
+            ("2024-05-17T06:31:01", "45429.2715", true),
+            ("2024-05-17T06:30:20", "45429.2714", false),
+            ("06:30:45.100", "06:30:45.123", false),
+            ("06:30:45.1", "06:30:45.2", false),
+            ("06:30:45.123456", "06:30:45.125", false),
             ("3.54", "3.50", false),
             ("2.674", "2.68", false),
             ("-2.68", "2.7", false),
@@ -199,16 +212,5 @@ mod tests {
                 assert_eq!(agreement.is_some(), expected, "{left} and {right}");
             }
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "a time that is cut to milliseconds does not agree")]
-    fn known_issue_rounded_time_counts_as_another_value() {
-        let [first, second] =
-            ["06:30:45.123456", "06:30:45.123"].map(|text| Spelling::from_text(text, None));
-        assert!(
-            first.compare_value(&second).is_some(),
-            "a time that is cut to milliseconds does not agree"
-        );
     }
 }

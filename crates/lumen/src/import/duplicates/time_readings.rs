@@ -4,13 +4,15 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
 use super::rounding::NumberReading;
-use super::spelling::hash_value;
+use super::spelling::{Agreement, hash_value};
 use crate::import::DateOrder;
 use crate::import::dates::parse_timestamp;
 
 /// A spreadsheet's serial date counts days.
 const UNIX_EPOCH_SERIAL_DATE: f64 = 25_569.0;
 const SECONDS_PER_DAY: f64 = 86_400.0;
+const SECOND_NS: i64 = 1_000_000_000;
+const MINUTE_NS: i64 = 60 * SECOND_NS;
 /// Dutch, German, French, Spanish, Italian, Portuguese and Scandinavian names.
 const LOCAL_MONTH_NAMES: [&str; 12] = [
     "januari jänner janvier enero gennaio janeiro",
@@ -31,33 +33,23 @@ const LOCAL_MONTH_NAMES: [&str; 12] = [
 pub struct TimeReading {
     /// Covers the fields that every notation states.
     pub key: u64,
-    /// The century, second and nanosecond, if the text states them.
-    optional_fields: [Option<i32>; 3],
+    century: Option<i16>,
+    /// Nanoseconds since the minute of `key`. Beyond that minute in a reading that rounding carries into it.
+    offset_ns: i64,
+    /// The unit of the last digit that the text states.
+    resolution_ns: i64,
     /// The text usually means something else, such as a number.
     is_alternative: bool,
     has_date: bool,
 }
 
 impl TimeReading {
-    fn from_timestamp(timestamp: Timestamp, has_century: bool, has_second: bool) -> Self {
-        let time = TimeZone::UTC.to_datetime(timestamp);
-        let date = (time.year() % 100, time.month(), time.day());
-        Self {
-            key: hash_value((date, time.hour(), time.minute())),
-            optional_fields: [
-                has_century.then_some((time.year() / 100).into()),
-                (has_second || time.second() != 0).then_some(time.second().into()),
-                Some(time.subsec_nanosecond()).filter(|&nanosecond| nanosecond != 0),
-            ],
-            is_alternative: false,
-            has_date: true,
-        }
-    }
-
     fn from_clock_fields(key: u64, second: Option<i32>, is_alternative: bool) -> Self {
         Self {
             key,
-            optional_fields: [None, second, None],
+            century: None,
+            offset_ns: i64::from(second.unwrap_or(0)) * SECOND_NS,
+            resolution_ns: second.map_or(MINUTE_NS, |_| SECOND_NS),
             is_alternative,
             has_date: false,
         }
@@ -67,12 +59,104 @@ impl TimeReading {
         self.has_date && !self.is_alternative
     }
 
-    pub fn matches_reading(self, other: Self) -> bool {
-        let mut fields = self.optional_fields.into_iter().zip(other.optional_fields);
-        self.key == other.key
+    /// A time equals its truncated forms.
+    pub fn compare_reading(self, other: Self) -> Option<Agreement> {
+        let (coarse, fine) = match self.resolution_ns > other.resolution_ns {
+            true => (self, other),
+            false => (other, self),
+        };
+        let difference_ns = fine.offset_ns - coarse.offset_ns;
+        let centuries = self.century.zip(other.century);
+        let is_match = self.key == other.key
             && !(self.is_alternative && other.is_alternative)
-            && fields.all(|(left, right)| left.is_none() || right.is_none() || left == right)
+            && centuries.is_none_or(|(left, right)| left == right)
+            && difference_ns.abs() < coarse.resolution_ns;
+        is_match.then_some(match difference_ns {
+            0.. => Agreement::Equal,
+            _ => Agreement::Rounded,
+        })
     }
+}
+
+/// One reading of `timestamp` for each minute that is within `margins_ns` of it.
+fn iter_minute_readings(
+    timestamp: Timestamp,
+    resolution_ns: i64,
+    margins_ns: [i64; 2],
+    has_date: bool,
+) -> impl Iterator<Item = TimeReading> {
+    let (time_ns, minute_ns) = (timestamp.as_nanosecond(), i128::from(MINUTE_NS));
+    let [first_minute, last_minute] =
+        margins_ns.map(|margin_ns| (time_ns + i128::from(margin_ns)).div_euclid(minute_ns));
+    (first_minute..=last_minute).filter_map(move |minute| {
+        let time = TimeZone::UTC.to_datetime(Timestamp::from_nanosecond(minute * minute_ns).ok()?);
+        let date = (time.year() % 100, time.month(), time.day());
+        Some(TimeReading {
+            key: match has_date {
+                true => hash_value((date, time.hour(), time.minute())),
+                false => hash_clock_time(time.hour().into(), time.minute().into()),
+            },
+            century: has_date.then_some(time.year() / 100),
+            offset_ns: (time_ns - minute * minute_ns) as i64,
+            resolution_ns,
+            is_alternative: false,
+            has_date,
+        })
+    })
+}
+
+/// The readings of `text`, which states `timestamp`.
+fn iter_text_readings(
+    text: &str,
+    timestamp: Timestamp,
+    has_date: bool,
+) -> impl Iterator<Item = TimeReading> {
+    let (resolution_ns, margin_ns) = if timestamp.subsec_nanosecond() != 0 {
+        let fraction = text.rsplit(['.', ',']).next().unwrap_or_default();
+        let digits = fraction.bytes().take_while(u8::is_ascii_digit).take(9);
+        (digits.fold(SECOND_NS, |unit, _| unit / 10), SECOND_NS / 2)
+    } else if text.matches(':').count() >= 2 || timestamp.as_second() % 60 != 0 {
+        (SECOND_NS, 0)
+    } else {
+        (MINUTE_NS, 0)
+    };
+    let has_century =
+        (text.as_bytes().windows(4)).any(|bytes| bytes.iter().all(u8::is_ascii_digit));
+    iter_minute_readings(timestamp, resolution_ns, [0, margin_ns], has_date).map(move |reading| {
+        TimeReading {
+            century: reading.century.filter(|_| has_century),
+            ..reading
+        }
+    })
+}
+
+/// The readings of a serial date with `decimal_count` decimals, whose nearest second is `timestamp`.
+fn iter_serial_readings(
+    timestamp: Timestamp,
+    decimal_count: i8,
+) -> impl Iterator<Item = TimeReading> {
+    let (resolution_ns, margin_ns) = match decimal_count {
+        5.. => (SECOND_NS, 0),
+        3..=4 => {
+            let unit_ns = SECONDS_PER_DAY as i64 * SECOND_NS / 10_i64.pow(decimal_count as u32);
+            (unit_ns, unit_ns / 2)
+        }
+        _ => (MINUTE_NS, 0),
+    };
+    let resolution_ns = match decimal_count < 5 && timestamp.as_second() % 60 == 0 {
+        true => resolution_ns.max(MINUTE_NS),
+        false => resolution_ns,
+    };
+    iter_minute_readings(timestamp, resolution_ns, [-margin_ns, margin_ns], true).map(|reading| {
+        TimeReading {
+            is_alternative: true,
+            ..reading
+        }
+    })
+}
+
+fn hash_clock_time(hour: i32, minute: i32) -> u64 {
+    hash_value((hour, minute))
 }
 
 /// The only order in which `text` can be a numeric date.
@@ -94,23 +178,17 @@ pub fn list_time_readings(
 ) -> Vec<TimeReading> {
     let mut readings = list_clock_readings(text).unwrap_or_default();
     if let Some(number) = number.filter(|number| number.unit.is_none()) {
-        readings.extend(
-            convert_number_to_date(text, number.value).map(|timestamp| TimeReading {
-                is_alternative: true,
-                ..TimeReading::from_timestamp(timestamp, true, number.decimal_count >= 5)
-            }),
-        );
+        if let Some(timestamp) = convert_number_to_date(text, number.value) {
+            readings.extend(iter_serial_readings(timestamp, number.decimal_count));
+        }
     } else if readings.is_empty() {
-        let has_century =
-            (text.as_bytes().windows(4)).any(|bytes| bytes.iter().all(u8::is_ascii_digit));
-        let has_second = text.matches(':').count() >= 2;
         let parse_date = |text: &str| {
             let orders = [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter();
             let timestamps = orders
                 .filter(|order| date_order.is_none_or(|known_order| known_order == *order))
                 .filter_map(|order| parse_timestamp(text, order, &TimeZone::UTC).ok());
             let readings = Vec::from_iter(
-                timestamps.map(|time| TimeReading::from_timestamp(time, has_century, has_second)),
+                timestamps.flat_map(|timestamp| iter_text_readings(text, timestamp, true)),
             );
             (!readings.is_empty()).then_some(readings)
         };
@@ -135,7 +213,7 @@ fn convert_number_to_date(text: &str, value: f64) -> Option<Timestamp> {
 /// Reads a time without a date, or a duration.
 fn list_clock_readings(text: &str) -> Option<Vec<TimeReading>> {
     let create_time = |hour: i32, minute: i32, second, is_alternative| {
-        TimeReading::from_clock_fields(hash_value((hour, minute)), second, is_alternative)
+        TimeReading::from_clock_fields(hash_clock_time(hour, minute), second, is_alternative)
     };
     let create_duration = |minute: i32, second: i32, is_alternative| {
         TimeReading::from_clock_fields(hash_value(("mm:ss", minute, second)), None, is_alternative)
@@ -168,12 +246,7 @@ fn list_clock_readings(text: &str) -> Option<Vec<TimeReading>> {
                 &TimeZone::UTC,
             )
             .ok()?;
-            let time = TimeZone::UTC.to_datetime(timestamp);
-            vec![TimeReading {
-                key: create_time(time.hour().into(), time.minute().into(), None, false).key,
-                has_date: false,
-                ..TimeReading::from_timestamp(timestamp, false, text.matches(':').count() >= 2)
-            }]
+            iter_text_readings(text, timestamp, false).collect()
         }
     })
 }

@@ -66,3 +66,18 @@ async fn count_in_another_column_is_a_new_row() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn edited_row_with_a_cleared_and_a_filled_cell_is_similar() -> Result<()> {
+    let cluster = TestCluster::start(4).await?;
+    let create_table = |cells: &str| {
+        format!(
+            "date,site,species,count,sex,age\n2024-05-01,Oak,Owl,1,f,adult\n\
+             2024-05-01,Elm,Wren,2,,juv\n2024-05-02,Ash,Crow,3,{cells}\n2024-05-02,Ash,Tit,3,,juv\n"
+        )
+    };
+    assert_eq!(import_content(&cluster, 0, &create_table("m,"), &[]), 4);
+    let edited_table = create_table(",adult").replace("Tit,3,,juv", "Tit,3,f,");
+    assert_eq!(import_content(&cluster, 0, &edited_table, SKIP), 0);
+    Ok(())
+}
