@@ -184,17 +184,11 @@ async fn import_rows(
             tracing::warn!(%error, "cannot write the import stamp");
         }
     }
-    if summary.future_record_count > 0 {
-        let note = format!(
-            "Records that are more than 5 minutes in the future are omitted (such records: {}). Check \
-             the clock, or import the file again after their time.",
-            summary.future_record_count
-        );
-        if !options.dry_run {
-            bail!("{row_count} records are published, but not all. {note}");
-        }
-        summary.notes.push(note);
+    if !summary.omissions.is_empty() && !options.dry_run {
+        let omissions = summary.omissions.join(" ");
+        bail!("{row_count} records are published, but not all. {omissions}");
     }
+    summary.notes.extend_from_slice(&summary.omissions);
     Ok((summary, report))
 }
 

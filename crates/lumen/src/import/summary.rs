@@ -26,9 +26,9 @@ pub struct FileSummary {
     pub header_line: Option<u64>,
     /// The number of rows, or of records in a backup.
     pub row_count: usize,
-    /// The further records of a backup, which are over 5 minutes in the future and are not restored.
+    /// Sentences that state what a restore lacks. With any, the import fails after its publication.
     #[serde(default)]
-    pub future_record_count: usize,
+    pub omissions: Vec<String>,
     /// The sheets of a workbook or the tables of an archive, including omitted ones.
     pub tables: Vec<TableSummary>,
     /// The columns that are not published.

@@ -97,22 +97,31 @@ async fn future_record_does_not_prevent_the_restore_of_the_others() -> Result<()
     Ok(())
 }
 
-#[tokio::test]
-#[should_panic(expected = "Unexpected success")]
-async fn known_issue_backup_that_is_cut_between_records_is_refused() {
-    let (cluster, directory) = (
-        TestCluster::start(4).await.unwrap(),
-        tempfile::tempdir().unwrap(),
-    );
-    let records = create_records_of_size(0..2, 100);
-    save_records(cluster.get_client(0), &records).await.unwrap();
+async fn assert_truncated_backup_fails(record_count: u32) -> Result<()> {
+    let (cluster, directory) = (TestCluster::start(4).await?, tempfile::tempdir()?);
+    let records = create_records_of_size(0..record_count, 100);
+    save_records(cluster.get_client(0), &records).await?;
     let path = directory.path().join("backup.records");
     let path = path.to_str().unwrap();
     get_stdout(&mut cluster.build_command(0, &["export", "--output", path]));
-    let backup = std::fs::read(path).unwrap();
-    std::fs::write(path, &backup[..backup.len() / 2]).unwrap();
-    cluster
-        .build_command(0, &["import", path])
-        .assert()
-        .failure();
+    get_stdout(&mut cluster.build_command(0, &["import", path]));
+    let backup = std::fs::read(path)?;
+    std::fs::write(path, &backup[..backup.len() / 2])?;
+    assert_failure(
+        &mut cluster.build_command(1, &["import", path]),
+        1,
+        "is truncated",
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn restore_of_a_backup_that_is_cut_between_records_fails() -> Result<()> {
+    assert_truncated_backup_fails(200).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "Unexpected return code")]
+async fn known_issue_backup_without_its_last_few_records_is_restored() {
+    assert_truncated_backup_fails(2).await.unwrap();
 }
