@@ -1,7 +1,7 @@
 //! The service of a public peer or a relay: it admits clients and forwards packets, within limits.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use lumen_core::PeerId;
@@ -89,7 +89,8 @@ struct Client {
 pub(super) struct Forwarder {
     limits: ForwardingLimits,
     total_debt: Debt,
-    peer_debts: Table<PeerId, Debt>,
+    /// A replay from another address has its own debt.
+    peer_debts: Table<(PeerId, IpAddr), Debt>,
     clients: BTreeMap<PeerId, Client>,
 }
 
@@ -122,9 +123,15 @@ impl Forwarder {
         Some(is_surplus)
     }
 
-    fn try_charge(&mut self, now: Instant, sender_id: PeerId, bytes: usize, is_quic: bool) -> bool {
+    fn try_charge(
+        &mut self,
+        now: Instant,
+        source: (PeerId, IpAddr),
+        bytes: usize,
+        is_quic: bool,
+    ) -> bool {
         let is_within_peer_limit = self.limits.peer_bytes_per_second.is_none_or(|rate| {
-            let debt = (self.peer_debts).get_or_insert(now, sender_id, || Debt::new(now));
+            let debt = (self.peer_debts).get_or_insert(now, source, || Debt::new(now));
             debt.try_add_packet(now, rate, bytes, is_quic)
         });
         is_within_peer_limit
@@ -158,7 +165,7 @@ impl Router {
     }
 
     /// Passes `inner` on, only between two holders of the secret and never with more bytes than
-    /// arrived. `None` if the packet does not prove the secret.
+    /// arrived. `None` if the packet does not prove the secret, or is a replay.
     pub(super) fn forward_packet(
         &mut self,
         now: Instant,
@@ -174,6 +181,8 @@ impl Router {
         let peer_ids = [sender_id, self.local_id];
         let expected = compute_forward_proof(&self.secret?, peer_ids, target, inner);
         are_tokens_equal(proof, expected).then_some(())?;
+        self.admit_copy(now, link, proof)?;
+        let source = (sender_id, link.remote_address().ip());
         self.record_link_arrival(now, link, sender_id, byte_count);
         self.record_arrival(now, sender_id, Route::Direct(link));
         if is_quic {
@@ -184,7 +193,7 @@ impl Router {
             if let Route::Direct(link) = route
                 && self
                     .forwarder
-                    .try_charge(now, sender_id, packet.len(), is_quic)
+                    .try_charge(now, source, packet.len(), is_quic)
             {
                 self.send_to_source(now, Transmit { link, packet });
             }

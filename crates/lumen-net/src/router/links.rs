@@ -140,6 +140,12 @@ impl Links {
             allowance_bytes: 0,
             next_challenge_at: now,
         };
+        if self.states.is_full() && self.states.get(&link).is_none() {
+            let oldest = self.states.iter().rfind(|(_, state)| !state.is_validated);
+            if let Some((&unvalidated_link, _)) = oldest {
+                self.states.remove(&unvalidated_link);
+            }
+        }
         let state = self.states.get_or_insert(now, link, create_state);
         if state.peer_id != peer_id {
             *state = create_state();

@@ -12,6 +12,7 @@ mod reachability;
 mod receiving;
 mod relay_url;
 mod relays;
+mod replays;
 mod routes;
 mod sending;
 mod table;
@@ -111,9 +112,12 @@ pub struct Router {
     is_relay: bool,
     random: blake3::OutputReader,
     token_key: [u8; 32],
+    nonce_key: [u8; 32],
     started_at: Instant,
     links: Links,
     peers: Table<ShortId, Peer>,
+    /// By the proof of a recent packet, its copies on unvalidated and on validated links.
+    copy_counts: Table<packet::Token, [u8; 2]>,
     /// When a download was last asked to take another forwarder.
     forwarder_moved_at: Instant,
     first_contact: FirstContact,
@@ -139,9 +143,11 @@ impl Router {
             is_relay: options.is_relay,
             random: blake3::Hasher::new_keyed(&options.seed).finalize_xof(),
             token_key: blake3::derive_key("lumen ping token key v1", &options.seed),
+            nonce_key: blake3::derive_key("lumen nonce key v1", &options.seed),
             started_at: now,
             links: Links::new(),
             peers: Table::new(),
+            copy_counts: Table::new(),
             forwarder_moved_at: now,
             first_contact: FirstContact::default(),
             measurement,

@@ -10,8 +10,8 @@ use super::{
 use crate::Datagram;
 
 impl Router {
-    /// Handles a packet from `link`. `None` if it is malformed or its sender is not admitted, and
-    /// then nothing is sent or stored.
+    /// Handles a packet from `link`. `None` if it is malformed, a replay, or its sender is not
+    /// admitted, and then nothing is sent or stored.
     pub fn handle_packet<'a>(
         &mut self,
         now: Instant,
@@ -121,6 +121,7 @@ impl Router {
         };
         let mut plaintext = ciphertext.to_vec();
         self.cipher.open(&context, &mut plaintext)?;
+        self.admit_copy(now, route.link(), header.proof)?;
         if let (Route::Direct(link), true) = (route, Some(secret) != self.secret) {
             self.confirm_relay(now, link, sender_id, secret);
         }

@@ -20,7 +20,10 @@ impl Router {
     }
 
     pub(super) fn seal_frames(&mut self, peer_id: PeerId, mut frames: Vec<u8>) -> Option<Vec<u8>> {
-        let nonce = self.generate_random();
+        // Copies of a memory snapshot draw the same random bytes, so the nonce also depends on the plaintext.
+        let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
+        hasher.update(&self.generate_random::<{ size_of::<Nonce>() }>());
+        let nonce: Nonce = hasher.update(&frames).finalize().as_bytes().as_chunks().0[0];
         let header = self.encode_header(peer_id, nonce)?;
         let context = CipherContext {
             remote_id: peer_id,

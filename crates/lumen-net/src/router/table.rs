@@ -34,6 +34,11 @@ impl<Key: Hash + Eq, Value> Table<Key, Value> {
         value
     }
 
+    /// Whether an insertion of a new key can evict an entry that is not idle.
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MAX_ENTRIES
+    }
+
     pub fn get(&self, key: &Key) -> Option<&Value> {
         self.0.peek(key).map(|(value, _)| value)
     }
@@ -47,7 +52,7 @@ impl<Key: Hash + Eq, Value> Table<Key, Value> {
     }
 
     /// The most recently used first.
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Value)> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&Key, &Value)> {
         self.0.iter().map(|(key, (value, _))| (key, value))
     }
 

@@ -222,10 +222,13 @@ impl Host {
     }
 
     pub fn send_quic(&self, receiver_id: PeerId, packet: &[u8]) {
+        // Packet numbers make QUIC packets distinct.
+        let mut packet = packet.to_vec();
+        *packet.last_chunk_mut().unwrap() = self.network.packets.lock().len().to_le_bytes();
         let destination =
-            self.with_router(|router, now| router.send_quic(now, receiver_id, [packet]));
+            self.with_router(|router, now| router.send_quic(now, receiver_id, [&packet[..]]));
         if let Some(destination) = destination {
-            let (link, packet) = (Link::Udp(destination), packet.to_vec());
+            let link = Link::Udp(destination);
             self.send_packet(Transmit { link, packet });
         }
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use lumen_core::{PeerId, SecretKey};
 use lumen_net::{
-    Cipher, CipherContext, Introducer, Link, NetworkSecret, PeerAddress, PeerCipher, Received,
-    RelayUrl, Route, Router, RouterOptions, ShortId,
+    Cipher, CipherContext, Introducer, Link, NetworkSecret, Nonce, PeerAddress, PeerCipher,
+    Received, RelayUrl, Route, Router, RouterOptions, ShortId,
 };
 use tokio::time::Instant;
 
@@ -180,4 +180,56 @@ fn forward_packet_with_a_colliding_short_id_does_not_replace_a_route() {
         forwarder.router.get_route(now, client.address.peer_id),
         Some(Route::Direct(client.get_link()))
     );
+}
+
+fn create_replay_link(port: u16) -> Link {
+    Link::Udp(([198, 18, 0, 9], port).into())
+}
+
+#[test]
+fn replayed_packets_are_not_accepted_or_forwarded() {
+    let now = Instant::now();
+    let [mut forwarder, mut client, mut sender] = create_members(now);
+    assert!(client.send_request(now, &mut forwarder));
+    assert!(sender.send_request(now, &mut forwarder));
+    client.address.introducers = vec![Introducer {
+        peer_id: forwarder.address.peer_id,
+        socket_address: forwarder.address.socket_addresses[0],
+    }];
+    for address in [client.address, forwarder.address] {
+        let packet = sender.capture_request(now, &address);
+        let mut is_accepted = |link| forwarder.router.handle_packet(now, link, &packet).is_some();
+        let replay_links = (1..500).map(create_replay_link);
+        assert_eq!(replay_links.filter(|link| is_accepted(*link)).count(), 4);
+        // The original is among the copies from the sender's address.
+        assert_eq!(
+            (1..500).filter(|_| is_accepted(sender.get_link())).count(),
+            4
+        );
+    }
+}
+
+#[test]
+fn replays_of_many_packets_evict_no_validated_link() {
+    let now = Instant::now();
+    let [mut receiver, mut idle_peer, mut sender] = create_members(now);
+    assert!(receiver.send_request(now, &mut idle_peer));
+    for port in 1..17_000 {
+        let packet = sender.capture_request(now, &receiver.address);
+        (receiver.router).handle_packet(now, create_replay_link(port), &packet);
+    }
+    let received = (receiver.router).handle_packet(now, idle_peer.get_link(), &[QUIC_FIXED_BIT]);
+    assert!(matches!(received, Some(Received::Quic { .. })));
+}
+
+#[test]
+fn copies_of_one_process_seal_different_payloads_with_different_nonces() {
+    let now = Instant::now();
+    let [first, second] = [b"one", b"two"].map(|payload| {
+        let [mut sender, receiver] = create_members(now);
+        (sender.router).send_notification(now, &receiver.address, payload);
+        let packet = sender.router.poll_transmit().unwrap().packet;
+        packet[SENDER_ID_OFFSET + size_of::<PeerId>()..][..size_of::<Nonce>()].to_vec()
+    });
+    assert_ne!(first, second);
 }

@@ -43,6 +43,8 @@ pub(super) struct EndpointState {
     pub tcp_connections: HashMap<Hop, Arc<TcpConnection>>,
     /// Each running dial receives the address of the server that answers it.
     pub dials: BTreeMap<u64, oneshot::Sender<SocketAddr>>,
+    /// Numbers the QUIC packets, because a forwarder drops equal ones as replays.
+    pub quic_packet_count: u64,
     pub run_state: RunState,
     /// The router of a paused peer runs no timers, and neither sends nor receives.
     pub is_paused: bool,
@@ -108,6 +110,7 @@ impl Endpoint {
                 timer: None,
                 tcp_connections: HashMap::new(),
                 dials: BTreeMap::new(),
+                quic_packet_count: 0,
                 run_state: RunState::Running,
                 is_paused: false,
                 incoming_links: VecDeque::new(),

@@ -151,7 +151,13 @@ impl Endpoint {
     }
 
     pub(super) fn send_quic_packet(self: &Arc<Self>, receiver_id: PeerId, packet: QuicPacket) {
-        let mut bytes = postcard::to_vec(&(QUIC_FIXED_BIT, packet)).expect("it is serializable");
+        let packet_number = {
+            let mut state = self.state.lock();
+            state.quic_packet_count += 1;
+            state.quic_packet_count
+        };
+        let mut bytes =
+            postcard::to_vec(&(QUIC_FIXED_BIT, packet, packet_number)).expect("it is serializable");
         let length = match packet {
             QuicPacket::Ping { .. } | QuicPacket::Ack { .. } => SMALL_PACKET_BYTES,
             _ => PACKET_BYTES as usize,

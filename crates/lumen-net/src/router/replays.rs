@@ -1,0 +1,20 @@
+//! Bounds how often one authenticated packet has an effect.
+
+use tokio::time::Instant;
+
+use super::packet::Token;
+use super::{Link, Router};
+
+/// A sender repeats a packet over TCP, and its forwarder passes each copy on over up to two routes.
+const MAX_COPY_COUNT: u8 = 4;
+
+impl Router {
+    /// Counts a copy of the packet with `proof`, which must be authenticated. `None` for a replay.
+    ///
+    /// Validated links have their own count, so that a replay that overtakes the packet cannot displace it.
+    pub(super) fn admit_copy(&mut self, now: Instant, link: Link, proof: Token) -> Option<()> {
+        let counts = self.copy_counts.get_or_insert(now, proof, Default::default);
+        let count = &mut counts[usize::from(self.links.is_validated(link))];
+        (*count < MAX_COPY_COUNT).then(|| *count += 1)
+    }
+}
