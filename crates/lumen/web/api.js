@@ -25,11 +25,13 @@ export async function sendRequest(path, options = {}, token = sessionStorage.get
   throw Object.assign(new Error(options.messages?.[code] ?? ERROR_MESSAGES[code] ?? fallback), { code });
 }
 
-/** Exchanges the login code in the URL, if there is one, for a session token. */
+/** Exchanges the login code in the URL, if there is one, for a session token. Returns whether it did. */
 export async function startSession() {
   const code = new URLSearchParams(location.hash.slice(1)).get("code");
-  if (!code) return;
+  if (!code) return false;
   history.replaceState(null, "", "/");
-  const { token } = await sendRequest("/v1/page-sessions", { method: "POST" }, code);
-  sessionStorage.setItem(TOKEN_KEY, token);
+  // After a used code, the next request shows whether the tab still has a session.
+  const session = await sendRequest("/v1/page-sessions", { method: "POST" }, code).catch((error) => (error.code === "unauthorized" ? null : Promise.reject(error)));
+  if (session) sessionStorage.setItem(TOKEN_KEY, session.token);
+  return session !== null;
 }

@@ -30,7 +30,7 @@ async function searchRecords() {
   }
   records.sort((left, right) => right.timestamp_us - left.timestamp_us);
   const detail = cursor
-    ? `The search stopped at ${formatCount(records.length)} records. For all of them, run lumen export --author me.`
+    ? `The search stopped at ${formatCount(records.length)} records, an arbitrary selection that need not have the newest. For all of them, run lumen export --author me.`
     : `Found ${formatQuantity(records.length, "record")} at ${formatLocalTime(Date.now())}.`;
   const warning = isIncomplete ? createNotice("error", "Part of the network did not answer, so records may be missing. Search again later.") : [];
   setChildren("author-records", createDetail(detail), warning, createRecordTable("Your records in the network", records));

@@ -11,6 +11,7 @@ const MIN_AUTOMATIC_SLICE_LENGTH = RING_LENGTH / 32;
 const ADDRESS_LABELS = [0, RING_LENGTH / 2, RING_LENGTH - 1].map(formatAddress);
 
 let ranges = null;
+let isPaused = false;
 
 /** Holders beyond the neighbors come and go unseen, so a measurement also ages. */
 const snapshot = new Snapshot("coverage", { request: measureCoverage, render: renderCoverage, maxAgeMs: 30_000, minPauseMs: 3000 });
@@ -21,9 +22,15 @@ export function initializeCoverage() {
 }
 
 export function updateCoverage(status, peers) {
+  isPaused = status.is_paused;
   const version = JSON.stringify([status.is_paused, status.chunks, peers]);
   snapshot.update(version, status.slice.length >= MIN_AUTOMATIC_SLICE_LENGTH);
 }
+
+/** Whether the latest measurement found an address with too few copies. */
+export const hasCoverageShortfall = () => ranges?.some(isUnderReplicated) ?? false;
+
+const isUnderReplicated = (range) => range.complete_machine_count < REQUIRED_MACHINE_COUNT;
 
 async function measureCoverage() {
   // Unlike `disabled`, `ariaDisabled` keeps the keyboard focus.
@@ -36,11 +43,12 @@ function renderCoverage(coverage) {
   ranges = coverage.ranges;
   renderChart();
   const underReplicatedLength = ranges
-    .filter((range) => range.complete_machine_count < REQUIRED_MACHINE_COUNT)
+    .filter(isUnderReplicated)
     .reduce((total, { range }) => total + range.length, 0);
   const minCount = ranges.reduce((minimum, range) => Math.min(minimum, range.complete_machine_count), Infinity);
+  const advice = isPaused ? "This peer is paused, so it reaches no other." : "Start more peers, or check this one's connection.";
   setText("coverage-detail", underReplicatedLength > 0
-    ? `${formatRingShare(underReplicatedLength)} of the ring is complete on fewer than ${REQUIRED_MACHINE_COUNT} reachable machines. Start more peers, or check this one's connection.`
+    ? `${formatRingShare(underReplicatedLength)} of the ring is complete on fewer than ${REQUIRED_MACHINE_COUNT} reachable machines. ${advice}`
     : `Every address is complete on at least ${formatQuantity(minCount, "machine")}.`);
 }
 

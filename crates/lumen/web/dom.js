@@ -29,7 +29,7 @@ export function markCommands(message) {
   return message.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
 }
 
-export const createErrorNotice = (error) => createNotice("error", markCommands(error.message));
+export const createErrorNotice = (error) => createNotice(error.code === "unauthorized" ? "error unauthorized" : "error", markCommands(error.message));
 
 export function createButton(attributes, label, handleClick) {
   const button = createElement("button", { type: "button", ...attributes }, label);

@@ -9,7 +9,7 @@ const ERROR_MESSAGES = {
   unavailable: "The record was not found, but too few holders answered to confirm that it does not exist. Try again later.",
 };
 const WRITE_DESCRIPTIONS = {
-  saved: "saved: on this peer and 3 other machines",
+  saved: "saved: this peer and 3 other machines have confirmed it",
   pending: "pending: on this peer, but not yet on 3 other machines",
   lost: "damaged on this peer before it was saved; the peer fetches this copy",
 };

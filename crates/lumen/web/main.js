@@ -51,7 +51,7 @@ function showConnectionError(message) {
 async function pollPeer() {
   const timer = setTimeout(showConnectionError, SLOW_POLL_MS, "The peer does not answer yet. If this lasts, run `lumen status`.");
   try {
-    await startSession();
+    if (await startSession()) document.querySelectorAll(".notice.unauthorized").forEach((notice) => notice.remove());
     if (document.hidden) return CATCH_UP_POLL_INTERVAL_MS;
     const status = await updatePanels();
     showConnectionError("");

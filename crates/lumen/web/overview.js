@@ -1,5 +1,6 @@
 // The peer's state, problems and totals.
 
+import { hasCoverageShortfall } from "./coverage.js";
 import { createElement, getElement, markCommands, setChildren, setText } from "./dom.js";
 import { formatBytes, formatCount, formatEstimate, formatQuantity, formatRange, formatRingShare } from "./format.js";
 import { createUnfinishedItems } from "./import-log.js";
@@ -14,13 +15,13 @@ const STATE_DESCRIPTIONS = {
 export function renderOverview(status, imports) {
   const { store, sync, problems } = status;
   const state = status.is_paused ? "paused" : status.state;
-  const needsAttention = problems.length > 0 && state !== "paused";
+  const needsAttention = (problems.length > 0 || hasCoverageShortfall()) && state !== "paused";
   getElement("state").className = `state ${needsAttention ? "warning" : state}`;
   const texts = {
     state: describeState(state, status),
     identity: `Peer ${status.peer_id.slice(0, 8)} on ${status.machine_id}`,
     "record-count": formatCount(status.record_count),
-    "record-detail": `${formatCount(store.own_record_count)} written here`,
+    "record-detail": describeOwnRecords(store),
     "slice-share": formatRingShare(status.slice.length),
     "slice-detail": formatRange(status.slice),
     "fetched-count": formatCount(sync.records_received - sync.duplicate_records_received),
@@ -42,11 +43,15 @@ function describeState(state, { problems, sync }) {
   const [name] = STATE_DESCRIPTIONS[state].split(":");
   if (problems.length > 0) return `${name}, with ${formatQuantity(problems.length, "problem")}`;
   if (sync.remaining_record_count > 0) return `${name}: ${formatEstimate(sync.remaining_record_count, "record")} left to fetch`;
-  return STATE_DESCRIPTIONS[state];
+  return hasCoverageShortfall() ? `${name}, but Coverage shows too few copies` : STATE_DESCRIPTIONS[state];
+}
+
+function describeOwnRecords({ own_record_count: count, missing_saved_record_count: missingCount }) {
+  return `${formatCount(count)} written here${missingCount > 0 ? `, and ${formatCount(missingCount)} to fetch again after disk damage` : ""}`;
 }
 
 function describeCatchUp({ active_source_count: sourceCount, remaining_record_count: remainingCount }) {
-  if (sourceCount === 0) return "since the peer started";
+  if (sourceCount === 0) return "since the peer started, without writes sent to it";
   const sources = formatQuantity(sourceCount, "source");
   return remainingCount > 0 ? `${formatEstimate(remainingCount, "record")} left, from ${sources}` : `comparing with ${sources}`;
 }

@@ -10,6 +10,7 @@ const RECORD_LIMITS = [20, 200, 1000];
 /** A look-up shows all fields in full. */
 const MAX_COLUMN_COUNT = 60;
 const MAX_CELL_LENGTH = 80;
+const SEGMENTER = new Intl.Segmenter();
 
 let limitIndex = 0;
 let ownRecordCount = 0;
@@ -31,16 +32,23 @@ export function updateOwnRecords(status) {
 /** Has one column per payload field. A listing of the network gives no `status`. */
 export function createRecordTable(label, records) {
   const hasStatus = records.some((record) => record.status);
-  const shortenText = (text) => (text.length > MAX_CELL_LENGTH ? `${text.slice(0, MAX_CELL_LENGTH)}…` : text);
   const payloads = records.map(({ payload_text: text }) => new Map(parseFields(text) ?? [["Payload", text ?? "(binary)"]]));
-  const names = [...new Set(payloads.flatMap((fields) => [...fields.keys()]))].slice(0, MAX_COLUMN_COUNT);
+  const names = [...new Set(payloads.flatMap((fields) => [...fields.keys()]))];
+  const omittedCount = names.splice(MAX_COLUMN_COUNT).length;
+  const notice = createElement("p", { class: "muted" }, `The table omits ${formatQuantity(omittedCount, "column")}. Choose an ID for all fields.`);
   const rows = records.map((record, index) => [
     createButton({ class: "link", title: record.id }, `${record.id.slice(0, 8)}…`, () => showRecord(record.id)),
     ...(hasStatus ? [createElement("span", { class: `state ${record.status}` }, record.status)] : []),
     ...names.map((name) => shortenText(payloads[index].get(name) ?? "")),
     formatTimestamp(record.timestamp_us),
   ]);
-  return records.length > 0 ? createTable(label, ["ID", ...(hasStatus ? ["Status"] : []), ...names, "Timestamp"], rows) : [];
+  const table = createTable(label, ["ID", ...(hasStatus ? ["Status"] : []), ...names, "Timestamp"], rows);
+  return records.length > 0 ? [table, ...(omittedCount > 0 ? [notice] : [])] : [];
+}
+
+/** Cuts `text` between two grapheme clusters. */
+function shortenText(text) {
+  return text.length > MAX_CELL_LENGTH ? `${text.slice(0, SEGMENTER.segment(text).containing(MAX_CELL_LENGTH).index)}…` : text;
 }
 
 function renderRecords({ records }) {
@@ -48,8 +56,11 @@ function renderRecords({ records }) {
   const [scrollLeft, scrollTop] = [previousScroller?.scrollLeft, previousScroller?.scrollTop];
   setChildren("own-records", createRecordTable("Your recent records", records));
   getElement("own-records").firstChild?.scrollTo(scrollLeft, scrollTop);
+  // A response ends at 2 MiB.
+  const hasMore = records.length >= RECORD_LIMITS[limitIndex] && records.length < Math.min(ownRecordCount, RECORD_LIMITS.at(-1));
+  const advice = !hasMore && records.length < ownRecordCount ? " The list has no room for more. For all of them, run lumen export --author me." : "";
   setText("own-records-detail", records.length > 0
-    ? `The latest ${formatCount(records.length)} of ${formatQuantity(Math.max(ownRecordCount, records.length), "record")} written through this peer, pending ones first. Choose an ID for the whole record.`
+    ? `The latest ${formatCount(records.length)} of ${formatQuantity(Math.max(ownRecordCount, records.length), "record")} written through this peer, pending ones first. Choose an ID for the whole record.${advice}`
     : "Nothing was written through this peer yet. Import a file above.");
-  getElement("more-records").hidden = records.length < RECORD_LIMITS[limitIndex] || records.length >= Math.min(ownRecordCount, RECORD_LIMITS.at(-1));
+  getElement("more-records").hidden = !hasMore;
 }
