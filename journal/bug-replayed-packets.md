@@ -6,7 +6,7 @@
 
 **Cause.** The router kept no record of packets.
 
-**Fix.** It counts the copies of recent proofs, and drops a packet beyond 4, the number that the TCP fallback and two routes can cause. A dropped packet creates no link and leaves a TCP connection pending, so that closes after 4 s. Validated links have their own count: otherwise a replay that overtakes a packet would suppress it. For an outsider with more packets than the table remembers, a forwarding limit applies per sender and source address, and a full table evicts unvalidated links first.
+**Fix.** It counts the copies of recent proofs, and drops a packet beyond 4, the number that the TCP fallback and two routes can cause. A dropped packet creates no link and leaves a TCP connection pending, so that closes after 4 s. Validated and selected links have their own count: otherwise a replay that overtakes a packet would suppress it. For an outsider with more packets than the table remembers, a forwarding limit applies per sender and source address, and a full table evicts unvalidated links first.
 
 **Limits.** Such an outsider still uses the forwarder's total limit, as any flood uses its link. A host that overtakes every packet of a first contact delays it, like a hop that drops packets.
 

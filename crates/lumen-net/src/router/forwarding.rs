@@ -181,7 +181,7 @@ impl Router {
         let peer_ids = [sender_id, self.local_id];
         let expected = compute_forward_proof(&self.secret?, peer_ids, target, inner);
         are_tokens_equal(proof, expected).then_some(())?;
-        self.admit_copy(now, link, proof)?;
+        self.admit_copy(now, sender_id, link, proof)?;
         let source = (sender_id, link.remote_address().ip());
         self.record_link_arrival(now, link, sender_id, byte_count);
         self.record_arrival(now, sender_id, Route::Direct(link));

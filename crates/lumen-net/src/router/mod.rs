@@ -116,7 +116,7 @@ pub struct Router {
     started_at: Instant,
     links: Links,
     peers: Table<ShortId, Peer>,
-    /// By the proof of a recent packet, its copies on unvalidated and on validated links.
+    /// By the proof of a recent packet, its copies on new and on established links.
     copy_counts: Table<packet::Token, [u8; 2]>,
     /// When a download was last asked to take another forwarder.
     forwarder_moved_at: Instant,

@@ -121,7 +121,7 @@ impl Router {
         };
         let mut plaintext = ciphertext.to_vec();
         self.cipher.open(&context, &mut plaintext)?;
-        self.admit_copy(now, route.link(), header.proof)?;
+        self.admit_copy(now, sender_id, route.link(), header.proof)?;
         if let (Route::Direct(link), true) = (route, Some(secret) != self.secret) {
             self.confirm_relay(now, link, sender_id, secret);
         }

@@ -213,6 +213,10 @@ fn replayed_packets_are_not_accepted_or_forwarded() {
 fn replays_of_many_packets_evict_no_validated_link() {
     let now = Instant::now();
     let [mut receiver, mut idle_peer, mut sender] = create_members(now);
+    assert!(idle_peer.send_request(now, &mut receiver));
+    // A reply beyond the allowance of the link starts its validation.
+    let route = Route::Direct(idle_peer.get_link());
+    (receiver.router).send_reply(now, idle_peer.address.peer_id, route, &[0; 1000]);
     assert!(receiver.send_request(now, &mut idle_peer));
     for port in 1..17_000 {
         let packet = sender.capture_request(now, &receiver.address);

@@ -182,11 +182,11 @@ pub fn list_time_readings(
             readings.extend(iter_serial_readings(timestamp, number.decimal_count));
         }
     } else if readings.is_empty() {
-        let parse_date = |text: &str| {
+        let parse_date = |date_text: &str| {
             let orders = [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter();
             let timestamps = orders
                 .filter(|order| date_order.is_none_or(|known_order| known_order == *order))
-                .filter_map(|order| parse_timestamp(text, order, &TimeZone::UTC).ok());
+                .filter_map(|order| parse_timestamp(date_text, order, &TimeZone::UTC).ok());
             let readings = Vec::from_iter(
                 timestamps.flat_map(|timestamp| iter_text_readings(text, timestamp, true)),
             );
