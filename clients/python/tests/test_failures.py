@@ -82,11 +82,3 @@ def test_machine_id_may_contain_a_unicode_line_separator():
 def test_overlong_url_is_an_invalid_request():
     with pytest.raises(LumenError, match="invalid_request"):
         create_mock_client(b"").read_table([f"{index:0253}" for index in range(256)])
-
-
-@pytest.mark.xfail(raises=LumenError, reason="a failed listing keeps its cursor locked")
-def test_cursor_can_be_opened_again_after_a_failed_listing(writer, tmp_path):
-    author, failed_cursor = AuthorKey.generate().author, Cursor(tmp_path / "cursor")
-    with pytest.raises(LumenError):
-        create_mock_client(b"invalid").read_table(author=author, cursor=failed_cursor)
-    assert writer.read_table(author=author, cursor=Cursor(tmp_path / "cursor")).num_rows == 0

@@ -104,7 +104,7 @@ enum ImportState {
     Running,
     Finished {
         #[schema(value_type = Object)]
-        summary: FileSummary,
+        summary: Box<FileSummary>,
         #[schema(value_type = Object)]
         report: Option<ImportReport>,
         /// The entry in `GET /v1/imports`; null after a dry run.
@@ -247,7 +247,7 @@ async fn import_file(
     let path = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
     match run_import(&state.data_directory, &path, options, progress).await {
         Ok(result) => ImportState::Finished {
-            summary: result.summary,
+            summary: Box::new(result.summary),
             report: result.report,
             import_id: state
                 .imports
