@@ -12,6 +12,6 @@ Prohibitions are generated from negations and verbs, and zero-width characters a
 
 File names are not judged: `--private-rows drop` would drop all of `sensitive_species.csv`. No rule can detect a location that nothing marks, or that an unlisted wording, a color or a symbol marks; the manual lists these limits. Beyond `--last-line`, the search for a footer ends at the first unreadable row; in JSON Lines and archives it covers one row. Conditional formatting has [its own entry](bug-import-conditional-formatting.md).
 
-**Tests.** `import/tests/private_annotations.rs` and `import/tests/workbook_cells.rs`. `known_issue_text_hidden_by_the_color_of_a_number_format_is_published` shows an open case.
+**Tests.** `import/tests/private_annotations.rs` and `import/tests/workbook_cells.rs`. The color of a number format, as in `[White]0.00`, was added later: `value_that_the_color_of_its_format_hides_is_private`.
 
 **Cost.** Rows beyond `--last-line` are parsed. A note that only mentions a private phrase causes a question about all rows. No time was measured.

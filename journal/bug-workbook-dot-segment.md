@@ -1,11 +1,13 @@
-# A workbook with `./` in the path of a sheet is refused (open)
+# A workbook with `./` in the path of a sheet was refused
 
-**Found by.** The import tester, a model.
+**Found by** the import tester, a model.
 
-**Symptom.** With `Target="./worksheets/sheet1.xml"`, the import exits with 1 and publishes nothing.
+**Symptom.** With `Target="./worksheets/sheet1.xml"`, the import exited with 1 and published nothing.
 
 **Cause.** calamine appends the target to `xl/` without resolving dot segments.
 
-**Attempt.** The importer's own scan resolves them, and ignores the case of entry names. The cell reader still cannot find the entry, and would need a rewritten copy of the archive. Saving the workbook in a spreadsheet program avoids it.
+**Fix.** The importer's own scan resolves them. The cell reader gets a temporary copy of such an archive, which also has each entry under its unresolved path.
 
-**Test.** `known_issue_sheet_path_with_a_dot_segment_is_refused`.
+**Test.** `sheet_path_may_have_a_dot_segment`.
+
+**Cost.** Up to twice the size of such a workbook in `TMPDIR`.

@@ -38,8 +38,8 @@ pub struct CellFormatter {
     /// `None` if `code` is too long.
     format: Option<NumberFormat>,
     date_system: DateSystem,
-    /// Whether the text has the color of its background.
-    pub is_invisible: bool,
+    font_color: Option<[u8; 3]>,
+    background_color: Option<[u8; 3]>,
 }
 
 impl CellFormatter {
@@ -51,22 +51,39 @@ impl CellFormatter {
             code: code.unwrap_or_default().into(),
             format: code.map(NumberFormat::from_code),
             date_system,
-            is_invisible: style.and_then(has_background_color).unwrap_or(false),
+            font_color: (style.and_then(|style| style.font.as_ref()))
+                .map(|font| font.color.as_ref().map_or([0; 3], get_channels)),
+            background_color: style.and_then(get_background_color),
         }
     }
 
+    /// Whether `value` is displayed in the color of its background.
+    pub fn is_invisible(&self, value: &DataRef) -> bool {
+        let section = self
+            .format
+            .as_ref()
+            .and_then(|format| match get_number(value) {
+                // A zero is commonly hidden to keep a table legible.
+                Some(0.0) => None,
+                Some(number) => Some(format.select_section(number)),
+                None => (format.get_text_section()).or(Some(format.select_section(1.0)).filter(
+                    |section| section.has_token(Token::Text) || section.has_token(Token::General),
+                )),
+            });
+        let color = section
+            .and_then(|section| section.color)
+            .or(self.font_color);
+        color.is_some() && color == self.background_color
+    }
+
     pub fn format_value(&self, value: &DataRef) -> anyhow::Result<String> {
-        let number = match value {
-            DataRef::Empty => return Ok(String::new()),
-            DataRef::Int(number) => Some(*number as f64),
-            DataRef::Float(number) => Some(*number),
-            DataRef::DateTime(time) => Some(time.as_f64()),
-            _ => None,
-        };
+        if matches!(value, DataRef::Empty) {
+            return Ok(String::new());
+        }
         let Some(format) = &self.format else {
             bail!("the number format exceeds the maximum of {MAX_FORMAT_CODE_BYTES} bytes");
         };
-        let Some(number) = number else {
+        let Some(number) = get_number(value) else {
             let text = format_text(value);
             let is_exempt = text.trim().is_empty() || matches!(value, DataRef::Error(_));
             return match format.get_text_section() {
@@ -160,9 +177,21 @@ impl CellFormatter {
 }
 
 /// `None` if the color of the text or of its background is unknown.
-fn has_background_color(style: &Style) -> Option<bool> {
-    let get_channels = |color: &Color| [color.red, color.green, color.blue];
-    let background = match &style.fill {
+fn get_number(value: &DataRef) -> Option<f64> {
+    match value {
+        DataRef::Int(number) => Some(*number as f64),
+        DataRef::Float(number) => Some(*number),
+        DataRef::DateTime(time) => Some(time.as_f64()),
+        _ => None,
+    }
+}
+
+fn get_channels(color: &Color) -> [u8; 3] {
+    [color.red, color.green, color.blue]
+}
+
+fn get_background_color(style: &Style) -> Option<[u8; 3]> {
+    Some(match &style.fill {
         Some(fill) if fill.pattern == FillPattern::Solid => {
             get_channels(fill.foreground_color.as_ref()?)
         }
@@ -172,9 +201,7 @@ fn has_background_color(style: &Style) -> Option<bool> {
             .as_ref()
             .map_or([u8::MAX; 3], get_channels),
         _ => [u8::MAX; 3],
-    };
-    let color = style.font.as_ref()?.color.as_ref();
-    Some(color.map_or([0; 3], get_channels) == background)
+    })
 }
 
 fn format_text(value: &DataRef) -> String {

@@ -8,6 +8,17 @@ use crate::import::vocabulary::is_listed;
 const GENERAL_SUFFIXES: [&str; 4] = ["eneral", "/通用格式", "/標準", "/표준"];
 /// The codes of localized Excel and of LibreOffice for weekdays, eras, years, quarters and weeks.
 const LOCALIZED_DATE_CODES: &str = "aaa aaaa nn nnn nnnn g gg ggg e ee r rr bb bbbb q qq ww";
+/// The named colors, in the order of their numbers.
+const COLORS: [(&str, [u8; 3]); 8] = [
+    ("black", [0, 0, 0]),
+    ("white", [255, 255, 255]),
+    ("red", [255, 0, 0]),
+    ("green", [0, 255, 0]),
+    ("blue", [0, 0, 255]),
+    ("yellow", [255, 255, 0]),
+    ("magenta", [255, 0, 255]),
+    ("cyan", [0, 255, 255]),
+];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Token {
@@ -30,6 +41,8 @@ pub enum Token {
 #[derive(Default)]
 pub struct Section {
     pub tokens: Vec<Token>,
+    /// As in `[Red]` or `[Color3]`. It replaces the color of the font.
+    pub color: Option<[u8; 3]>,
     /// The operator and the operand, as in `[>=5]`.
     condition: Option<(String, f64)>,
     /// The literal ASCII letters without quotes or an escape, in lowercase.
@@ -108,6 +121,13 @@ impl NumberFormat {
                         && let Ok(operand) = operand.trim().parse()
                     {
                         section.condition = Some((operator.into(), operand));
+                    }
+                    let mut colors = COLORS.into_iter().zip(1..);
+                    if let Some(((_, color), _)) = colors.find(|((name, _), number)| {
+                        [*name, &format!("color{number}")]
+                            .contains(&&*text.to_lowercase().replace(' ', ""))
+                    }) {
+                        section.color = Some(color);
                     }
                     let is_unit =
                         !text.is_empty() && text.chars().all(|letter| "hmsHMS".contains(letter));

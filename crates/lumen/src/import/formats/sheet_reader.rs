@@ -197,7 +197,7 @@ impl<'a, 'file> SheetReader<'a, 'file> {
             };
             let anomaly = CellAnomaly {
                 error,
-                is_invisible: formatter.is_invisible,
+                is_invisible: formatter.is_invisible(cell.get_value()),
                 legacy_text: (legacy_text != text).then_some(legacy_text),
             };
             let (row_index, column_index) = cell.get_position();

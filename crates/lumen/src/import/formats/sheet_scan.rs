@@ -44,6 +44,8 @@ pub struct SheetScan {
 }
 
 pub struct WorkbookProperties {
+    /// By the path of an entry, the one that the cell reader expects: it resolves no `.` or `..`.
+    pub path_aliases: Vec<(String, String)>,
     /// The entry of each sheet, by its name.
     pub sheet_paths: HashMap<String, String>,
     pub date_system: DateSystem,
@@ -86,7 +88,14 @@ pub fn read_workbook_properties(
     };
     let get_property = |element, name| find_elements(element).find_map(|node| node.attribute(name));
     let is_set = |element, name| matches!(get_property(element, name), Some("1" | "true"));
+    let targets = (relationships.descendants()).filter_map(|node| node.attribute("Target"));
+    let path_aliases = targets.filter_map(|target| {
+        let alias = (target.strip_prefix('/')).map_or_else(|| format!("xl/{target}"), String::from);
+        Some((resolve_target("xl", target), alias))
+            .filter(|(path, alias)| path != alias && target.contains("./"))
+    });
     Ok(WorkbookProperties {
+        path_aliases: path_aliases.collect(),
         sheet_paths: find_elements("sheet").filter_map(find_path).collect(),
         date_system: match get_property("fileVersion", "appName") {
             _ if is_set("workbookPr", "date1904") => DateSystem::Excel1904,

@@ -7,7 +7,7 @@ use std::io::{self, BufReader};
 
 use anyhow::{Context, bail, ensure};
 use calamine::{Reader, SheetType, SheetVisible, Xlsx};
-use zip::ZipArchive;
+use zip::{ZipArchive, ZipWriter};
 
 use super::annotations::TitleScanner;
 use super::comments::{find_entry, find_sheet_annotations};
@@ -55,7 +55,9 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
             }),
         );
     }
-    let mut workbook = Xlsx::new(BufReader::new(&input.file)).context("the workbook is damaged")?;
+    let copy = copy_with_aliases(&mut archive, &properties.path_aliases)?;
+    let file = copy.as_ref().unwrap_or(&input.file);
+    let mut workbook = Xlsx::new(BufReader::new(file)).context("the workbook is damaged")?;
     let sheets = workbook.sheets_metadata().to_vec();
     let (mut names, mut visible_names, mut note_names) = (Vec::new(), Vec::new(), Vec::new());
     for sheet in sheets
@@ -132,6 +134,27 @@ pub fn read_workbook(input: &InputFile, collector: &mut RowCollector) -> anyhow:
         read_sheet(rows, collector).with_context(describe_sheet)?;
     }
     Ok(())
+}
+
+/// A temporary archive that also has each entry under its alias. `None` if no entry has one.
+fn copy_with_aliases(
+    archive: &mut ZipArchive<&File>,
+    path_aliases: &[(String, String)],
+) -> anyhow::Result<Option<File>> {
+    let aliases = BTreeMap::from_iter(
+        (path_aliases.iter()).filter_map(|(path, alias)| Some((find_entry(archive, path)?, alias))),
+    );
+    if aliases.is_empty() {
+        return Ok(None);
+    }
+    let mut writer = ZipWriter::new(tempfile::tempfile()?);
+    for index in 0..archive.len() {
+        writer.raw_copy_file(archive.by_index_raw(index)?)?;
+        if let Some(alias) = aliases.get(&index) {
+            writer.raw_copy_file_rename(archive.by_index_raw(index)?, alias)?;
+        }
+    }
+    Ok(Some(writer.finish()?))
 }
 
 /// The ZIP reader refuses an entry that exceeds its declared size.

@@ -375,15 +375,20 @@ fn ordinary_conditional_formatting_causes_no_question() {
 }
 
 #[test]
-#[should_panic(expected = "the hidden value is published")]
-fn known_issue_text_hidden_by_the_color_of_a_number_format_is_published() {
-    let result = validate_content(create_formatted_number(50.25, "[White]0.00"), "");
-    assert!(result.is_err(), "the hidden value is published");
+fn value_that_the_color_of_its_format_hides_is_private() {
+    for (code, expected) in [
+        ("[White]0.00", false),
+        ("[Color 2]0.00", false),
+        ("[Red]0.00", true),
+        ("0.00;[White]0.00", true),
+    ] {
+        let result = validate_content(create_formatted_number(50.25, code), "");
+        assert_eq!(result.is_ok(), expected, "{code}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the valid workbook is refused")]
-fn known_issue_sheet_path_with_a_dot_segment_is_refused() {
+fn sheet_path_may_have_a_dot_segment() {
     let workbook = replace_xml(
         &create_formatted_number(1.0, "0"),
         "worksheets/",
