@@ -27,7 +27,8 @@ impl Membership {
             return;
         }
         let mut probed_at = self.clocks_probed_at.lock().await;
-        if probed_at.is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL) {
+        let needs_votes = self.update_state(|state| state.time.pause_detector.needs_sampling());
+        if !needs_votes && probed_at.is_some_and(|time| time.elapsed() < HEARTBEAT_INTERVAL) {
             return;
         }
         let records = self
@@ -36,6 +37,9 @@ impl Membership {
         *probed_at = (!records.is_empty()).then(Instant::now);
         let ping_timeout = self.update_state(|state| state.time.get_ping_timeout());
         let _ = timeout(ping_timeout, self.ping_peers_until(records, is_confirmed)).await;
+        if needs_votes {
+            self.update_state(|state| state.time.pause_detector.finish_sampling());
+        }
     }
 
     /// Samples machines again until they show whether the own clocks were paused before this call.
@@ -51,6 +55,7 @@ impl Membership {
         let records = self.select_machines(|state, member| state.time.has_sample(member.machine));
         let records = (self.environment).with_rng(|rng| records.sample(rng, PING_COUNT));
         self.ping_peers_until(records, is_resampled).await;
+        self.update_state(|state| state.time.pause_detector.finish_sampling());
     }
 
     /// Samples other machines until network time has a median.

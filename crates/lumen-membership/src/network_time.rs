@@ -95,7 +95,7 @@ pub(super) struct NetworkTime {
     /// The response to an earlier request may predate a suspend.
     last_jump_at: Instant,
     jump: Option<Jump>,
-    pause_detector: PauseDetector,
+    pub pause_detector: PauseDetector,
     /// From before the start, or from when the clocks were last discarded.
     earlier_errors: ClockErrors,
     /// Whether `view_clocks` lacks a machine that is behind a suspected partition.

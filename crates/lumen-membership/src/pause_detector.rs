@@ -21,6 +21,9 @@ pub(super) struct PauseDetector {
     deadline: Option<Instant>,
     /// The longest forward step of each machine's clock during the vote.
     steps: BTreeMap<MachineHash, Duration>,
+    /// Whether randomly chosen machines have had the time to vote. Machines whose clocks were set
+    /// publish new records, so they are sampled first.
+    has_random_sample: bool,
 }
 
 impl PauseDetector {
@@ -39,6 +42,15 @@ impl PauseDetector {
         self.deadline.is_some()
     }
 
+    pub fn needs_sampling(&self) -> bool {
+        self.is_voting() && !self.has_random_sample
+    }
+
+    /// Records that pings of randomly chosen machines have been answered or have timed out.
+    pub fn finish_sampling(&mut self) {
+        self.has_random_sample = self.is_voting();
+    }
+
     pub fn has_vote(&self, machine: MachineHash) -> bool {
         self.steps.contains_key(&machine)
     }
@@ -55,10 +67,26 @@ impl PauseDetector {
                     .iter()
                     .all(|step| *step - steps[0] <= MAX_STEP_DIFFERENCE)
             })
-            .map(|steps| steps[0]);
+            .map(|steps| steps[0])
+            .filter(|_| self.has_random_sample || now >= deadline);
         if pause.is_some() || unchanged.len() >= DECIDING_MACHINE_COUNT || now >= deadline {
             *self = Self::default();
         }
         pause
+    }
+}
+
+#[test]
+fn first_three_steps_are_a_pause_only_if_the_random_sample_does_not_outvote_them() {
+    let (step, now) = (Duration::from_hours(1), Instant::now());
+    for (unchanged_count, expected_pause) in [(3, None), (2, Some(step))] {
+        let mut detector = PauseDetector::default();
+        let steps = [vec![step; 3], vec![Duration::ZERO; unchanged_count]].concat();
+        for (index, step) in steps.into_iter().enumerate() {
+            detector.record_step(MachineHash::from_machine_id(&index.to_string()), step, now);
+            assert_eq!(detector.poll_pause(now), None);
+        }
+        detector.finish_sampling();
+        assert_eq!(detector.poll_pause(now), expected_pause);
     }
 }
