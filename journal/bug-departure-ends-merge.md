@@ -11,9 +11,12 @@ of them. Meanwhile it forgets no holder and tells checks that it lags. If return
 and the existing rule awaits them. Marking the range as lagging at the heal was rejected: an isolated group covers the whole ring, and
 its checks would fetch the archive. Telling checks only at the departure is too late, because a holder that has yet to notice it would vouch for the others.
 
-**Not covered.** A suspicion can end when only 1 or 2 machines return. If those go offline again before a round, nothing awaits the rest.
-Counting the machines that never returned would make an ordinary mass failure need `lumen recover`.
+A suspicion can also end when only 1 or 2 machines return. If one of those goes offline before a round, the peer reports all separated holders that are offline to membership,
+which suspects the partition again if they are a mass loss. Gossip tries the returned holders first, so that this period is short. Counting the machines that never returned
+toward the lagging rule was rejected: the returned holder could not become complete, and an ordinary mass failure would need `lumen recover`.
 
-**Test.** The rules in `separation.rs`.
+**Not covered.** Separated holders are not stored. If every remaining holder restarts between the return and the departure, the departure counts as churn.
+
+**Tests.** The rules in `separation.rs`, and `shutdown_of_returned_holders_is_churn_only_after_their_transfer`.
 
 **Cost.** Machines that fail together, return for less than a gossip round and then stay offline leave the range waiting for `lumen recover`.

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{iter_acknowledging_ranges, merge_ranges, split_at_boundaries};
+use lumen_core::ranges::{
+    iter_acknowledging_ranges, iter_complete_ranges, merge_ranges, split_at_boundaries,
+};
 use lumen_core::{AddressRange, PeerId, RingMap};
 
 use crate::claim::MAX_SHORT_OUTAGE;
 use crate::quorum::has_quorum;
-use crate::{Claim, View};
+use crate::{Claim, Neighbor, View};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct SeparatedHolder {
@@ -64,7 +66,8 @@ impl SeparatedHolders {
             let ranges = iter_acknowledging_ranges(peer.slice.chunks());
             self.add_ranges(peer.peer_id, &peer.machine_id, ranges);
         }
-        if previous.is_partition_suspected || view.is_partition_suspected {
+        let was_round_due = (self.holders.keys()).any(|id| previous.find_neighbor(*id).is_some());
+        if previous.is_partition_suspected || view.is_partition_suspected || was_round_due {
             self.return_deadline = now + MAX_SHORT_OUTAGE;
         }
         self.holders.retain(|peer_id, holder| {
@@ -77,6 +80,48 @@ impl SeparatedHolders {
             holder.ranges != RingMap::default()
                 && (holder.has_returned || now < self.return_deadline)
         });
+    }
+
+    /// Adds a holder beyond a partition that a third peer bridges, so that it stays in the view.
+    pub fn add_unreachable(&mut self, peer: &Neighbor, slice_range: AddressRange) {
+        for range in iter_acknowledging_ranges(peer.slice.chunks()) {
+            if range.overlaps(slice_range) {
+                self.add_ranges(peer.peer_id, &peer.machine_id, range.intersect(slice_range));
+            }
+        }
+        (self.holders.entry(peer.peer_id)).and_modify(|holder| holder.has_returned = true);
+    }
+
+    pub fn overlaps_range(&self, range: AddressRange) -> bool {
+        (self.holders.values()).any(|holder| holder.ranges.iter_range(range).next().is_some())
+    }
+
+    /// The holders with which a round would count, if all of them together form a write quorum.
+    pub fn list_due_ids(&self, view: &View) -> Vec<PeerId> {
+        if !has_quorum(self.holders.values().map(|holder| &*holder.machine_id)) {
+            return Vec::new();
+        }
+        let is_due = |peer: &&Neighbor| {
+            self.holders.get(&peer.peer_id).is_some_and(|holder| {
+                iter_complete_ranges(peer.slice.chunks())
+                    .any(|range| holder.ranges.iter_range(range).next().is_some())
+            })
+        };
+        Vec::from_iter(view.neighbors.iter().filter(is_due).map(|it| it.peer_id))
+    }
+
+    /// The holders that `next_view` lacks, if one of them is in `view`.
+    pub fn list_unmerged(&self, view: &View, next_view: &View) -> Vec<(PeerId, Arc<str>)> {
+        let is_offline = |peer_id: PeerId| {
+            next_view.known_range.contains(peer_id.position())
+                && next_view.neighbors.iter().all(|it| it.peer_id != peer_id)
+        };
+        let offline = self.holders.iter().filter(|(id, _)| is_offline(**id));
+        let holders = Vec::from_iter(offline.map(|(id, it)| (*id, it.machine_id.clone())));
+        match (holders.iter()).any(|(id, _)| view.find_neighbor(*id).is_some()) {
+            true => holders,
+            false => Vec::new(),
+        }
     }
 
     fn add_ranges(

@@ -203,6 +203,14 @@ impl Membership {
 
     /// Finds the record of an online peer, within 8 s.
     pub async fn find_peer(self: &Arc<Self>, peer_id: PeerId) -> Option<Arc<PeerRecord>> {
+        self.try_find_peer(peer_id).await.ok()?
+    }
+
+    /// Like [`Self::find_peer`], but distinguishes an offline peer from a failed look-up.
+    pub async fn try_find_peer(
+        self: &Arc<Self>,
+        peer_id: PeerId,
+    ) -> Result<Option<Arc<PeerRecord>>, NetError> {
         let lookup = async {
             let neighborhood = self.wait_until_known().await;
             let is_neighbor = neighborhood
@@ -210,14 +218,12 @@ impl Membership {
                 .iter()
                 .any(|peer| peer.peer_id() == peer_id);
             if is_neighbor || neighborhood.known_range.contains(peer_id.position()) {
-                return Some(neighborhood.neighbors.clone());
+                return Ok(neighborhood.neighbors.clone());
             }
-            Some(self.search_records(peer_id.position()).await.ok()?.1)
+            Ok::<_, NetError>(self.search_records(peer_id.position()).await?.1)
         };
-        let records = timeout(2 * REQUEST_TIMEOUT, lookup).await.ok()??;
-        records
-            .into_iter()
-            .find(|record| record.peer_id() == peer_id)
+        let records = timeout(2 * REQUEST_TIMEOUT, lookup).await??;
+        Ok((records.into_iter()).find(|record| record.peer_id() == peer_id))
     }
 
     /// Asks the network for a range around `target` and the records relevant to it.

@@ -369,6 +369,12 @@ impl Membership {
         });
     }
 
+    /// Returns whether `peer` answers a ping within the timeout of a heartbeat.
+    pub async fn ping_peer(&self, peer: &PeerRecord) -> bool {
+        let ping = self.send_request(&peer.address, &Request::Ping, timing::REQUEST_TIMEOUT);
+        ping.await.is_ok()
+    }
+
     /// The median of the clocks of this machine and the other machines in the view.
     pub fn get_network_time(&self) -> Timestamp {
         self.update_state(|state| state.time.get_time(state.now))
@@ -419,6 +425,25 @@ impl Membership {
         persistence::write_contacts(self).await;
     }
 
+    /// Counts the machines of the offline `peers` as lost, also if they have announced their departure.
+    pub fn report_lost_peers(&self, peers: &[(PeerId, Arc<str>)]) {
+        self.update_state(|state| {
+            let known_range = state.view.known_range();
+            let online = (state.iter_online()).filter(|it| known_range.contains(it.position));
+            let online_machines = BTreeSet::from_iter(online.map(|member| member.machine));
+            let mut lost = partition::MachinePositions::from_iter((peers.iter()).map(
+                |(peer_id, machine_id)| {
+                    (MachineHash::from_machine_id(machine_id), peer_id.position())
+                },
+            ));
+            lost.retain(|machine, _| !online_machines.contains(machine));
+            let neighbor_count = online_machines.len().saturating_sub(1) + lost.len();
+            state.has_changed |= state
+                .partition
+                .record_losses(lost, neighbor_count, state.now);
+        });
+    }
+
     /// The machines behind the suspected partition.
     pub fn list_missing_machines(&self) -> Vec<MachineHash> {
         let missing =
@@ -442,18 +467,27 @@ impl Membership {
         self.update_state(State::restart_discovery);
     }
 
-    /// Stores the contacts and tells the links that this peer goes offline, within a second.
+    /// Stores the contacts and tells every neighbor that this peer goes offline, within a second.
+    /// Links that shut down at the same time would forward nothing.
     pub async fn announce_departure(&self) {
         self.tasks.lock().clear();
-        let (entry, link_ids) = self.update_state(|state| {
+        let (entry, link_ids, mut addresses) = self.update_state(|state| {
             state.has_departed = true;
             state.update_own_record(|_| {});
-            (state.own.to_entry(state.now), state.links.list_peers())
+            let members = state.view.iter_online();
+            (
+                state.own.to_entry(state.now),
+                state.links.list_peers(),
+                Vec::from_iter(members.map(|member| member.signed.record.address.clone())),
+            )
         });
-        let reachable_ids = link_ids
-            .into_iter()
-            .filter(|peer_id| self.network.is_recent_peer(peer_id));
-        let addresses: Vec<_> = reachable_ids.map(create_connected_address).collect();
+        for peer_id in link_ids {
+            if self.network.is_recent_peer(&peer_id)
+                && addresses.iter().all(|address| address.peer_id != peer_id)
+            {
+                addresses.push(create_connected_address(peer_id));
+            }
+        }
         let pushes = join_all(
             addresses
                 .iter()

@@ -86,6 +86,8 @@ pub enum Event {
     RoundFinished(Round),
     /// A gossip round with this peer failed.
     GossipFailed(PeerId),
+    /// This holder does not answer, although a third peer probably reaches it.
+    HolderUnreachable(PeerId),
     /// A read or a listing of this peer could not prove absence in this range.
     ProofFailed(AddressRange, Tally),
     /// Transfers from this peer have failed repeatedly.
@@ -94,7 +96,10 @@ pub enum Event {
     CheckFailed(PeerId, Version),
     /// A peer announced or canceled a handoff.
     HandoffAnnounced(PeerId, Announcement),
+    /// An earlier process, or a holder in a check, had these announcements, each with its sender.
+    AnnouncementsInherited(Vec<(PeerId, Announcement)>),
     /// The sender, asked after this announcement had arrived, has no undelivered replica in its range.
+    /// An inherited announcement also ends if its sender is offline.
     HandoffFinished(PeerId, Announcement),
     /// An operator declares that the holders which are missing now will not return.
     LossAccepted,
@@ -210,6 +215,18 @@ impl Completeness {
             }
             Event::HandoffAnnounced(sender_id, announcement) => {
                 return self.announcements.insert(now, sender_id, announcement);
+            }
+            Event::AnnouncementsInherited(announcements) => {
+                for (sender_id, announcement) in announcements {
+                    self.announcements.inherit(now, sender_id, announcement);
+                }
+                return;
+            }
+            Event::HolderUnreachable(peer_id) => {
+                if let Some(peer) = self.view.find_neighbor(peer_id) {
+                    (self.separated_holders).add_unreachable(peer, self.statuses.range);
+                }
+                return;
             }
             Event::HandoffFinished(sender_id, announcement) => {
                 return self.announcements.cancel(sender_id, announcement);

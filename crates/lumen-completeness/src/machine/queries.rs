@@ -1,5 +1,6 @@
 //! The questions that [`Completeness`] answers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use super::{Completeness, REFRESH_INTERVAL};
 use crate::claim::MAX_LOST_HOLDER_COUNT;
 use crate::quorum::count_machines;
 use crate::statuses::Status;
-use crate::{Announcement, Answer, Claim, Duties, MergeLevel, Verdict, Version, Veto};
+use crate::{Announcement, Answer, Claim, Duties, MergeLevel, Verdict, Version, Veto, View};
 
 impl Completeness {
     /// The addresses of the slice.
@@ -140,12 +141,26 @@ impl Completeness {
                 recorded_machine_count,
             },
         };
-        let (verdict, referral) = self.announcements.apply_to_verdict(now, range, verdict);
+        let is_absent = |peer_id| self.view.find_neighbor(peer_id).is_none();
+        let is_offline = |id: PeerId| {
+            id != self.own_id && is_absent(id) && self.view.known_range.contains(id.position())
+        };
+        let lost_ids = self
+            .lost_holders
+            .iter_holders(now, range)
+            .map(|it| it.peer_id);
+        let lost_ids = BTreeSet::from_iter(lost_ids.filter(|peer_id| is_absent(*peer_id)));
+        let (announcer_ids, offline_ids) =
+            (self.announcements).partition_senders(now, range, verdict, is_offline, &lost_ids);
+        let (verdict, referral) = self
+            .announcements
+            .apply_to_verdict(now, announcer_ids, verdict);
         Answer {
             referral,
             verdict,
             lineages,
-            lost_machine_count: self.count_lost_machines(now, range),
+            lost_machine_count: self.count_lost_machines(now, range)
+                + offline_ids.difference(&lost_ids).count(),
         }
     }
 
@@ -157,16 +172,16 @@ impl Completeness {
         count_machines(absent.map(|holder| &*holder.machine_id))
     }
 
-    /// The peers that gossip must reach again before its rounds count, longest untried first.
-    pub fn list_gossip_retries(&self) -> &[PeerId] {
-        match self
-            .gossip_failures
-            .list_ranges_with_quorum(&self.view)
-            .is_empty()
-        {
-            true => &[],
-            false => self.gossip_failures.peer_ids(),
+    /// The peers that gossip must reach again before its rounds count, longest untried first, or else
+    /// the holders that may have saved records beyond a partition.
+    pub fn list_gossip_retries(&self) -> Vec<PeerId> {
+        let failures = &self.gossip_failures;
+        if !failures.list_ranges_with_quorum(&self.view).is_empty() {
+            return failures.peer_ids().to_vec();
         }
+        let mut peer_ids = self.separated_holders.list_due_ids(&self.view);
+        peer_ids.sort_by_key(|id| failures.peer_ids().iter().position(|failed| failed == id));
+        peer_ids
     }
 
     /// Revokes a confirmation from `version` if the store may have lost records of `range` since.
@@ -227,6 +242,23 @@ impl Completeness {
     /// The sender and the age of each handoff announcement that applies.
     pub fn list_announcements(&self, now: Duration) -> Vec<(PeerId, Announcement, Duration)> {
         self.announcements.iter_current(now).collect()
+    }
+
+    /// The announcements of [`Event::AnnouncementsInherited`](crate::Event) that apply, with their senders.
+    pub fn list_inherited_announcements(&self) -> Vec<(PeerId, Announcement)> {
+        self.announcements.iter_inherited().collect()
+    }
+
+    /// Whether this store has every saved record of `range`, apart from announced ones, and no holder
+    /// from beyond a partition awaits a round.
+    pub fn is_reconciled(&self, now: Duration, range: AddressRange) -> bool {
+        self.find_veto(now, range).is_none() && !self.separated_holders.overlaps_range(range)
+    }
+
+    /// The offline holders from beyond a partition, with their machines, if `next_view` lacks one that
+    /// had returned. Its return has ended the suspicion, but this store has not received its records.
+    pub fn list_unmerged_holders(&self, next_view: &View) -> Vec<(PeerId, Arc<str>)> {
+        self.separated_holders.list_unmerged(&self.view, next_view)
     }
 
     /// The one function that decides whether this store has every saved record of `range`, apart

@@ -175,6 +175,7 @@ impl World {
                         process_id: 0,
                         sequence_number,
                         range,
+                        was_reconciled: false,
                     };
                     self.send_event(
                         holder,

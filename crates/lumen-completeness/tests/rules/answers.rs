@@ -67,6 +67,7 @@ fn announcement_applies_until_it_expires_or_its_own_process_cancels_it() {
         process_id,
         sequence_number,
         range,
+        was_reconciled: false,
     };
     let mut peer = Peer::found_network();
     let is_vetoed =
@@ -103,6 +104,7 @@ fn announce_range(peer: &mut Peer, sender_id: PeerId, process_id: u64, range: Ad
         process_id,
         sequence_number: 0,
         range,
+        was_reconciled: false,
     };
     peer.send_event(Event::HandoffAnnounced(sender_id, announcement));
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lumen_completeness::MergeLevel;
 use lumen_core::{AddressRange, PeerId};
+use lumen_sync::RegionIndex;
 use rand::seq::SliceRandom;
 
 use super::Repair;
@@ -17,7 +18,7 @@ pub(super) async fn run_merge_job(repair: &Repair) -> Progress {
     let mut failed_ids = BTreeSet::new();
     while let Some((peer, range, level)) = choose_round(repair, &failed_ids) {
         let kind = match level {
-            MergeLevel::Uploaded => RoundKind::Handoff(repair.store.get_index()),
+            MergeLevel::Uploaded => RoundKind::Handoff(create_upload_snapshot(repair, range).await),
             MergeLevel::Reconciled => RoundKind::Full,
         };
         run_background_round(&repair.replication, &peer, range, kind).await;
@@ -31,6 +32,18 @@ pub(super) async fn run_merge_job(repair: &Repair) -> Progress {
         has_failed: !failed_ids.is_empty(),
         ..Progress::default()
     }
+}
+
+/// The index without the records of `range` beyond the timestamp limit, which would fail the round.
+async fn create_upload_snapshot(repair: &Repair, range: AddressRange) -> RegionIndex {
+    let mut index = repair.store.get_index();
+    let timestamp_limit = repair.membership.get_timestamp_limit();
+    let remove_future_records = move || {
+        let entries = (index.iter_range(range)).filter(|it| { it.timestamp } > timestamp_limit);
+        index.remove_batch(&Vec::from_iter(entries.map(|entry| entry.id)));
+        index
+    };
+    (repair.executor().run_compute_job(remove_future_records)).await
 }
 
 /// Chooses the longest due round.

@@ -3,6 +3,7 @@
 //! `queue` decides which range is repaired when, and `driver` runs its jobs: `merge` and `gossip`
 //! inside the slice, and `delivery` outside it. docs/repair.md states the invariants.
 
+mod bridge_detection;
 mod confirmations;
 mod delivery;
 mod driver;
@@ -98,6 +99,8 @@ impl Repair {
             has_left: RwLock::default(),
         });
         (repair.executor()).spawn_detached(driver::run_driver(repair.clone()));
+        let detection = bridge_detection::run_detection_loop(repair.slice.clone());
+        repair.executor().spawn_detached(detection);
         repair
     }
 

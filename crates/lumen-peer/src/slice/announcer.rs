@@ -282,6 +282,7 @@ async fn send_announcements(
                 process_id: announcer.process_id,
                 sequence_number: announcer.sequence_number.fetch_add(1, Ordering::Relaxed),
                 range,
+                was_reconciled: false,
             };
             if send_announcement(slice, &peer, announcement).await.is_ok() {
                 announcer

@@ -259,7 +259,7 @@ impl SliceManager {
             state.has_disk_failed = !state.has_disk_failed;
             self.apply_event(&mut state, Event::DiskStateChanged);
         }
-        let neighborhood = self.membership.get_neighborhood();
+        let mut neighborhood = self.membership.get_neighborhood();
         let has_conflict = self
             .network
             .transport()
@@ -269,11 +269,15 @@ impl SliceManager {
             Arc::ptr_eq(known, &neighborhood) && *had_conflict == has_conflict
         };
         if !state.view.as_ref().is_some_and(is_unchanged) {
-            state.view = Some((neighborhood.clone(), has_conflict));
-            self.apply_event(
-                &mut state,
-                Event::ViewChanged(create_view(&neighborhood, has_conflict)),
-            );
+            let mut view = create_view(&neighborhood, has_conflict);
+            let unmerged_holders = state.completeness.list_unmerged_holders(&view);
+            if !unmerged_holders.is_empty() {
+                self.membership.report_lost_peers(&unmerged_holders);
+                neighborhood = self.membership.get_neighborhood();
+                view = create_view(&neighborhood, has_conflict);
+            }
+            state.view = Some((neighborhood, has_conflict));
+            self.apply_event(&mut state, Event::ViewChanged(view));
         }
         for range in align_to_chunks(&state, self.store.take_damaged_ranges()) {
             self.apply_event(&mut state, Event::RecordsDamaged(range));

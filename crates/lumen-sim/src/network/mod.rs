@@ -122,6 +122,8 @@ struct NetworkState {
     profiles: BTreeMap<MachineIndex, LinkProfile>,
     firewalled_machines: BTreeSet<MachineIndex>,
     partitions: Vec<(BTreeSet<MachineIndex>, Direction)>,
+    /// The machine that no partition affects.
+    bridge_machine: Option<MachineIndex>,
     faults: PacketFaults,
     allocated_address_count: u32,
     processors: BTreeMap<MachineIndex, Arc<Mutex<Processor>>>,
@@ -173,6 +175,12 @@ impl SimulatedNetwork {
         let machines: BTreeSet<_> = machines.into_iter().collect();
         tracing::info!(?machines, ?direction, "partition");
         self.write_state().partitions.push((machines, direction));
+        self.refresh_links();
+    }
+
+    /// Lets `machine` reach both sides of every partition.
+    pub fn set_bridge_machine(&self, machine: MachineIndex) {
+        self.write_state().bridge_machine = Some(machine);
         self.refresh_links();
     }
 
@@ -299,10 +307,9 @@ impl SimulatedNetwork {
 
     /// Whether packets from `source` reach `destination`.
     pub fn is_path_open(&self, source: MachineIndex, destination: MachineIndex) -> bool {
-        self.read_state()
-            .partitions
-            .iter()
-            .all(|(machines, direction)| {
+        let state = self.read_state();
+        [Some(source), Some(destination)].contains(&state.bridge_machine)
+            || (state.partitions.iter()).all(|(machines, direction)| {
                 match (machines.contains(&source), machines.contains(&destination)) {
                     (true, false) => *direction == Direction::Incoming,
                     (false, true) => *direction == Direction::Outgoing,

@@ -1,14 +1,17 @@
 //! Slices and chunk states through a partition and the merge of its rings.
 
+mod departures;
+
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use lumen_core::{ChunkState, RING_LENGTH};
+use lumen_core::{ChunkState, RING_LENGTH, VerifiedRecord};
 use lumen_peer::reads::{ListQuery, ReadError};
 use lumen_sim::{
     Direction, LinkProfile, SimulatedPeer, Simulation, UNFILTERED_QUERY, list_all_pages,
     run_simulation,
 };
+use lumen_store::Origin;
 use tokio::time::sleep;
 
 #[test]
@@ -318,4 +321,24 @@ fn new_peers_find_a_group_that_was_offline_when_they_joined() {
             )
             .await;
     });
+}
+
+#[test]
+fn future_own_record_prevents_no_withdrawal_after_a_merge() {
+    for has_future_record in [false, true] {
+        run_simulation(4, async |simulation| {
+            let author = &isolate_small_groups(&simulation, 1).await[49];
+            if has_future_record {
+                let time = (simulation.get_true_time()).saturating_add(Duration::from_hours(24));
+                let records = [VerifiedRecord::sign(&simulation.create_key(), time, b"").unwrap()];
+                (author.peer().store().append_records(&records, Origin::Own)).unwrap();
+            }
+            simulation.network().heal_partitions();
+            sleep(Duration::from_mins(5)).await;
+            assert!(
+                author.peer().get_status().slice.length() < RING_LENGTH / 4,
+                "the slice exceeds a quarter of the ring, and has_future_record is {has_future_record}"
+            );
+        });
+    }
 }

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use lumen_core::{RING_LENGTH, VerifiedRecord};
 use lumen_peer::reads::ReadError;
 use lumen_peer::writes::WriteStatus;
 use lumen_sim::run_simulation;
-use lumen_store::Origin;
 use tokio::time::sleep;
 
 use crate::own_records::{
     add_saves, damage_record, get_write_status, start_ring, write_pending_records,
 };
 use crate::recheck::create_records_outside_slice;
-use crate::ring_merge::isolate_small_groups;
 
 #[test]
 #[should_panic(expected = "an old save of an online author is not_found")]
@@ -65,27 +62,6 @@ fn unreadable_pending_record_delays_no_other_of_its_batch() {
                 get_write_status(author, id).await,
                 Some(WriteStatus::Saved),
                 "the readable record is not saved, and has_bad_sector is {has_bad_sector}"
-            );
-        });
-    }
-}
-
-#[test]
-#[should_panic(expected = "the slice exceeds a quarter of the ring, and has_future_record is true")]
-fn known_issue_future_own_record_prevents_the_withdrawal_after_a_merge() {
-    for has_future_record in [false, true] {
-        run_simulation(4, async |simulation| {
-            let author = &isolate_small_groups(&simulation, 1).await[49];
-            if has_future_record {
-                let time = (simulation.get_true_time()).saturating_add(Duration::from_hours(24));
-                let records = [VerifiedRecord::sign(&simulation.create_key(), time, b"").unwrap()];
-                (author.peer().store().append_records(&records, Origin::Own)).unwrap();
-            }
-            simulation.network().heal_partitions();
-            sleep(Duration::from_mins(5)).await;
-            assert!(
-                author.peer().get_status().slice.length() < RING_LENGTH / 4,
-                "the slice exceeds a quarter of the ring, and has_future_record is {has_future_record}"
             );
         });
     }
