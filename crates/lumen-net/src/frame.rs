@@ -15,7 +15,7 @@ use crate::header::{PROOF_BYTES, Proof};
 use crate::pooled_connection::StreamLease;
 use crate::rate_limit::Throttle;
 use crate::stream_activity::StreamActivity;
-use crate::{NetError, Stream, StreamWriter, decode_message, encode_message};
+use crate::{NetError, Stream, StreamWriter, TransferProgress, decode_message, encode_message};
 
 /// The largest frame.
 pub const MAX_FRAME_BYTES: usize = 4 << 20;
@@ -39,10 +39,11 @@ fn get_activity(lease: &Option<Arc<StreamLease>>) -> Option<Arc<StreamActivity>>
 
 async fn await_progress(
     activity: &Option<Arc<StreamActivity>>,
+    stall_timeout: Duration,
     operation: impl Future<Output = io::Result<usize>>,
 ) -> Result<usize, NetError> {
     let transfer = pin!(async {
-        match tokio::time::timeout(STALL_TIMEOUT, operation).await {
+        match tokio::time::timeout(stall_timeout, operation).await {
             Ok(Ok(0) | Err(_)) => Err(NetError::Closed),
             Ok(Ok(byte_count)) => Ok(byte_count),
             Err(_) => Err(NetError::Timeout),
@@ -94,8 +95,15 @@ impl FrameSender {
         }
     }
 
-    /// Sends one length-prefixed frame under backpressure. Fails with `Timeout` if the remote side
-    /// stalls for 60 s. After a canceled or failed call, every later call fails with `Closed`.
+    /// Reports the further bytes to `progress`, with which the caller applies the timeout. Flow
+    /// control can block a write for minutes while the remote side reads.
+    pub fn set_progress(&mut self, progress: &TransferProgress) {
+        self.throttle.progress = Some(progress.clone());
+    }
+
+    /// Sends one length-prefixed frame under backpressure. Without [`Self::set_progress`], it fails
+    /// with `Timeout` if the remote side stalls for 60 s. After a canceled or failed call, every
+    /// later call fails with `Closed`.
     pub async fn send_frame(&mut self, frame: &[u8]) -> Result<(), NetError> {
         check_frame_length(frame.len(), MAX_FRAME_BYTES)?;
         if std::mem::replace(&mut self.has_partial_write, true) {
@@ -106,13 +114,18 @@ impl FrameSender {
         postcard::to_extend(&frame.len(), &mut prefixed_head)?;
         prefixed_head.extend_from_slice(head);
         let grant_bytes = self.throttle.get_grant_bytes();
+        let stall_timeout = match self.throttle.progress {
+            Some(_) => Duration::MAX,
+            None => STALL_TIMEOUT,
+        };
         for mut chunk in prefixed_head
             .chunks(grant_bytes)
             .chain(tail.chunks(grant_bytes))
         {
             self.throttle.charge_bytes(chunk.len()).await;
             while !chunk.is_empty() {
-                let byte_count = await_progress(&self.activity, self.writer.write(chunk)).await?;
+                let byte_count =
+                    await_progress(&self.activity, stall_timeout, self.writer.write(chunk)).await?;
                 chunk = &chunk[byte_count..];
                 if let Some(lease) = &self.lease {
                     lease.record_write(byte_count);
@@ -191,6 +204,11 @@ impl FrameReceiver {
             activity: get_activity(&lease),
             lease,
         }
+    }
+
+    /// Reports the further bytes to `progress`.
+    pub fn set_progress(&mut self, progress: &TransferProgress) {
+        self.throttle.progress = Some(progress.clone());
     }
 
     /// Receives a frame of at most `max_bytes`. Cancel-safe. `Closed` at the end of the stream,
@@ -280,8 +298,12 @@ impl FrameReceiver {
         }
         let mut destination =
             (&mut self.buffer).limit(max_bytes.min(self.throttle.get_grant_bytes()));
-        let byte_count =
-            await_progress(&self.activity, self.reader.read_buf(&mut destination)).await?;
+        let byte_count = await_progress(
+            &self.activity,
+            STALL_TIMEOUT,
+            self.reader.read_buf(&mut destination),
+        )
+        .await?;
         self.uncharged_bytes += byte_count;
         if let Some(lease) = &self.lease {
             lease.record_read(byte_count);

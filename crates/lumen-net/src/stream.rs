@@ -23,8 +23,8 @@ pub struct Stream {
 impl Stream {
     /// Reports the further bytes of both halves to `progress`.
     pub fn set_progress(&mut self, progress: &TransferProgress) {
-        self.sender.throttle.progress = Some(progress.clone());
-        self.receiver.throttle.progress = Some(progress.clone());
+        self.sender.set_progress(progress);
+        self.receiver.set_progress(progress);
     }
 
     /// Applies the priority and the rate limits of `service` to both halves.

@@ -39,6 +39,7 @@ struct State {
     active_at: Instant,
     /// The running waits for a rate limit.
     throttled_count: usize,
+    throttled_duration: Duration,
     has_response: bool,
     is_acknowledged: bool,
 }
@@ -50,6 +51,7 @@ impl Default for State {
             credit: Duration::ZERO,
             active_at: Instant::now(),
             throttled_count: 0,
+            throttled_duration: Duration::ZERO,
             has_response: false,
             is_acknowledged: false,
         }
@@ -87,6 +89,11 @@ impl TransferProgress {
         duration.div_duration_f64(CREDIT_PER_BYTE) as u64
     }
 
+    /// The longest time in which `byte_count` bytes count as progress.
+    pub fn get_max_duration(byte_count: usize) -> Duration {
+        CREDIT_PER_BYTE * byte_count as u32
+    }
+
     /// Counts `byte_count` transferred bytes.
     pub fn add_bytes(&self, byte_count: usize) {
         self.update_states(|state| {
@@ -98,6 +105,11 @@ impl TransferProgress {
     /// The sums since the creation.
     pub fn get_totals(&self) -> TransferTotals {
         self.lock_state().totals
+    }
+
+    /// The time spent waiting for this peer's own rate limit.
+    pub fn get_throttled_duration(&self) -> Duration {
+        self.lock_state().throttled_duration
     }
 
     /// Whether any part of a response has arrived.
@@ -160,6 +172,7 @@ impl TransferProgress {
         let mut state = self.0.state.lock();
         if state.throttled_count > 0 {
             let wait = state.active_at.elapsed();
+            state.throttled_duration += wait;
             state.add_credit(wait);
         }
         state

@@ -33,7 +33,7 @@ pub(super) struct Confirmations {
     pub required_count: usize,
     /// The chunks in which a confirmation has counted.
     pub confirmed_ranges: Vec<AddressRange>,
-    /// The start of the first round in which a confirmation has counted.
+    /// The earliest start of a round in which a confirmation has counted.
     pub first_round_time: Option<EpochTime>,
     /// In ID order.
     records: Vec<(IndexEntry, BTreeSet<Arc<str>>)>,
@@ -115,7 +115,8 @@ impl Confirmations {
                 && !declined_ids.contains(&entry.id)
             {
                 machine_ids.insert(machine_id.clone());
-                self.first_round_time.get_or_insert(started_at);
+                let times = self.first_round_time.into_iter().chain([started_at]);
+                self.first_round_time = times.min_by_key(|time| (time.epoch, time.monotonic_time));
                 if !self.confirmed_ranges.contains(&chunk.range) {
                     self.confirmed_ranges.push(chunk.range);
                 }

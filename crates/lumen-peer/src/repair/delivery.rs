@@ -2,12 +2,16 @@
 //! offer those records to one holder after another until enough machines confirm them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lumen_completeness::{Version, WRITE_QUORUM};
 use lumen_core::{Address, AddressRange, ChunkState, IdPrefix, RingMap};
 use lumen_net::Priority;
 use lumen_store::{Origin, Store};
 use lumen_sync::{IndexEntry, RegionIndex};
+use tokio::time::timeout;
 
 use super::Repair;
 use super::confirmations::{Confirmations, EpochTime};
@@ -21,6 +25,8 @@ use crate::slice::{SliceManager, is_deliverable_replica};
 
 /// The records of a handoff's first attempt. All other jobs fit in a probe.
 const MAX_HANDOFF_RECORD_COUNT: usize = 16_384;
+/// The next holder is asked too once no round has ended for this long per running round.
+const HEDGE_DELAY_PER_ROUND: Duration = Duration::from_secs(15);
 
 pub(super) async fn run_delivery_job(repair: &Repair, job: Job) -> Progress {
     let mut progress = Progress::default();
@@ -215,12 +221,7 @@ async fn offer_records(
     mut deliveries: Option<&mut Confirmations>,
     progress: &mut Progress,
 ) {
-    for peer in peers {
-        let offered = confirmations.list_unconfirmed(peer.slice.range());
-        if offered.is_empty() {
-            continue;
-        }
-        progress.offered_count += offered.len();
+    let run_offer = async |peer: Arc<PeerRecord>, offered: Vec<IndexEntry>| {
         let mut snapshot = RegionIndex::default();
         snapshot.insert_batch(&offered);
         let kind = match task {
@@ -229,8 +230,37 @@ async fn offer_records(
         };
         let _permit = (repair.network.load().acquire_permit(Priority::Maintenance)).await;
         let started_at = get_epoch_time(&repair.slice);
-        let Ok(outcome) = run_round(&repair.replication, &peer, range, kind).await else {
-            continue;
+        let result = run_round(&repair.replication, &peer, range, kind).await;
+        (peer, offered, started_at, result)
+    };
+    let (mut peers, mut rounds) = (peers.into_iter(), FuturesUnordered::new());
+    while !confirmations.list_unconfirmed(range).is_empty() {
+        let select_records = |peer: Arc<PeerRecord>| {
+            let offered = confirmations.list_unconfirmed(peer.slice.range());
+            (!offered.is_empty()).then_some((peer, offered))
+        };
+        if (rounds.is_empty() || !repair.network.is_saturated())
+            && let Some((peer, offered)) = peers.find_map(select_records)
+        {
+            progress.offered_count += offered.len();
+            rounds.push(run_offer(peer, offered));
+        }
+        let hedge_delay = HEDGE_DELAY_PER_ROUND * rounds.len() as u32;
+        let (peer, offered, started_at, outcome) = match timeout(hedge_delay, rounds.next()).await {
+            Ok(Some((peer, offered, started_at, Ok(outcome)))) => {
+                (peer, offered, started_at, outcome)
+            }
+            Ok(Some(_)) => continue,
+            Ok(None) => break,
+            Err(_) => {
+                // A slow fourth holder must not prolong the announcement.
+                if let Some(deliveries) = &deliveries
+                    && !deliveries.has_expired(get_epoch_time(&repair.slice))
+                {
+                    record_deliveries(repair, deliveries, range).await;
+                }
+                continue;
+            }
         };
         if outcome.report.records_sent > 0 {
             progress.has_repaired = true;

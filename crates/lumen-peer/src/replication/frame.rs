@@ -13,6 +13,9 @@ pub use super::known_holders::KnownHolders;
 /// The size limit of a [`Request`].
 pub const MAX_REQUEST_BYTES: usize = 16 << 10;
 
+/// The fewest bytes that a [`Frame::Progress`] stands for.
+pub const MIN_PROGRESS_BYTES: u64 = 1000;
+
 /// The limit of [`Request::open_lineages`].
 pub(super) const MAX_OPEN_LINEAGE_COUNT: usize = 8;
 
@@ -47,6 +50,9 @@ pub struct Request {
     /// network time. `claim_time` does not show this, because it is also `None` in a new store.
     #[serde(default)]
     pub supports_claim_clock: bool,
+    /// Whether the initiator knows [`Frame::Progress`].
+    #[serde(default)]
+    pub supports_progress: bool,
 }
 
 /// Why the initiator runs the round.
@@ -109,12 +115,15 @@ pub struct Acceptance {
     /// The machine that confirms the records of a handoff. Only in a handoff.
     #[serde(default)]
     pub machine_id: Option<Arc<str>>,
+    /// Whether both sides know [`Frame::Progress`].
+    #[serde(default)]
+    pub supports_progress: bool,
 }
 
 /// Why a responder declines a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// The responder serves its maximum number of rounds.
+    /// The responder serves its maximum number of rounds, or is downloading the range in others.
     #[error("it serves too many rounds")]
     Busy,
     /// The responder has not caught up on the range.
@@ -137,6 +146,9 @@ pub enum Frame {
     EndOfRecords,
     /// The sender's result.
     Summary(Summary),
+    /// The sender has read at least [`MIN_PROGRESS_BYTES`] since its previous such frame. Buffers
+    /// hide this from the other side.
+    Progress,
 }
 
 /// The ID of each offered record, and an upper bound of its size.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use lumen_completeness::{Claim, Event, Lineage};
 use lumen_core::{AddressRange, Chunk, ChunkState, IdPrefix, Timestamp};
 use lumen_net::{
-    MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, decode_message,
-    encode_message,
+    MAX_FRAME_BYTES, NetError, Service, Stream, Traffic, TrafficMeter, TransferProgress,
+    decode_message, encode_message,
 };
 use lumen_sync::{IndexEntry, RegionIndex, Round, RoundInput, RoundOptions};
 use rand::RngExt;
@@ -197,17 +197,35 @@ impl Initiator<'_> {
         }
     }
 
+    /// Sends `request` in datagrams if it fits there. The offers of concurrent jobs can fill a slow uplink.
     async fn send_short_request(&self, request: &Request) -> Result<Response, NetError> {
-        self.monitor.start_waiting();
-        let response = (self.replication.network)
-            .send_short_request(
-                &self.peer.address,
+        let (network, address) = (&self.replication.network, &self.peer.address);
+        let progress = self.monitor.create_request_progress();
+        let exchange = async {
+            let response_bytes = EXPECTED_PROBE_RESPONSE_BYTES;
+            let datagram_request = network.try_datagram_request(
+                address,
                 Service::Sync,
                 request,
-                EXPECTED_PROBE_RESPONSE_BYTES,
-                REQUEST_TIMEOUT,
-            )
-            .await?;
+                response_bytes,
+                &progress,
+            );
+            if let Some(response) = datagram_request.await? {
+                return Ok(response);
+            }
+            Box::pin(async {
+                let mut stream = network.open_stream(address, Service::Sync).await?;
+                stream.set_progress(&progress);
+                stream.sender.send_message(request).await?;
+                drop(stream.sender);
+                stream.receiver.receive_message(MAX_FRAME_BYTES).await
+            })
+            .await
+        };
+        // A request that is written can still be in a buffer.
+        let timeout = REQUEST_TIMEOUT + TransferProgress::get_max_duration(request.message.len());
+        self.monitor.start_waiting();
+        let response = progress.run_until_stall(timeout, exchange).await??;
         self.monitor.stop_waiting();
         Ok(response)
     }
@@ -297,7 +315,6 @@ impl Initiator<'_> {
         let _discovery = (self.purpose == Purpose::CatchUp)
             .then(|| (self.replication.activity_times).start_activity(Activity::Discovery));
         let meter = stream.meter.clone();
-        self.monitor.set_meter(meter.clone());
         let mut round_trips = 0;
         let mut result = match handoff_snapshot {
             Some(snapshot) => {
@@ -342,10 +359,12 @@ impl Initiator<'_> {
     async fn open_stream(&self, datagram_meter: Option<&TrafficMeter>) -> Result<Stream, NetError> {
         self.monitor.start_waiting();
         let (network, address) = (&self.replication.network, &self.peer.address);
-        match datagram_meter {
+        let mut stream = match datagram_meter {
             Some(meter) => network.open_short_stream(address, Service::Sync, meter),
             None => network.open_stream(address, Service::Sync).await,
-        }
+        }?;
+        self.monitor.attach_stream(&mut stream);
+        Ok(stream)
     }
 
     /// Takes the snapshot, and returns the round with its first message.
@@ -389,6 +408,7 @@ impl Initiator<'_> {
             open_lineages: self.list_open_lineages(),
             is_audit: self.is_audit,
             supports_claim_clock: true,
+            supports_progress: true,
         }
     }
 
@@ -476,6 +496,7 @@ impl Initiator<'_> {
         self.monitor.stop_waiting();
         let acceptance = self.receive_acceptance(&request, response?)?;
         request.is_low_on_space = acceptance.is_low_on_space;
+        request.supports_progress = acceptance.supports_progress;
         Ok((request, acceptance))
     }
 

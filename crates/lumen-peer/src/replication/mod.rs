@@ -11,10 +11,12 @@ mod known_holders;
 mod monitor;
 mod responder;
 mod rounds;
+mod running_rounds;
 mod session;
 mod statistics;
 mod timing;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -137,6 +139,9 @@ pub(crate) struct Replication {
     region_counts: Mutex<statistics::RegionCounts>,
     resources: session::SharedResources,
     served_rounds: responder::ServedRounds,
+    running_rounds: running_rounds::RunningRounds,
+    /// The remote peers of the background rounds that have outlasted their callers.
+    detached_peer_ids: Mutex<BTreeSet<PeerId>>,
     is_catching_up: AtomicBool,
     repair_signal: Notify,
 }
@@ -154,6 +159,8 @@ impl Replication {
             region_counts: Mutex::default(),
             resources: Default::default(),
             served_rounds: Default::default(),
+            running_rounds: Default::default(),
+            detached_peer_ids: Mutex::default(),
             is_catching_up: AtomicBool::default(),
             repair_signal: Notify::new(),
         }

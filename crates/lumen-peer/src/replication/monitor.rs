@@ -4,22 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lumen_core::IdPrefix;
-use lumen_net::TrafficMeter;
+use lumen_net::{Stream, TrafficMeter, TransferProgress};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::frame::Batch;
+use super::frame::{Batch, MIN_PROGRESS_BYTES};
 
 /// The deadline lies at most this far ahead, so a round fails after this long without progress.
-const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 /// Each ID that a handoff offers adds this to [`STALL_TIMEOUT`], because a rotating disk may seek for
 /// it and for the IDs of concurrent rounds.
 const VERIFICATION_TIME_PER_ID: Duration = Duration::from_millis(40);
 /// With more, the rounds with 4 holders would outlast the first one's confirmations.
 const MAX_VERIFICATION_TIME: Duration = Duration::from_secs(30);
-/// Each useful byte postpones the deadline by this much: a round must average 1 kB/s.
-const EXTENSION_PER_BYTE: Duration = Duration::from_millis(1);
+/// A round must average 1 kB/s of useful bytes, except while it waits for the own rate limit. A
+/// `Progress` frame postpones the deadline by more, because many rounds may share the remote link.
+const EXTENSION_PER_PROGRESS_FRAME: Duration = Duration::from_secs(10);
 /// The deadline is suspended during one long wait for a frame, for up to [`MAX_FRAME_DURATION`],
 /// while the connection carries [`MIN_PROBE_BYTES`] in each such period.
 const SLOW_FRAME_PROBE_DURATION: Duration = Duration::from_secs(3);
@@ -41,6 +42,10 @@ const MAX_UPLOADED_ID_COUNT: usize = 1 << 12;
 pub(super) struct RoundMonitor {
     started_at: Instant,
     state: Mutex<State>,
+    /// The parent of `upload` and `download`.
+    transfers: TransferProgress,
+    upload: TransferProgress,
+    download: TransferProgress,
     /// Each batch holds a read guard until it is durable.
     ingest_lock: Arc<RwLock<()>>,
 }
@@ -48,6 +53,11 @@ pub(super) struct RoundMonitor {
 #[derive(Default)]
 struct State {
     deadline_extension: Duration,
+    /// The wait for the own rate limit that `deadline_extension` includes.
+    credited_throttled_duration: Duration,
+    /// The bytes received before the latest frame.
+    frame_offset: u64,
+    progress_frame_count: u64,
     verification_time: Duration,
     connection: Option<ConnectionActivity>,
     /// Set while the round waits for the remote peer instead of for local work.
@@ -112,14 +122,29 @@ pub(super) struct RoundProgress {
 
 impl RoundMonitor {
     pub fn new() -> Arc<Self> {
+        let transfers = TransferProgress::default();
         Arc::new(Self {
+            upload: transfers.create_child(),
+            download: transfers.create_child(),
+            transfers,
             started_at: Instant::now(),
             state: Mutex::default(),
             ingest_lock: Arc::default(),
         })
     }
 
-    pub fn set_meter(&self, meter: TrafficMeter) {
+    pub fn get_duration(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    pub fn get_received_bytes(&self) -> u64 {
+        self.download.get_totals().byte_count
+    }
+
+    pub fn attach_stream(&self, stream: &mut Stream) {
+        stream.sender.set_progress(&self.upload);
+        stream.receiver.set_progress(&self.download);
+        let meter = stream.meter.clone();
         self.state.lock().connection = Some(ConnectionActivity {
             bytes_received: meter.get_connection_traffic().bytes_received,
             active_at: Instant::now(),
@@ -128,7 +153,9 @@ impl RoundMonitor {
     }
 
     pub fn start_waiting(&self) {
-        self.state.lock().waiting_since = Some(Instant::now());
+        let mut state = self.state.lock();
+        state.waiting_since = Some(Instant::now());
+        state.frame_offset = self.get_received_bytes();
     }
 
     /// Returns the duration of the wait.
@@ -237,9 +264,41 @@ impl RoundMonitor {
         }
     }
 
+    /// Like [`Self::wait_for_stall`], but a wait for the own rate limit restarts `timeout`.
+    pub async fn wait_for_remote_stall(&self, timeout: Duration) {
+        loop {
+            let initial_duration = self.transfers.get_throttled_duration();
+            sleep(timeout).await;
+            self.wait_for_stall(timeout).await;
+            if self.transfers.get_throttled_duration() == initial_duration {
+                return;
+            }
+        }
+    }
+
+    /// The progress for a request of the round that has no stream of its own.
+    pub fn create_request_progress(&self) -> TransferProgress {
+        self.transfers.create_child()
+    }
+
     pub fn extend_deadline(&self, useful_bytes: usize) {
+        self.postpone_deadline(TransferProgress::get_max_duration(useful_bytes));
+    }
+
+    /// Counts a `Progress` frame. Returns false if this side has not sent the bytes that it stands for.
+    pub fn add_progress_frame(&self) -> bool {
+        self.postpone_deadline(EXTENSION_PER_PROGRESS_FRAME);
+        let frame_count = &mut self.state.lock().progress_frame_count;
+        *frame_count += 1;
+        *frame_count * MIN_PROGRESS_BYTES <= self.upload.get_totals().byte_count
+    }
+
+    fn postpone_deadline(&self, duration: Duration) {
         let mut state = self.state.lock();
-        let extension = state.deadline_extension + EXTENSION_PER_BYTE * useful_bytes as u32;
+        let total = self.transfers.get_throttled_duration();
+        let throttled_duration =
+            total - std::mem::replace(&mut state.credited_throttled_duration, total);
+        let extension = state.deadline_extension + duration + throttled_duration;
         state.deadline_extension = extension.min(self.started_at.elapsed());
     }
 
@@ -283,8 +342,13 @@ impl RoundMonitor {
     }
 
     fn get_deadline(&self) -> Instant {
+        self.postpone_deadline(Duration::ZERO);
         let state = self.state.lock();
-        let duration = STALL_TIMEOUT + state.verification_time + state.deadline_extension;
+        // The latest frame counts as useful until the next one starts.
+        let frame_bytes = self.get_received_bytes() - state.frame_offset;
+        let extension =
+            state.deadline_extension + TransferProgress::get_max_duration(frame_bytes as usize);
+        let duration = STALL_TIMEOUT + state.verification_time + extension.min(self.get_duration());
         self.started_at + MAX_ROUND_DURATION.min(duration)
     }
 

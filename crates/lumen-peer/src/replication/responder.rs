@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use lumen_completeness::Event;
-use lumen_core::{ChunkState, Slice, Timestamp};
-use lumen_net::{FairQuota, NetError, Stream, decode_message, encode_message};
+use lumen_core::{ChunkState, PeerId, Timestamp};
+use lumen_net::{FairQuota, NetError, Stream, TransferProgress, decode_message, encode_message};
 use lumen_sync::Round;
-use tokio::time::timeout;
 
 use super::SyncError;
 use super::frame::{
     Acceptance, MAX_OPEN_LINEAGE_COUNT, MAX_REQUEST_BYTES, Purpose, Refusal, Request, Response,
 };
 use super::monitor::RoundMonitor;
+use super::running_rounds::RoundRegistration;
 use super::session::{Role, Session, answer_probe, create_round_input, is_low_on_space};
 use crate::replication::Replication;
 use crate::services::REQUEST_TIMEOUT;
@@ -29,25 +30,33 @@ pub(crate) async fn handle_stream(
     replication: &Arc<Replication>,
     mut stream: Stream,
 ) -> Result<(), NetError> {
+    let progress = TransferProgress::default();
+    stream.receiver.set_progress(&progress);
     let request = stream.receive_request(MAX_REQUEST_BYTES);
-    let request: Request = timeout(REQUEST_TIMEOUT, request).await??;
-    let permit =
-        check_request(replication, &request, &replication.slice.get_slice()).and_then(|()| {
-            replication
-                .served_rounds
-                .try_reserve(stream.remote_id, 1, Some(&stream.receiver))
-                .ok_or(Refusal::Busy)
-        });
+    let request: Request = progress.run_until_stall(REQUEST_TIMEOUT, request).await??;
+    let permit = check_request(replication, stream.remote_id, &request).and_then(|()| {
+        replication
+            .served_rounds
+            .try_reserve(stream.remote_id, 1, Some(&stream.receiver))
+            .ok_or(Refusal::Busy)
+    });
     let _permit = match permit {
         Ok(permit) => permit,
         Err(refusal) => return stream.sender.send_message(&Response::Err(refusal)).await,
     };
     let monitor = RoundMonitor::new();
-    monitor.set_meter(stream.meter.clone());
+    monitor.attach_stream(&mut stream);
+    let is_gossip = request.purpose == Purpose::Gossip;
+    let registration = (is_gossip || request.purpose == Purpose::Full).then(|| {
+        (replication.running_rounds).register_round(stream.remote_id, request.range, &monitor)
+    });
+    let replacement = registration.as_ref().filter(|_| is_gossip);
+    let replacement = OptionFuture::from(replacement.map(RoundRegistration::wait_for_replacement));
     let result = tokio::select! {
         biased;
         result = serve_round(replication, &mut stream, request, &monitor) => result,
         () = monitor.wait_for_deadline() => Err(NetError::Timeout.into()),
+        Some(()) = replacement => Err(Refusal::Busy.into()),
     };
     replication.status.lock().count_round(result.is_err());
     if let Err(error) = result {
@@ -58,9 +67,17 @@ pub(crate) async fn handle_stream(
 
 fn check_request(
     replication: &Replication,
+    remote_id: PeerId,
     request: &Request,
-    slice: &Slice,
 ) -> Result<(), Refusal> {
+    if request.purpose == Purpose::Gossip
+        && !request.is_probe
+        && !request.is_fallback
+        && (replication.running_rounds).is_redundant(remote_id, request.range)
+    {
+        return Err(Refusal::Busy);
+    }
+    let slice = replication.slice.get_slice();
     let is_ready = match request.purpose {
         Purpose::Full | Purpose::Handoff | Purpose::CrossCheck { .. } => true,
         Purpose::CatchUp => slice.get_lowest_state(request.range) == Some(ChunkState::Complete),
@@ -145,6 +162,7 @@ async fn serve_round(
         message: message.unwrap_or_default().into(),
         is_low_on_space: request.is_low_on_space,
         claim_time,
+        supports_progress: request.supports_progress,
     };
     if !request.supports_claim_clock {
         (acceptance.claims.iter_mut()).for_each(|(_, claim)| claim.convert_to_network_time());

@@ -9,9 +9,9 @@ use lumen_net::Priority;
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
-use super::frame::Purpose;
+use super::frame::{Purpose, Refusal};
 use super::initiator::{Initiator, MAX_PROBE_RECORD_COUNT};
-use super::monitor::RoundMonitor;
+use super::monitor::{RoundMonitor, STALL_TIMEOUT};
 use super::{RoundKind, RoundOutcome, SyncError, SyncReport};
 use crate::membership::PeerRecord;
 use crate::replication::Replication;
@@ -19,8 +19,8 @@ use crate::services::REQUEST_TIMEOUT;
 
 /// A background round is canceled after [`REQUEST_TIMEOUT`] without a frame, plus this many queuing delays.
 const STALL_QUEUING_DELAY_FACTOR: u32 = 8;
-/// A longer background round would delay the other ranges. The next one resumes its transfer.
-const MAX_BACKGROUND_ROUND_DURATION: Duration = Duration::from_secs(30);
+/// A longer wait for a background round would delay the other ranges and holders.
+const MAX_BACKGROUND_ROUND_WAIT: Duration = Duration::from_secs(30);
 
 /// Reconciles the part of `range` that `peer` covers, with the salted fallback if needed. A probe
 /// comes first, so that agreement and small differences need no connection. Reports success to the slice state.
@@ -33,29 +33,52 @@ pub(crate) async fn run_round(
     run_monitored_round(replication, peer, range, kind, &RoundMonitor::new()).await
 }
 
-/// Like [`run_round`], with short timeouts, for callers that can turn to another holder.
+/// Like [`run_round`], for callers that can turn to another holder. `None` after a short silence, if
+/// running rounds do the same work, or if the round is slow. An accepted round then continues by itself.
 pub(crate) async fn run_background_round(
     replication: &Arc<Replication>,
-    peer: &PeerRecord,
+    peer: &Arc<PeerRecord>,
     range: AddressRange,
     kind: RoundKind,
 ) -> Option<RoundOutcome> {
+    let peer_id = peer.peer_id();
+    if replication.detached_peer_ids.lock().contains(&peer_id)
+        || matches!(kind, RoundKind::Gossip | RoundKind::Full)
+            && replication.running_rounds.is_redundant(peer_id, range)
+    {
+        return None;
+    }
     let load = replication.network.load();
     let _permit = load.acquire_permit(Priority::Maintenance).await;
     let monitor = RoundMonitor::new();
     let stall_timeout =
         REQUEST_TIMEOUT + STALL_QUEUING_DELAY_FACTOR * replication.network.get_queuing_delay();
+    let mut round = Box::pin({
+        let (replication, peer, monitor) = (replication.clone(), peer.clone(), monitor.clone());
+        async move { run_monitored_round(&replication, &peer, range, kind, &monitor).await }
+    });
     tokio::select! {
         biased;
-        result = run_monitored_round(replication, peer, range, kind, &monitor) => result.ok(),
-        () = monitor.wait_for_stall(stall_timeout) => {
-            replication.membership.report_unreachable(peer.peer_id());
-            None
+        result = &mut round => return result.ok(),
+        () = monitor.wait_for_remote_stall(stall_timeout) => {
+            replication.membership.report_unreachable(peer_id);
+            // The records of an accepted round may be queued on a slow link.
+            if monitor.get_received_bytes() == 0 {
+                return None;
+            }
         }
-        () = sleep(MAX_BACKGROUND_ROUND_DURATION) => None,
+        () = sleep(MAX_BACKGROUND_ROUND_WAIT) => {}
     }
+    replication.detached_peer_ids.lock().insert(peer_id);
+    let task_replication = replication.clone();
+    replication.executor().spawn_detached(async move {
+        drop(round.await);
+        task_replication.detached_peer_ids.lock().remove(&peer_id);
+    });
+    None
 }
 
+/// Lists the round among the running ones, which can replace it if it is gossip.
 async fn run_monitored_round(
     replication: &Arc<Replication>,
     peer: &PeerRecord,
@@ -63,8 +86,29 @@ async fn run_monitored_round(
     kind: RoundKind,
     monitor: &Arc<RoundMonitor>,
 ) -> Result<RoundOutcome, SyncError> {
+    let round = run_and_report_round(replication, peer, range, &kind, monitor);
+    if matches!(kind, RoundKind::Handoff(_) | RoundKind::Audit(_)) {
+        return round.await;
+    }
+    let registration = (replication.running_rounds).register_round(peer.peer_id(), range, monitor);
+    tokio::select! {
+        biased;
+        result = round => result,
+        () = registration.wait_for_replacement(), if matches!(kind, RoundKind::Gossip) => {
+            Err(Refusal::Busy.into())
+        }
+    }
+}
+
+async fn run_and_report_round(
+    replication: &Arc<Replication>,
+    peer: &PeerRecord,
+    range: AddressRange,
+    kind: &RoundKind,
+    monitor: &Arc<RoundMonitor>,
+) -> Result<RoundOutcome, SyncError> {
     let version = replication.slice.get_version();
-    let (purpose, handoff_snapshot) = match &kind {
+    let (purpose, handoff_snapshot) = match kind {
         RoundKind::Gossip => (Purpose::Gossip, None),
         RoundKind::Full => (Purpose::Full, None),
         RoundKind::Handoff(snapshot) | RoundKind::Audit(snapshot) => {
@@ -126,5 +170,7 @@ pub(crate) async fn sync_with_peer(
     let peer = peer.ok_or(SyncError::UnknownPeer)?;
     let monitor = RoundMonitor::new();
     let round = run_monitored_round(replication, &peer, range, RoundKind::Full, &monitor);
+    // The round's deadline waits for the batches that are being stored.
+    let round = replication.ingest.disk.limit_stall(STALL_TIMEOUT, round);
     Ok(round.await?.report)
 }

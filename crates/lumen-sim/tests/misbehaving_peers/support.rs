@@ -27,6 +27,7 @@ pub async fn accept_round(
 ) -> Result<(), NetError> {
     let step = Round::respond(input).handle_message(&request.message);
     let acceptance = Acceptance {
+        supports_progress: false,
         claims: Vec::new(),
         is_low_on_space: false,
         holder_indices: Vec::new(),
@@ -59,6 +60,7 @@ pub async fn start_round(
         is_probe: false,
         is_audit: false,
         supports_claim_clock: true,
+        supports_progress: false,
         is_low_on_space: false,
         known_holders: Default::default(),
         claim_time: None,

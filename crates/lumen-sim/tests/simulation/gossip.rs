@@ -1,5 +1,7 @@
 //! Background gossip and the cost of a round. All durations are virtual time.
 
+mod slow_links;
+
 use std::time::Duration;
 
 use lumen_core::VerifiedRecord;

@@ -49,6 +49,7 @@ impl MockInitiator {
             is_probe: false,
             is_audit: false,
             supports_claim_clock: true,
+            supports_progress: false,
             is_low_on_space: false,
             known_holders: Default::default(),
             claim_time: None,

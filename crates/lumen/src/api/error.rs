@@ -118,7 +118,7 @@ impl From<SyncError> for ApiError {
     fn from(error: SyncError) -> Self {
         match error {
             SyncError::UnknownPeer => Self::NotFound(error.to_string()),
-            SyncError::Store(error) => Self::Store(error),
+            SyncError::Store(error) if !matches!(error, StoreError::Stalled) => Self::Store(error),
             _ => Self::Unavailable(error.to_string()),
         }
     }

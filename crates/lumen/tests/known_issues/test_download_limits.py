@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import Cluster, Peer
-from expected_failures import expect_failure, poll_until
+from expected_failures import expect_failure
 
 pytestmark = pytest.mark.timeout(200)
 
@@ -64,20 +64,3 @@ def test_own_writes_are_saved_under_a_download_limit(cluster: Cluster, is_contro
         time.sleep(10)
         for _ in range(3):
             assert peer.send_request("POST", "/v1/records", content=b"x").status_code == 201
-
-
-@pytest.mark.slow
-@pytest.mark.timeout(900)
-@expect_failure("gossip rounds are canceled while they progress")
-def test_gossip_delivers_a_burst_within_ten_minutes(cluster: Cluster, is_control: bool) -> None:
-    """The burst needs 6 minutes at the limit; in the control, a catch-up fetches it."""
-    author, *_ = cluster.add_peers(8)
-    [peer] = cluster.add_peers(1, "--download-limit=20kB")
-    time.sleep(10)
-
-    author.save_batches(3, 4000, 500)
-    if is_control:
-        peer.kill()
-        peer.start()
-
-    assert poll_until(lambda: peer.get_status()["record_count"] == 12_000, 600), peer

@@ -4,14 +4,17 @@
 //! selects among offered IDs. The receiver never waits for the sender, only for local work that
 //! does not depend on the network, so two sides that both send cannot deadlock.
 
+mod offer_window;
 mod offers;
 mod receiver;
 mod send_queue;
 mod sender;
 mod verification;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join3;
@@ -19,13 +22,15 @@ use lumen_core::{AddressRange, Chunk, IdPrefix, Timestamp};
 use lumen_net::Stream;
 use lumen_sync::{IndexEntry, Round, RoundInput, RoundStep};
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::sync::{Mutex as AsyncMutex, Notify, Semaphore, mpsc};
+use tokio::time::sleep;
 
 pub(super) use self::offers::answer_probe;
 pub(super) use self::send_queue::create_offer;
 use self::send_queue::{MAX_UNANSWERED_OFFERS, SendQueue};
 use super::SyncError;
-use super::frame::{Offer, Purpose, Request, Summary};
+use super::frame::{MIN_PROGRESS_BYTES, Offer, Purpose, Request, Summary};
 use super::monitor::RoundMonitor;
 use crate::replication::Replication;
 use crate::slice::SliceVersion;
@@ -37,6 +42,8 @@ const MAX_INGEST_BYTES: usize = 8 << 20;
 /// of a write or a read.
 const MAX_ENCODE_JOBS: usize = 4;
 const MAX_DISCOVERY_JOBS: usize = 4;
+/// Longer than the usual gossip round, and under half of a background round's stall timeout.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(4);
 
 /// Records to offer.
 pub(super) type Entries<'a> = dyn Iterator<Item = IndexEntry> + Send + 'a;
@@ -110,6 +117,7 @@ pub(super) struct Session {
     replication: Arc<Replication>,
     purpose: Purpose,
     is_audit: bool,
+    supports_progress: bool,
     withheld: Option<Withheld>,
     /// Records and offers outside these ranges are refused.
     ranges: Vec<AddressRange>,
@@ -161,13 +169,14 @@ impl Session {
             replication: replication.clone(),
             purpose: request.purpose,
             is_audit: request.is_audit,
+            supports_progress: request.supports_progress,
             withheld: match request.purpose {
                 Purpose::Gossip if !request.is_fallback => Some(Withheld::PendingWrites),
                 Purpose::CrossCheck { .. } if role == Role::Initiator => Some(Withheld::All),
                 _ => None,
             },
             ranges,
-            send_queue: Mutex::new(SendQueue::new(request.uses_offers(), round.is_none())),
+            send_queue: Mutex::new(SendQueue::new(request, round.is_none())),
             round: round.map(|round| Arc::new(AsyncMutex::new(round))),
             monitor: monitor.clone(),
             send_queue_changed: Notify::new(),
@@ -188,17 +197,34 @@ impl Session {
         version: Option<SliceVersion>,
     ) -> Result<SessionEnd, SyncError> {
         let (offer_sender, offer_receiver) = mpsc::channel(MAX_UNANSWERED_OFFERS);
-        let (own, (remote_summary, round_trips), ()) = try_join3(
+        let exchange = try_join3(
             self.create_summary(offer_receiver, version),
             receiver::receive_frames(self, &mut stream.receiver, offer_sender),
             sender::send_frames(self, &mut stream.sender, entries),
-        )
-        .await?;
+        );
+        let (own, (remote_summary, round_trips), ()) = tokio::select! {
+            biased;
+            result = exchange => result?,
+            never = self.report_progress(), if self.supports_progress => match never {},
+        };
         Ok(SessionEnd {
             own,
             remote_summary,
             round_trips,
         })
+    }
+
+    /// Tells the remote side that its frames are still being read.
+    async fn report_progress(&self) -> Infallible {
+        let mut reported_bytes = self.monitor.get_received_bytes();
+        loop {
+            sleep(PROGRESS_INTERVAL).await;
+            let received_bytes = self.monitor.get_received_bytes();
+            if received_bytes >= reported_bytes + MIN_PROGRESS_BYTES {
+                reported_bytes = received_bytes;
+                self.update_send_queue(SendQueue::add_progress);
+            }
+        }
     }
 
     /// Queues the summary once the remote side's records have ended and all of them are durable.
@@ -258,6 +284,13 @@ impl Session {
                 .await?;
         }
         (self.monitor).add_uploaded_ids(step.records_to_send.iter().map(|entry| entry.id));
+        let record_count = step.records_to_send.len();
+        if self.purpose == Purpose::Gossip && record_count > 1 {
+            // The receivers of a slow source get different records, which they then exchange.
+            let environment = &self.replication.environment;
+            let offset = environment.with_rng(|rng| rng.random_range(..record_count));
+            step.records_to_send.rotate_left(offset);
+        }
         let is_last = self.with_round(Round::is_discovery_finished).await?;
         self.update_send_queue(|queue| queue.add_step(step, is_last));
         Ok(())

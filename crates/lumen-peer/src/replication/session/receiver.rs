@@ -98,6 +98,7 @@ pub(super) async fn receive_frames(
             (Frame::Selection(selection), _) => {
                 session.update_send_queue(|queue| queue.handle_selection(&selection))?
             }
+            (Frame::Progress, _) if session.monitor.add_progress_frame() => {}
             (Frame::Summary(summary), _) if remote_summary.is_none() => {
                 remote_summary = Some(summary)
             }

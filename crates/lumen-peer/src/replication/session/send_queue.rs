@@ -6,8 +6,9 @@ use lumen_store::Store;
 use lumen_sync::{IndexEntry, RoundStep};
 
 use super::Entries;
+use super::offer_window::OfferWindow;
 use crate::replication::SyncError;
-use crate::replication::frame::{Frame, Offer, Selection, Summary};
+use crate::replication::frame::{Frame, Offer, Purpose, Request, Selection, Summary};
 
 pub(super) const MAX_OFFER_ID_COUNT: usize = 2048;
 pub(super) const MAX_UNANSWERED_OFFERS: usize = 8;
@@ -28,6 +29,8 @@ pub(in crate::replication) fn create_offer(entries: &[IndexEntry]) -> Offer {
 #[derive(Default)]
 pub(super) struct SendQueue {
     uses_offers: bool,
+    /// `None` if the receiver requests each record from every source, or itself replaces a slow one.
+    offer_window: Option<OfferWindow>,
     /// Frames that overtake batches.
     control_frames: VecDeque<Frame>,
     unoffered_entries: VecDeque<IndexEntry>,
@@ -45,9 +48,11 @@ pub(super) struct SendQueue {
 }
 
 impl SendQueue {
-    pub fn new(uses_offers: bool, is_discovery_finished: bool) -> Self {
+    pub fn new(request: &Request, is_discovery_finished: bool) -> Self {
         Self {
-            uses_offers,
+            uses_offers: request.uses_offers(),
+            offer_window: matches!(request.purpose, Purpose::Gossip | Purpose::Full)
+                .then(OfferWindow::default),
             is_discovery_finished,
             ..Self::default()
         }
@@ -86,6 +91,12 @@ impl SendQueue {
         self.uses_offers
     }
 
+    pub fn add_progress(&mut self) {
+        if self.control_frames.is_empty() && !self.has_summary {
+            self.control_frames.push_back(Frame::Progress);
+        }
+    }
+
     pub fn add_summary(&mut self, summary: Summary) {
         self.control_frames.push_back(Frame::Summary(summary));
         self.has_summary = true;
@@ -95,7 +106,11 @@ impl SendQueue {
     pub fn handle_selection(&mut self, selection: &Selection) -> Result<(), SyncError> {
         let offer = (self.unanswered_offers.pop_front())
             .ok_or_else(|| SyncError::from_violation("a selection matches no offer"))?;
-        (self.unsent_entries).extend(selection.requested.select_items(&offer));
+        let requested = Vec::from_iter(selection.requested.select_items(&offer));
+        if let Some(window) = &mut self.offer_window {
+            window.handle_answer(requested.iter().map(Store::get_size_bound).sum());
+        }
+        self.unsent_entries.extend(requested);
         (self.declined_entries).extend(selection.declined.select_items(&offer));
         Ok(())
     }
@@ -119,7 +134,7 @@ impl SendQueue {
         if let Some(frame) = self
             .control_frames
             .pop_front()
-            .or_else(|| self.take_offer(entries))
+            .or_else(|| self.take_offer(entries, is_encoding))
         {
             return Some(frame);
         }
@@ -132,18 +147,30 @@ impl SendQueue {
         Some(Frame::EndOfRecords)
     }
 
-    fn take_offer(&mut self, entries: &mut Entries<'_>) -> Option<Frame> {
+    fn take_offer(&mut self, entries: &mut Entries<'_>, is_encoding: bool) -> Option<Frame> {
         if self.unanswered_offers.len() == MAX_UNANSWERED_OFFERS
             || self.unsent_entries.len() > MAX_OFFER_ID_COUNT
         {
             return None;
         }
-        let offer: Vec<IndexEntry> = std::iter::from_fn(|| self.unoffered_entries.pop_front())
-            .chain(entries)
-            .take(MAX_OFFER_ID_COUNT)
-            .collect();
+        let target_bytes = match &self.offer_window {
+            None => usize::MAX,
+            Some(_) if is_encoding || !self.unsent_entries.is_empty() => 0,
+            Some(window) => window.get_offer_bytes(),
+        };
+        let (mut offer, mut offered_bytes) = (Vec::new(), 0);
+        while offer.len() < MAX_OFFER_ID_COUNT
+            && offered_bytes < target_bytes
+            && let Some(entry) = (self.unoffered_entries.pop_front()).or_else(|| entries.next())
+        {
+            offered_bytes += Store::get_size_bound(&entry);
+            offer.push(entry);
+        }
         if offer.is_empty() {
             return None;
+        }
+        if let Some(window) = &mut self.offer_window {
+            window.add_offer(offered_bytes);
         }
         let frame = Frame::Offer(create_offer(&offer));
         self.unanswered_offers.push_back(offer);
