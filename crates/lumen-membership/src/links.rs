@@ -30,6 +30,8 @@ const SUBSCRIPTION_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(5);
 const MONITORS_PER_FAILURE: usize = 3;
 /// Pushes to a link wait once a heartbeat has been unanswered for this long.
 const UNRESPONSIVE_LINK_TIMEOUT: Duration = TYPICAL_ROUND_TRIP.saturating_mul(6);
+/// On each side. Some may have failed with the own introducers.
+const PROBED_PUBLIC_MEMBER_COUNT: usize = 2;
 /// The bound on links, beyond which further subscriptions are ignored.
 const MAX_LINKS: usize = 96;
 
@@ -305,6 +307,20 @@ impl Links {
         if !link.is_heartbeat_running && !link.was_heard_within(HEARTBEAT_INTERVAL, now) {
             link.is_probe_requested = true;
             self.has_pending_work = true;
+        }
+    }
+
+    /// Schedules a heartbeat to the nearest public members. If introducers fail, this peer and all of
+    /// its links can lack each other's new address.
+    pub fn probe_public_members(&mut self, own_position: Address, view: &View, now: Instant) {
+        for side in Side::BOTH {
+            let members = side.list_members(own_position, view).into_iter();
+            let public_members = members.filter(|member| {
+                member.liveness == Liveness::Alive && member.signed.record.address.is_public
+            });
+            for member in public_members.take(PROBED_PUBLIC_MEMBER_COUNT) {
+                self.request_probe(member.peer_id(), now);
+            }
         }
     }
 

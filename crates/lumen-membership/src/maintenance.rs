@@ -40,6 +40,9 @@ pub(super) async fn run_maintenance_loop(membership: Arc<Membership>) {
                 // both ways. Heartbeats are retransmitted on every route, and the comparison that
                 // follows delivers the record.
                 state.links.request_heartbeats();
+                if !previous.introducers.is_empty() {
+                    (state.links).probe_public_members(state.own.position, &state.view, state.now);
+                }
             }
             if state.own.signed.record.address != address {
                 state.update_own_record(|record| record.address = address);

@@ -1,5 +1,6 @@
 //! Membership among peers that are mostly behind NAT.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lumen_sim::scale::{MembershipPeer, MembershipRing, ReturnOptions, measure_returns};
@@ -18,6 +19,14 @@ async fn create_home_ring(simulation: &Simulation, peer_count: usize) -> Members
 
 fn is_public(peer: &MembershipPeer) -> bool {
     peer.membership.get_own_record().address.is_public
+}
+
+fn kill_half_of_public_peers(ring: &MembershipRing) -> Vec<lumen_core::PeerId> {
+    let public = ring.peers.iter().filter(|peer| is_public(peer));
+    Vec::from_iter(public.step_by(2).map(|peer| {
+        peer.process.kill();
+        peer.peer_id()
+    }))
 }
 
 /// The mean bytes per second that the online peers send in 5 minutes: public ones, and the others.
@@ -77,11 +86,7 @@ fn idle_traffic_is_within_its_limits_and_hardly_grows_with_dead_peers() {
 fn new_introducers_are_known_within_ten_seconds_after_half_of_the_public_peers_die() {
     run_test(async |simulation| {
         let ring = create_home_ring(&simulation, 100).await;
-        let public = ring.peers.iter().filter(|peer| is_public(peer));
-        let dead_ids = Vec::from_iter(public.step_by(2).map(|peer| {
-            peer.process.kill();
-            peer.peer_id()
-        }));
+        let dead_ids = kill_half_of_public_peers(&ring);
         let has_only_live_routes = |peer: &&MembershipPeer| {
             (peer.membership.get_neighborhood().neighbors.iter()).all(|neighbor| {
                 let mut introducers = neighbor.address.introducers.iter();
@@ -102,6 +107,30 @@ fn new_introducers_are_known_within_ten_seconds_after_half_of_the_public_peers_d
             ring.list_online_peers()
                 .iter()
                 .all(|peer| get_epoch(peer) == 0)
+        );
+    });
+}
+
+#[test]
+fn new_introducers_are_announced_although_every_link_has_lost_its_own() {
+    lumen_sim::run_simulation(20, async |simulation| {
+        let ring = create_home_ring(&simulation, 100).await;
+        let dead_ids = kill_half_of_public_peers(&ring);
+        sleep_seconds(10).await;
+        let mut stale_view_counts = BTreeMap::<_, usize>::new();
+        for peer in ring.list_online_peers() {
+            for neighbor in &peer.membership.get_neighborhood().neighbors {
+                let mut introducers = neighbor.address.introducers.iter();
+                if !neighbor.address.is_public
+                    && introducers.all(|it| dead_ids.contains(&it.peer_id))
+                {
+                    *stale_view_counts.entry(neighbor.peer_id()).or_default() += 1;
+                }
+            }
+        }
+        assert!(
+            stale_view_counts.values().all(|count| *count < 10),
+            "{stale_view_counts:?}"
         );
     });
 }

@@ -150,7 +150,7 @@ fn both_sides_of_a_long_partition_keep_the_median_of_all_clocks() {
         }
         sleep_seconds(60).await;
         (simulation.network()).partition_machines(machines[..7].to_vec(), Direction::Both);
-        for _ in 0..24 {
+        for _ in 0..60 {
             sleep_seconds(30).await;
             let expected_us = simulation.get_true_time().0 + SLOW_US;
             for peer in &ring.peers {
