@@ -12,11 +12,7 @@ Lineages beyond 64 in an answer were ignored.
 too many lineages are vetoes. A short page shortens the step. A holder that was more than a page ahead must answer for 10 minutes, because one lost probe would
 hide it in the next step. I first counted any holder with over 4 further records as ahead; a test with two suspended holders then had uncovered ranges for no reason.
 
-A holder with fewer candidates than the reader has IDs is awaited while it progresses, but is not required. Otherwise any stalled catch-up would block exports.
-
-**What remains.** After one replica's machine is lost, two holders that send nothing at all are still omitted. By arithmetic, a veto would make about 0.2% of the
-misses under churn `unavailable`, twice the bound, and would end 20 s later when membership removes them. So after such a loss they are awaited for 2 to 4 s, and
-are required once they acknowledge the request.
+[A second fix](bug-proof-omits-known-holders.md) covers smaller sets, repeated listings and wholly silent holders.
 
 **Tests.** In `reads/slow_links.rs` of the simulator: `listing_waits_for_the_only_two_holders_of_records_over_a_slow_link`,
 `only_two_holders_of_a_record_are_not_silent_under_an_upload_limit`, `holders_that_report_records_and_never_deliver_leave_the_range_uncovered`,

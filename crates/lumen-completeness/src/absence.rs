@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lumen_core::PeerId;
+use lumen_core::{Address, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::count_machines;
@@ -77,6 +77,10 @@ pub struct Answer {
     /// How a reader can resolve [`Veto::PendingHandoff`]. Without it, the veto is final.
     #[serde(default)]
     pub referral: Option<Referral>,
+    /// The positions of the holders whose records it has fetched in the last 5 minutes. Empty if
+    /// `lost_machine_count` is 0.
+    #[serde(default)]
+    pub reconciled_positions: BTreeSet<Address>,
 }
 
 /// The peers that have announced replicas in a range.
@@ -148,15 +152,25 @@ impl Tally {
         silent.map(|(peer_id, (machine_id, _))| (*peer_id, &**machine_id))
     }
 
-    /// Whether a proof may omit the silent holders.
+    /// Whether a proof may omit the silent holders. Recently lost ones count too, beside the silent
+    /// ones whose old records no answering holder has fetched.
     pub fn has_enough_answers(&self) -> bool {
+        let unreconciled = self.iter_silent_holders().filter(|(peer_id, _)| {
+            let position = peer_id.position();
+            (self.iter_answers()).all(|(_, it)| !it.reconciled_positions.contains(&position))
+        });
         self.required_ids.is_empty()
             && intersects_every_quorum(self.iter_silent_holders().map(|(_, machine_id)| machine_id))
+            && !self.has_quorum_with_lost_machines(unreconciled.map(|(_, id)| id))
     }
 
     /// Whether the silent holders and the recently lost ones may be all replicas of a write.
     pub fn may_omit_last_replicas(&self) -> bool {
-        let silent_count = count_machines(self.iter_silent_holders().map(|(_, id)| id));
+        self.has_quorum_with_lost_machines(self.iter_silent_holders().map(|(_, id)| id))
+    }
+
+    fn has_quorum_with_lost_machines<'a>(&self, silent_ids: impl Iterator<Item = &'a str>) -> bool {
+        let silent_count = count_machines(silent_ids);
         silent_count > 0
             && (self.iter_answers()).any(|(_, answer)| {
                 answer.lost_machine_count >= WRITE_QUORUM.saturating_sub(silent_count)
@@ -243,6 +257,7 @@ mod tests {
                 lineages: vec![lineage; lineage_count],
                 referral: None,
                 lost_machine_count: 0,
+                reconciled_positions: Default::default(),
             };
             let (mut tally, peer_id) = (Tally::default(), PeerId([0; 32]));
             tally.add_holder(peer_id, &"machine".into());

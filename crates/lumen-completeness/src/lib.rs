@@ -18,6 +18,7 @@ mod machine;
 mod merge;
 mod partial_history;
 mod quorum;
+mod recent_rounds;
 mod separation;
 mod statuses;
 mod view;

@@ -42,6 +42,7 @@ pub fn create_scan_response(last_id: IdPrefix, batch: Option<Bytes>) -> ScanResp
             lineages: Vec::new(),
             referral: None,
             lost_machine_count: 0,
+            reconciled_positions: Default::default(),
         },
     };
     ScanOutcome::Page(page, batch)

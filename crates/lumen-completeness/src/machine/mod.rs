@@ -10,7 +10,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lumen_core::ranges::{iter_complete_ranges, merge_ranges, subtract_ranges};
+use lumen_core::ranges::{
+    iter_acknowledging_ranges, iter_complete_ranges, merge_ranges, subtract_ranges,
+};
 use lumen_core::{AddressRange, Chunk, ChunkState, PeerId, RingMap, Timestamp};
 
 use self::partial_holders::PartialHolders;
@@ -22,6 +24,7 @@ use crate::gossip_failures::GossipFailures;
 use crate::holders::RecentHolders;
 use crate::lost_holders::LostHolders;
 use crate::merge::MergeProgress;
+use crate::recent_rounds::RecentRounds;
 use crate::separation::SeparatedHolders;
 use crate::statuses::{Status, Statuses};
 use crate::{
@@ -134,6 +137,7 @@ pub struct Completeness {
     duties: Duties,
     recent_holders: RecentHolders,
     lost_holders: LostHolders,
+    recent_rounds: RecentRounds,
     /// The last holder set before this process or epoch. It also names holders of other ranges.
     observed_set: Option<Arc<HolderSet>>,
     /// When a claim outside the slice last kept a read of this peer from proving absence.
@@ -166,6 +170,7 @@ impl Completeness {
             recent_holders: RecentHolders::default(),
             partial_holders: PartialHolders::default(),
             lost_holders: LostHolders::default(),
+            recent_rounds: RecentRounds::default(),
             merge_progress: MergeProgress::default(),
             separated_holders: SeparatedHolders::default(),
             announcements: Announcements::default(),
@@ -331,6 +336,7 @@ impl Completeness {
         }
         self.statuses.resize(range);
         self.evidence.reset_range(outside);
+        self.recent_rounds.remove_range(outside);
         self.actions
             .extend([Action::PublishSlice, Action::PersistClaims]);
     }
@@ -356,6 +362,7 @@ impl Completeness {
     fn reset_range(&mut self, range: AddressRange, update: impl Fn(&mut Status, Version)) {
         self.statuses.reset_range(range, update);
         self.evidence.reset_range(range);
+        self.recent_rounds.remove_range(range);
         self.partial_holders.start_times.remove(range);
         self.actions.insert(Action::PublishSlice);
     }
@@ -385,6 +392,11 @@ impl Completeness {
         }
         if round.level == Some(MergeLevel::Reconciled) {
             self.gossip_failures.record_success(round.peer_id);
+            for range in iter_acknowledging_ranges(&round.remote_chunks) {
+                for part in (self.statuses).list_ranges(range, |it| it.reset_at <= round.version) {
+                    (self.recent_rounds).record_round(round.peer_id, part, round.started_at);
+                }
+            }
             for range in iter_complete_ranges(&round.remote_chunks) {
                 self.separated_holders.record_round(round.peer_id, range);
             }

@@ -155,12 +155,17 @@ impl Completeness {
         let (verdict, referral) = self
             .announcements
             .apply_to_verdict(now, announcer_ids, verdict);
+        let lost_machine_count =
+            self.count_lost_machines(now, range) + offline_ids.difference(&lost_ids).count();
         Answer {
             referral,
             verdict,
             lineages,
-            lost_machine_count: self.count_lost_machines(now, range)
-                + offline_ids.difference(&lost_ids).count(),
+            lost_machine_count,
+            reconciled_positions: match lost_machine_count {
+                0 => Default::default(),
+                _ => self.recent_rounds.list_positions(now, range),
+            },
         }
     }
 

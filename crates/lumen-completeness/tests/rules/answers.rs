@@ -49,6 +49,7 @@ fn look_up_that_overlaps_a_merge_or_a_version_conflict_proves_nothing() {
 fn absence_needs_three_machines_unless_the_holder_set_is_smaller() {
     let confirm = |recorded_machine_count| Answer {
         lost_machine_count: 0,
+        reconciled_positions: Default::default(),
         verdict: Verdict::Confirmed {
             recorded_machine_count,
         },

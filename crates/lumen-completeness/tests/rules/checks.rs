@@ -86,6 +86,7 @@ fn required_answer_is_never_omitted() {
     };
     let answer = Answer {
         lost_machine_count: 0,
+        reconciled_positions: Default::default(),
         verdict,
         lineages: Vec::new(),
         referral: None,

@@ -90,3 +90,30 @@ fn known_issue_image_from_the_last_minutes_counts_as_intact() {
         "the image counts as a replica"
     );
 }
+
+#[test]
+fn read_after_losses_omits_a_holder_only_with_a_recent_valid_round() {
+    let may_omit_holder = |peer: &Peer| {
+        let mut tally = Tally::default();
+        (0..2).for_each(|number| tally.add_holder(get_id(number), &get_machine_id(number)));
+        tally.set_answer(get_id(0), peer.get_answer());
+        tally.has_enough_answers()
+    };
+    let invalidations: [fn(&mut Peer); 3] = [
+        |peer| peer.now += Duration::from_mins(6),
+        |peer| peer.send_event(Event::RecordsDamaged(FIRST_HALF)),
+        |peer| peer.send_event(Event::SliceResized(FIRST_HALF)),
+    ];
+    for invalidate_round in invalidations {
+        let mut peer = lose_three_holders(|_| {});
+        assert!(!may_omit_holder(&peer));
+        peer.finish_round(
+            1,
+            create_claim(Timestamp::MAX, &[]),
+            Some(MergeLevel::Reconciled),
+        );
+        assert!(may_omit_holder(&peer));
+        invalidate_round(&mut peer);
+        assert!(!may_omit_holder(&peer));
+    }
+}

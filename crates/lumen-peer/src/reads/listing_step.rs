@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lumen_completeness::{Event, Tally};
@@ -23,7 +24,7 @@ use super::id_summary::IdSummary;
 use super::listing_window::TARGET_TRANSFER_DURATION;
 use super::message::{Mismatch, REQUEST_TIMEOUT, ScanScope};
 use super::request_group::{RequestGroup, TRANSFER_HEDGE_DELAY};
-use super::scan::{get_last_address, get_last_id};
+use super::scan::{get_inclusive_range, get_last_address, get_last_id};
 use super::scan_source::{Source, SourcePage, StepQuery};
 use super::{LAST_ANSWERS_TIMEOUT, MAX_LISTING_COUNT, Reads, create_tally};
 use crate::holder_selection::{
@@ -130,7 +131,15 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
     holders.retain(|holder| holder.slice.get_state_at(address).is_some());
 
     let own_id = reads.identity.peer_key.peer_id();
-    let mut tally = create_tally(reads, &holders, address);
+    let get_range = |last_id: IdPrefix| get_inclusive_range(address, last_id.address());
+    let differing_ids = (reads.unresolved_mismatches).list_peer_ids(get_range(query.scope.last_id));
+    add_former_holders(reads, &mut holders, &differing_ids).await;
+    let create_step_tally = || {
+        let mut tally = create_tally(reads, &holders, address);
+        (differing_ids.iter()).for_each(|peer_id| tally.require_answer(*peer_id));
+        tally
+    };
+    let mut tally = create_step_tally();
 
     let mut scan = Scan {
         last_id: query.scope.last_id,
@@ -160,12 +169,15 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
     let mut announcers = Announcers::default();
     while let Some(peers) = announcers.start_pass(reads, &tally).await {
         (comparison.compare_announcers(group, &peers, &mut announcers, &mut scan)).await;
-        tally = create_tally(reads, &holders, address);
+        tally = create_step_tally();
         tally.answered_announcer_ids = announcers.answered_ids.clone();
         (comparison.compare_holders(group, &holders, &mut tally, &mut scan)).await;
     }
     for (peer_id, _) in tally.iter_silent_holders().filter(|(id, _)| *id != own_id) {
         report_failure(reads, peer_id, &NetError::Timeout);
+    }
+    for peer_id in (differing_ids.into_iter()).filter(|id| tally.get_answer(*id).is_some()) {
+        (reads.unresolved_mismatches).remove_range(peer_id, get_range(scan.last_id));
     }
     let proof = if !reads.slice.is_view_intact_since(version) {
         Proof::Vetoed
@@ -194,6 +206,17 @@ async fn scan_holders(group: &RequestGroup<'_>, mut query: StepQuery<'_>) -> (Sc
         ));
     }
     (scan, proof)
+}
+
+/// Adds the online peers among `peer_ids` that `holders` lacks.
+async fn add_former_holders(
+    reads: &Reads,
+    holders: &mut Vec<Arc<PeerRecord>>,
+    peer_ids: &[PeerId],
+) {
+    let missing_ids = (peer_ids.iter()).filter(|id| holders.iter().all(|it| it.peer_id() != **id));
+    let peers = join_all(missing_ids.map(|id| reads.membership.find_peer(*id))).await;
+    holders.extend(peers.into_iter().flatten());
 }
 
 /// The last address from `address` on that has the same holders in the same states.
@@ -301,6 +324,7 @@ impl Comparison<'_> {
         }
         // Holders often differ by the same records, so they are not all asked at once.
         let (mut mismatches, mut max_transfer_count) = (Vec::new(), 1);
+        let mut differing_ids = Vec::new();
         loop {
             while transfers.len() < max_transfer_count
                 && let Some((peer_id, source, mismatch)) = mismatches.pop()
@@ -330,14 +354,20 @@ impl Comparison<'_> {
                     continue;
                 }
                 Err(_) if duration < REQUEST_TIMEOUT && group.awaits_live_holder(tally) => continue,
-                Ok(None) | Err(_) => return,
+                Ok(None) | Err(_) => break,
             };
-            if transfers.len() < transfer_count {
+            let is_probe = transfers.len() == transfer_count;
+            if !is_probe {
                 let is_fast = group.progress.get_totals().duration < TARGET_TRANSFER_DURATION;
                 max_transfer_count = if is_fast { max_transfer_count + 2 } else { 1 };
             }
             match result {
-                Some(Ok(page)) if self.is_page_truncated(source, &page, scan) => {
+                // A probe reads only the index, so this response is invalid, and its holder silent.
+                Some(Ok(page)) if is_probe && self.is_page_truncated(source, &page, scan) => {}
+                // With a filter, an honest holder can use up its time on records that do not match.
+                Some(Ok(page))
+                    if query.filter.is_none() && self.is_page_truncated(source, &page, scan) =>
+                {
                     group.add_report(peer_id)
                 }
                 Some(Ok(page)) => {
@@ -351,6 +381,7 @@ impl Comparison<'_> {
                     scan.add_records(page.last_id, page.records);
                 }
                 Some(Err(mismatch)) => {
+                    differing_ids.extend(matches!(source, Source::Holder(_)).then_some(peer_id));
                     mismatches.push((peer_id, source, mismatch));
                     mismatches.sort_by_key(|(_, source, mismatch)| {
                         (matches!(source, Source::OwnStore), mismatch.candidate_count)
@@ -358,6 +389,14 @@ impl Comparison<'_> {
                 }
                 None => {}
             }
+        }
+        let range = get_inclusive_range(
+            query.scope.first_id.address(),
+            query.scope.last_id.address(),
+        );
+        for peer_id in (differing_ids.into_iter()).filter(|id| tally.get_answer(*id).is_none()) {
+            reads.unresolved_mismatches.insert_range(peer_id, range);
+            reads.leading_holders.insert(peer_id);
         }
     }
 
@@ -393,7 +432,7 @@ impl Comparison<'_> {
 
     /// Whether `page` adds no record, and ends in the first half of a range that a complete holder
     /// covered, before the IDs of a full summary. Merging it would let one holder shorten every step
-    /// to one ID. With a filter, an honest holder can use up its time on records that do not match.
+    /// to one ID.
     fn is_page_truncated(&self, source: Source<'_>, page: &SourcePage, scan: &Scan) -> bool {
         let scope = self.query.scope;
         let covered_scope = ScanScope {
@@ -405,7 +444,6 @@ impl Comparison<'_> {
         let added_ids = (scan.records.iter().map(|record| record.id().prefix()))
             .filter(|id| *id <= page.last_id && self.query.known_ids.binary_search(id).is_err());
         self.has_complete_holder
-            && self.query.filter.is_none()
             && matches!(source, Source::Holder(_))
             && page.records.is_empty()
             && reached < first.midpoint(last)

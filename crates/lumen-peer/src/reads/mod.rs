@@ -14,6 +14,7 @@ mod request_group;
 mod scan;
 mod scan_source;
 mod server;
+mod unresolved_mismatches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,7 @@ pub use self::message::{ScanOutcome, ScanPage, ScanRequest, ScanResponse};
 use self::recent_peers::RecentPeers;
 pub(crate) use self::record::read_record;
 pub(crate) use self::server::handle_stream;
+use self::unresolved_mismatches::UnresolvedMismatches;
 use crate::byte_budget::ByteBudget;
 use crate::membership::PeerRecord;
 use crate::services::{Services, deref_to_services};
@@ -126,8 +128,10 @@ pub(crate) struct Reads {
     /// The holders whose response took long. Reads and listing steps ask them last.
     slow_holders: RecentPeers,
     trial_limiter: TrialLimiter,
-    /// The holders that had more than a page of records which a complete holder lacked.
+    /// The holders that had more than a page of records which a complete holder lacked, or that
+    /// left a mismatch unresolved.
     leading_holders: RecentPeers,
+    unresolved_mismatches: UnresolvedMismatches,
     /// The last epoch in which a listing waited in vain for the neighborhood to become known.
     offline_epoch: Mutex<Option<u64>>,
     /// Scans run at most one disk job per two cores, and leave the other threads to writes and catch-up.
@@ -152,6 +156,7 @@ impl Reads {
             slow_holders: RecentPeers::default(),
             trial_limiter: TrialLimiter::default(),
             leading_holders: RecentPeers::default(),
+            unresolved_mismatches: UnresolvedMismatches::default(),
             offline_epoch: Mutex::default(),
             disk_job_permits: Semaphore::new(job_count),
             index_job_permits: Semaphore::new(job_count),

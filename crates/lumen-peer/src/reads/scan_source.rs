@@ -142,14 +142,8 @@ impl Source<'_> {
                 if !is_in_scope(mismatch.last_id) {
                     return None;
                 }
-                let scope = ScanScope {
-                    last_id: mismatch.last_id,
-                    ..query.scope
-                };
-                // A different set that is not smaller has a further ID.
-                if let Self::Holder(holder) = self
-                    && mismatch.candidate_count >= scope.select_ids(query.known_ids).len()
-                {
+                // A smaller set can also have a further ID.
+                if let Self::Holder(holder) = self {
                     group.add_report(holder.peer_id());
                 }
                 return Some(Err(mismatch));
