@@ -209,7 +209,11 @@ impl Ingest {
             .run_write(self, move |store| append(store, &records))
             .await;
         if result.is_err() && source != IngestSource::Client {
-            self.slice.report_unstored_records(addresses);
+            (self.slice).report_unstored_records(addresses.iter().copied());
+            if let Err(StoreError::Full) = result {
+                self.slice
+                    .report_room_shortage(&addresses, self.store.get_bulk_room_bytes());
+            }
         }
         result
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use lumen_core::IdPrefix;
+use lumen_core::{AddressRange, IdPrefix};
 
 /// The IDs of own records are uniform, so a million of them give about 250 entries per bucket.
 const BUCKET_BITS: u32 = 12;
@@ -58,6 +58,21 @@ impl<V: Copy> IdMap<V> {
 
     pub fn len(&self) -> usize {
         self.length
+    }
+
+    /// The number of IDs whose address lies in `range`.
+    pub fn count_range(&self, range: AddressRange) -> usize {
+        let get_key = |address: u64| (address >> (u32::BITS - BUCKET_BITS)) as u32;
+        let mut id_count = 0;
+        for interval in range.iter_intervals() {
+            let keys = get_key(interval.start)..=get_key(interval.end);
+            for (_, bucket) in self.buckets.range(keys) {
+                let count_below =
+                    |address| bucket.partition_point(|(id, _)| u64::from(id.address()) < address);
+                id_count += count_below(interval.end) - count_below(interval.start);
+            }
+        }
+        id_count
     }
 
     pub fn get(&self, id: &IdPrefix) -> Option<V> {

@@ -6,6 +6,8 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use lumen_core::AddressRange;
+
 use crate::catalog::Catalog;
 use crate::frame::{RECORD_OVERHEAD_BYTES, get_max_escape_bytes};
 use crate::log_files::parse_log_name;
@@ -58,7 +60,64 @@ pub(crate) fn measure_other_files(file_system: &dyn FileSystem) -> io::Result<u6
         .sum())
 }
 
+/// The mean part of the quota that an indexed record of `origin` takes.
+fn estimate_record_cost(catalog: &Catalog, origin: Origin) -> f64 {
+    let totals = catalog.totals;
+    let (record_count, record_bytes, overhead_bytes) = match origin {
+        Origin::Own => (
+            totals.own_record_count,
+            totals.own_record_bytes,
+            OWN_RECORD_OVERHEAD_BYTES,
+        ),
+        Origin::Replica => (
+            count_records(catalog).saturating_sub(totals.own_record_count),
+            totals.record_bytes.saturating_sub(totals.own_record_bytes),
+            REPLICA_OVERHEAD_BYTES,
+        ),
+    };
+    record_bytes as f64 * estimate_escape_factor(catalog) / record_count.max(1) as f64
+        + overhead_bytes as f64
+}
+
+/// The records in `catalog.totals`, which include committed replicas that are not indexed yet.
+fn count_records(catalog: &Catalog) -> u64 {
+    let reference_counts = catalog.files.iter().map(|(_, file)| file.reference_count);
+    (reference_counts.sum::<u64>()).saturating_sub(catalog.receipts.len() as u64)
+}
+
+/// The factor, from 1 to 1.5, by which escaping has lengthened the records. The catalog has only
+/// unescaped sizes, so the escape bytes are the part of the log that it cannot account for.
+fn estimate_escape_factor(catalog: &Catalog) -> f64 {
+    let mut unescaped_bytes = catalog.totals.record_bytes;
+    let mut overhead_bytes = count_records(catalog) * RECORD_OVERHEAD_BYTES
+        + catalog.receipts.len() as u64 * RECEIPT_RESERVE_BYTES;
+    for (_, file) in catalog.files.iter() {
+        unescaped_bytes += file.garbage_bytes;
+        overhead_bytes += file.sum_tombstone_bytes();
+    }
+    let escaped_bytes = (catalog.files.get_total_length()).saturating_sub(overhead_bytes);
+    (escaped_bytes as f64 / unescaped_bytes.max(1) as f64).clamp(1.0, 1.5)
+}
+
 impl Store {
+    /// The part of the quota that the records in `range` take. Own records lie on the whole ring and
+    /// can differ in size from replicas, so each origin has its own mean.
+    pub fn estimate_range_bytes(&self, range: AddressRange) -> f64 {
+        let catalog = self.catalog.read();
+        let own_count = catalog.outbox.count_range(range) + catalog.receipts.count_range(range);
+        let replica_count = (self.get_index().count_range(range)).saturating_sub(own_count);
+        own_count as f64 * estimate_record_cost(&catalog, Origin::Own)
+            + replica_count as f64 * estimate_record_cost(&catalog, Origin::Replica)
+    }
+
+    /// The part of the quota that no handoff frees: own records, and files such as the state files.
+    pub fn estimate_permanent_bytes(&self) -> u64 {
+        let catalog = self.catalog.read();
+        let own_count = catalog.totals.own_record_count as f64;
+        (own_count * estimate_record_cost(&catalog, Origin::Own)) as u64
+            + self.other_file_bytes.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn get_directory_bytes(&self, catalog: &Catalog) -> u64 {
         let log_bytes: u64 = catalog
             .files
@@ -91,8 +150,7 @@ impl Store {
             + catalog.outbox.len() as u64 * RECEIPT_RESERVE_BYTES
     }
 
-    /// The bytes that new replicas and their overhead may take now, under the quota and, once it has
-    /// been full, on the disk.
+    /// The bytes that new replicas and their overhead may take now, under [`Self::get_capacity_bytes`].
     pub fn get_room_bytes(&self) -> u64 {
         let catalog = self.catalog.read();
         let used_bytes =
@@ -104,6 +162,22 @@ impl Store {
 
     pub(crate) fn get_author_share_bytes(&self) -> u64 {
         MAX_AUTHOR_SHARE_BYTES.min(self.options.quota_bytes / AUTHOR_SHARE_DIVISOR)
+    }
+
+    /// If the store exceeds its quota, lets own records take the room that bulk replicas would have left
+    /// them, as far as they fit the quota without any replica. Handoff can take minutes, or stall.
+    pub(crate) fn grant_own_allowance(&self) {
+        let quota_bytes = self.options.quota_bytes;
+        let reserved_bytes =
+            self.estimate_permanent_bytes() + RESERVED_LOG_FILE_COUNT * self.options.log_file_bytes;
+        let catalog = self.catalog.read();
+        if self.get_directory_bytes(&catalog) + self.get_metadata_growth_bytes(&catalog)
+            > quota_bytes
+        {
+            let allowance_bytes = (self.get_author_share_bytes() + self.get_headroom_bytes())
+                .min(quota_bytes.saturating_sub(reserved_bytes));
+            (self.own_allowance_bytes).store(allowance_bytes, Ordering::Relaxed);
+        }
     }
 
     /// The part of the quota that new records may take.

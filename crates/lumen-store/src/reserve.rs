@@ -20,7 +20,7 @@ const MIN_STATE_FILE_BYTES: u64 = 16 << 10;
 pub(crate) struct ReserveState {
     /// The operations that are using the space of the reserve.
     borrower_count: AtomicUsize,
-    /// What fits the disk. `u64::MAX` until the disk is found full.
+    /// What fits the disk. In a new store, `u64::MAX` until the disk is found full.
     disk_capacity_bytes: AtomicU64,
 }
 
@@ -54,8 +54,8 @@ pub fn retry_with_reserve<T>(
 }
 
 impl Store {
-    /// The quota, or the part of it that fits the disk once that has been full. It does not depend
-    /// on how much the store holds.
+    /// The quota, or the part of it that fits the disk, which is measured when a store is reopened or
+    /// finds the disk full. It does not depend on how much the store holds.
     pub fn get_capacity_bytes(&self) -> u64 {
         (self.reserve.disk_capacity_bytes.load(Ordering::Relaxed)).min(self.options.quota_bytes)
     }

@@ -109,6 +109,8 @@ pub struct Store {
     /// The number and the length of the file under compaction, until it is removed from the disk.
     pub(crate) compacted_file: Mutex<Option<(u32, u64)>>,
     pub(crate) reserve: ReserveState,
+    /// The bytes that own records may still take while replicas exceed a lowered quota.
+    pub(crate) own_allowance_bytes: AtomicU64,
     is_new: bool,
 }
 
@@ -142,6 +144,7 @@ impl Store {
             append_failure: Mutex::default(),
             compacted_file: Mutex::default(),
             reserve: ReserveState::default(),
+            own_allowance_bytes: AtomicU64::default(),
             log_files,
             options,
         };
@@ -151,6 +154,8 @@ impl Store {
         } else {
             // After a failure, the next append or compaction resizes the reserve.
             let _ = store.trim_reserve();
+            store.measure_disk_capacity();
+            store.grant_own_allowance();
         }
         if recovery.is_migrated
             && let Err(error) = store.write_snapshot()

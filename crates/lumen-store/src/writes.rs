@@ -1,6 +1,7 @@
 //! Turns appends, receipts and deletions into log entries.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use lumen_core::{IdPrefix, Timestamp, VerifiedRecord};
 use lumen_sync::IndexEntry;
@@ -252,15 +253,16 @@ impl Store {
             .sum();
         let has_reserve = record_bytes > 0 && self.update_reserve(record_bytes);
         let catalog = self.catalog.read();
+        let available_bytes = self.get_available_bytes(&catalog);
+        if available_bytes >= self.own_allowance_bytes.load(Ordering::Relaxed) {
+            self.own_allowance_bytes.store(0, Ordering::Relaxed);
+        }
         let mut group = Group {
             entries: Vec::with_capacity(requests.iter().map(|(entries, _)| entries.len()).sum()),
             replica_counts: Vec::new(),
             author_share_bytes: self.get_author_share_bytes(),
-            available_bytes: if has_reserve {
-                self.get_available_bytes(&catalog)
-            } else {
-                0
-            },
+            available_bytes: if has_reserve { available_bytes } else { 0 },
+            own_allowance_bytes: has_reserve.then_some(&self.own_allowance_bytes),
         };
         let mut results: Vec<_> = requests
             .into_iter()
@@ -296,16 +298,18 @@ impl RequestEntry {
 }
 
 /// The entries of the requests that share one fsync. Their record IDs are distinct.
-struct Group {
+struct Group<'a> {
     entries: Vec<LogEntry>,
     /// For each request, the number of its replicas in `entries`.
     replica_counts: Vec<usize>,
     available_bytes: u64,
     /// The part of `available_bytes` that replicas may not take.
     author_share_bytes: u64,
+    /// See [`Store::grant_own_allowance`]. `None` on a full disk.
+    own_allowance_bytes: Option<&'a AtomicU64>,
 }
 
-impl Group {
+impl Group<'_> {
     /// Adds the entries of `request` other than duplicate records, or none if they exceed the quota.
     fn add_request(
         &mut self,
@@ -350,6 +354,13 @@ impl Group {
             (self.available_bytes.checked_sub(request_cost_bytes)).filter(|&remaining_bytes| {
                 !has_replica || remaining_bytes >= self.author_share_bytes + min_room_bytes
             });
+        let remaining_bytes = remaining_bytes.or_else(|| {
+            let allowance = self.own_allowance_bytes.filter(|_| !has_replica)?;
+            let allowance_bytes =
+                (allowance.load(Ordering::Relaxed)).checked_sub(request_cost_bytes)?;
+            allowance.store(allowance_bytes, Ordering::Relaxed);
+            Some(0)
+        });
         if remaining_bytes.is_none() {
             self.entries.truncate(first_index);
         }

@@ -9,7 +9,7 @@ use super::lengths::SUFFICIENT_MACHINE_COUNT_IN_PARTITION;
 use super::{
     HANDOFF_MACHINE_COUNT, MIN_WRITABLE_MACHINE_COUNT, Sizer, SizingInput, Successor,
     compute_chunk_length, compute_grace_period, compute_repair_length, compute_repair_threshold,
-    compute_required_length, round_outward,
+    compute_required_length, measure_length_through, round_outward,
 };
 use crate::membership::{MAX_REQUIRED_PEERS, Neighborhood, PeerRecord};
 use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges, split_at_boundaries};
@@ -162,6 +162,30 @@ impl Snapshot<'_> {
             length = shorter_length;
         }
         length
+    }
+
+    /// The addresses of a slice of `length`. A shorter length has smaller chunks, and thus a later start.
+    /// If only that start cannot be withdrawn, the end still shrinks to `max_slice_length`.
+    pub fn compute_range(
+        &self,
+        length: u64,
+        can_withdraw: impl Fn(AddressRange) -> bool,
+    ) -> AddressRange {
+        let range = round_outward(self.position, length);
+        if range == AddressRange::FULL || !(1..length).contains(&self.max_slice_length) {
+            return range;
+        }
+        let start_margin = self.position.wrapping_sub(range.start());
+        let margin_range = AddressRange::new(range.start(), start_margin.into());
+        let end_length = Self { length, ..*self }
+            .compute_next_length(self.max_slice_length, |part| {
+                margin_range.contains_range(part) || can_withdraw(part)
+            });
+        let end_range = round_outward(self.position, end_length);
+        AddressRange::new(
+            range.start(),
+            measure_length_through(range.start(), end_range),
+        )
     }
 
     /// Whether [`HANDOFF_MACHINE_COUNT`] other machines with a stronger obligation are complete at

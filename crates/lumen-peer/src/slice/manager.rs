@@ -38,6 +38,8 @@ pub(crate) struct SliceState {
     pub max_slice_length: u64,
     /// When `max_slice_length` last fell, or was first advertised in this epoch.
     pub max_length_reduced_at: Instant,
+    /// When a record of the slice last did not fit the store.
+    pub room_shortage_at: Option<Instant>,
     pub is_leaving: bool,
     /// Growth waits for deletions of handed-off records, or it could count those as present.
     pub running_deletion_count: usize,
@@ -95,6 +97,7 @@ impl SliceManager {
             is_sized: false,
             max_slice_length: 0,
             max_length_reduced_at: Instant::now(),
+            room_shortage_at: None,
             is_leaving: false,
             running_deletion_count: 0,
             surplus_range: AddressRange::EMPTY,
@@ -301,6 +304,11 @@ impl SliceManager {
     /// Resizes the slice.
     pub(super) fn set_length(&self, state: &mut SliceState, length: u64) {
         let range = round_outward(self.identity.peer_key.peer_id().position(), length);
+        self.set_range(state, length, range);
+    }
+
+    /// Like [`Self::set_length`], for a `range` that may end before `length` does.
+    pub(super) fn set_range(&self, state: &mut SliceState, length: u64, range: AddressRange) {
         // An earlier process can have left replicas anywhere.
         let previous_range = if state.is_sized {
             state.completeness.range()

@@ -24,7 +24,7 @@ pub(crate) fn start_tasks(slice: &Arc<SliceManager>) {
     let executor = slice.executor();
     executor.spawn_detached(resizing::run_resizing_loop(slice.clone()));
     executor.spawn_detached(resizing::run_persistence_loop(slice.clone()));
-    executor.spawn_detached(resizing::fetch_initial_density(slice.clone()));
+    executor.spawn_detached(resizing::run_density_loop(slice.clone()));
     executor.spawn_detached(advertisement::run_advertisement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_announcement_loop(slice.clone()));
     executor.spawn_detached(announcer::run_verification_loop(slice.clone()));

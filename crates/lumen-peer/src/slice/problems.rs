@@ -7,6 +7,7 @@ use lumen_completeness::Obstacle;
 use lumen_core::Problem;
 
 use super::SliceManager;
+use super::resizing::ROOM_SHORTAGE_DURATION;
 
 const MAX_LISTED_MACHINE_COUNT: usize = 8;
 
@@ -25,6 +26,12 @@ pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
     let vetoing_holders =
         (slice.lock_state().completeness).find_vetoing_holders(slice.get_monotonic_time());
     let mut problems = Vec::new();
+    if slice.has_room_shortage(ROOM_SHORTAGE_DURATION) {
+        let message = "This peer lacks records of its slice, because they do not fit its quota or disk. \
+            It shortens the slice once 4 other machines hold the rest. If this lasts, raise \
+            `--disk-quota`, free disk space or add peers.";
+        problems.push(Problem::new("slice_too_large", message.to_owned()));
+    }
     if !failing.is_empty() {
         let message = format!(
             "Part of this slice stays partial, because sync rounds with the holders on {} have not \
@@ -36,7 +43,7 @@ pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
     }
     if let Some(machine_ids) = missing {
         let cause = if machine_ids.is_empty() {
-            "no reachable store has its earlier records".to_owned()
+            "no reachable store is known to have all of its earlier records".to_owned()
         } else {
             format!(
                 "its last holders on {} have not returned",
@@ -45,7 +52,7 @@ pub(crate) fn find_problems(slice: &SliceManager) -> Vec<Problem> {
         };
         let message = format!(
             "Part of this slice stays partial, because all of its holders were offline or unable to \
-            store records at once, and {cause}. Writes work, but a missing record is reported as \
+            store records at once, and {cause}. This blocks no write, but a missing record is reported as \
             unavailable. Start those peers. Only if they are gone for good, run `lumen recover`."
         );
         problems.push(Problem::new("possible_loss", message));

@@ -1,19 +1,19 @@
 //! Applies [`placement`](crate::placement) to the live neighborhood and store.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
 use lumen_completeness::Event;
-use lumen_core::{AddressRange, ChunkState};
-use lumen_store::{OWN_RECORD_OVERHEAD_BYTES, REPLICA_OVERHEAD_BYTES};
+use lumen_core::{Address, AddressRange, ChunkState, MAX_RECORD_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::SliceManager;
 use super::manager::SliceState;
 use super::protocol::request_density;
-use crate::membership::Neighborhood;
+use crate::membership::{Neighborhood, PeerRecord};
 use crate::placement::{Snapshot, compute_max_slice_length, measure_length_through, round_outward};
 use lumen_core::ranges::{iter_acknowledging_ranges, iter_complete_ranges};
 
@@ -25,6 +25,8 @@ const SETTLED_RESIZE_INTERVAL: Duration = Duration::from_secs(15);
 /// same time learn of each other within it.
 const MAX_LENGTH_PROPAGATION_DELAY: Duration = Duration::from_secs(3);
 const DENSITY_SOURCE_COUNT: usize = 3;
+/// Exceeds the intervals at which catch-up and gossip offer a missing record again.
+pub(super) const ROOM_SHORTAGE_DURATION: Duration = Duration::from_mins(3);
 
 pub(super) async fn run_resizing_loop(slice: Arc<SliceManager>) {
     let mut neighborhood_changes = slice.membership.watch_neighborhood();
@@ -76,36 +78,75 @@ pub(super) async fn run_persistence_loop(slice: Arc<SliceManager>) {
     }
 }
 
-/// Asks complete neighbors for the record density, which a peer cannot measure before it has
-/// caught up. Catch-up does not wait for the answer; the slice shrinks if it exceeds the quota.
-pub(super) async fn fetch_initial_density(slice: Arc<SliceManager>) {
+/// Asks complete neighbors for the record density, which a peer cannot measure before it has caught up
+/// or while it lacks room. Catch-up does not wait for the answer.
+pub(super) async fn run_density_loop(slice: Arc<SliceManager>) {
     let _ = slice
         .watch_slice()
         .wait_for(|current| !current.range().is_empty())
         .await;
-    while iter_complete_ranges(slice.get_slice().chunks())
-        .next()
-        .is_none()
-    {
-        let neighborhood = slice.membership.get_neighborhood();
-        let complete = neighborhood
-            .neighbors
-            .iter()
-            .filter(|peer| iter_complete_ranges(peer.slice.chunks()).next().is_some());
-        let mut sources: Vec<_> = complete.collect();
-        sources.sort_by_cached_key(|peer| !slice.network.is_connected(&peer.peer_id()));
-        let requests: Vec<_> = sources
-            .iter()
-            .take(DENSITY_SOURCE_COUNT)
-            .map(|peer| request_density(&slice, peer).boxed())
-            .collect();
-        if !requests.is_empty()
-            && let Ok((density, _)) = select_ok(requests).await
+    let mut has_density = false;
+    loop {
+        has_density |= (iter_complete_ranges(slice.get_slice().chunks()).next()).is_some();
+        if (!has_density || slice.has_room_shortage(ROOM_SHORTAGE_DURATION))
+            && let Some(density) = fetch_density(&slice).await
         {
-            slice.lock_state().sizing.bytes_per_address = density;
-            return resize_now(&slice);
+            has_density = true;
+            raise_density(&mut slice.lock_state(), density);
+            resize_now(&slice);
         }
         sleep(SETTLED_RESIZE_INTERVAL).await;
+    }
+}
+
+/// Prefers neighbors with room, then connected ones, and then those with the largest sample.
+async fn fetch_density(slice: &SliceManager) -> Option<f64> {
+    let sum_complete_lengths = |peer: &PeerRecord| -> u64 {
+        let ranges = iter_complete_ranges(peer.slice.chunks());
+        ranges.map(|range| range.length()).sum()
+    };
+    let neighborhood = slice.membership.get_neighborhood();
+    let neighbors = neighborhood.neighbors.iter();
+    let mut sources = Vec::from_iter(neighbors.filter(|peer| sum_complete_lengths(peer) > 0));
+    if sources.is_empty() {
+        return None;
+    }
+    sources.sort_by_cached_key(|peer| {
+        let needs_dial = !slice.network.is_connected(&peer.peer_id());
+        let lacks_room = peer.allowance_bytes.is_some();
+        (lacks_room, needs_dial, Reverse(sum_complete_lengths(peer)))
+    });
+    sources.truncate(DENSITY_SOURCE_COUNT);
+    let requests = Vec::from_iter(
+        sources
+            .iter()
+            .map(|peer| request_density(slice, peer).boxed()),
+    );
+    Some(select_ok(requests).await.ok()?.0)
+}
+
+fn raise_density(state: &mut SliceState, min_density: f64) {
+    state.sizing.bytes_per_address = state.sizing.bytes_per_address.max(min_density);
+}
+
+impl SliceManager {
+    /// Reports that missing records, among them those at `addresses`, exceed `room_bytes`. The slice then
+    /// needs more than its stored bytes plus `room_bytes`, whatever the neighbors' density is.
+    pub fn report_room_shortage(&self, addresses: &[Address], room_bytes: u64) {
+        let mut state = self.lock_state();
+        let range = state.completeness.range();
+        if !self.store.has_disk_failed() && addresses.iter().any(|it| range.contains(*it)) {
+            let min_bytes = self.store.estimate_range_bytes(range) + room_bytes as f64;
+            raise_density(&mut state, min_bytes / range.length() as f64);
+            state.room_shortage_at = Some(Instant::now());
+        }
+    }
+
+    /// Whether the slice lacks records, and one of them did not fit within the last `max_age`.
+    pub fn has_room_shortage(&self, max_age: Duration) -> bool {
+        let state = self.lock_state();
+        (state.room_shortage_at).is_some_and(|time| time.elapsed() < max_age)
+            && !has_all_records(&state)
     }
 }
 
@@ -122,22 +163,28 @@ pub(super) fn resize_now(slice: &SliceManager) {
 /// previous estimate but not lower it. A complete one lowers it only beyond its sampling error, or a
 /// slice with few records would grow over the dense range that it has just withdrawn.
 pub(super) fn estimate_density(slice: &SliceManager, state: &SliceState) -> f64 {
-    let statistics = slice.store.get_statistics();
-    let bytes_per_record =
-        statistics.record_bytes / statistics.record_count.max(1) + REPLICA_OVERHEAD_BYTES;
-    let record_count = slice
-        .store
-        .get_index()
-        .count_range(state.completeness.range()) as u64;
-    let density_per_record =
-        bytes_per_record as f64 / state.completeness.range().length().max(1) as f64;
-    let density = record_count as f64 * density_per_record;
-    // Three standard deviations of a Poisson count.
-    let max_density = ((record_count as f64).sqrt() + 1.5).powi(2) * density_per_record;
-    match get_lowest_state(state) {
-        Some(ChunkState::Complete) => state.sizing.bytes_per_address.clamp(density, max_density),
-        _ => density.max(state.sizing.bytes_per_address),
+    let range = state.completeness.range();
+    let record_count = slice.store.get_index().count_range(range) as f64;
+    let stored_bytes = slice.store.estimate_range_bytes(range);
+    let max_bytes = if record_count > 0.0 {
+        // Three standard deviations of a Poisson count.
+        stored_bytes * (record_count.sqrt() + 1.5).powi(2) / record_count
+    } else {
+        // The same bound for a count of 0, which shows no record size.
+        stored_bytes + 2.25 * MAX_RECORD_BYTES as f64
+    };
+    let [density, max_density] =
+        [stored_bytes, max_bytes].map(|bytes| bytes / range.length().max(1) as f64);
+    match has_all_records(state) {
+        true => state.sizing.bytes_per_address.clamp(density, max_density),
+        false => density.max(state.sizing.bytes_per_address),
     }
+}
+
+/// A range that has declined records is still advertised as `complete`, but not reported so.
+fn has_all_records(state: &SliceState) -> bool {
+    let slice = state.completeness.build_reported_slice();
+    slice.get_lowest_state(state.completeness.range()) == Some(ChunkState::Complete)
 }
 
 fn get_lowest_state(state: &SliceState) -> Option<ChunkState> {
@@ -150,16 +197,13 @@ fn get_lowest_state(state: &SliceState) -> Option<ChunkState> {
 fn update_max_slice_length(slice: &SliceManager) {
     let mut state = slice.lock_state();
     state.sizing.bytes_per_address = estimate_density(slice, &state);
-    let statistics = slice.store.get_statistics();
-    let own_bytes =
-        statistics.own_record_bytes + statistics.own_record_count * OWN_RECORD_OVERHEAD_BYTES;
     // Rounding can lengthen a slice by a quarter, to 7/8 of the unreserved bytes.
     let max_slice_length = if state.is_leaving {
         0
     } else {
         compute_max_slice_length(
             slice.store.get_capacity_bytes(),
-            own_bytes + slice.store.get_headroom_bytes() / 7 * 8,
+            slice.store.estimate_permanent_bytes() + slice.store.get_headroom_bytes() / 7 * 8,
             state.sizing.bytes_per_address,
         )
     };
@@ -210,13 +254,18 @@ fn resize_slice(slice: &SliceManager, neighborhood: &Neighborhood, elapsed: Dura
                 && snapshot.is_held_by_others(held)
         })
     };
-    let mut new_length = snapshot.compute_next_length(target.length, |range| {
-        state.completeness.is_uploaded(range) && has_other_sources(range)
-    });
+    let can_withdraw = |range| state.completeness.is_uploaded(range) && has_other_sources(range);
+    let mut new_length = snapshot.compute_next_length(target.length, can_withdraw);
     if state.running_deletion_count > 0 {
         new_length = new_length.min(snapshot.length);
     }
-    slice.set_length(&mut state, new_length);
+    let old_range = state.completeness.range();
+    let new_range = snapshot.compute_range(new_length, |range| {
+        state.is_sized && !old_range.overlaps(range) || can_withdraw(range)
+    });
+    if state.running_deletion_count == 0 || old_range.contains_range(new_range) {
+        slice.set_range(&mut state, new_length, new_range);
+    }
     slice.apply_event(&mut state, Event::Tick);
     new_length == target.length && new_length >= target.repair_length
 }

@@ -1,5 +1,7 @@
 //! Quotas that fill at every holder.
 
+mod small_quotas;
+
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -157,7 +159,11 @@ fn stalled_handoff_is_quiet_and_in_the_status() {
         let peers = simulation
             .add_configured_peers(19, |config| config.store.quota_bytes = 60_000)
             .await;
-        let source = simulation.add_peers(1).await.remove(0);
+        // With more room, the source's slice would grow over all addresses that the others give up.
+        let source = simulation
+            .add_configured_peers(1, |config| config.store.quota_bytes = 6_800_000)
+            .await
+            .remove(0);
         sleep(Duration::from_secs(60)).await;
         let slice = source.peer().get_status().slice;
         let mut records = simulation.create_records(100, 60_000);
@@ -179,7 +185,15 @@ fn stalled_handoff_is_quiet_and_in_the_status() {
             peer.start().await;
             sleep(Duration::from_secs(5)).await;
         }
-        let is_handed_off = || !has_problem() && source.peer().get_status().record_count == 0;
+        let is_handed_off = || {
+            let outside_range = source.peer().get_status().slice.complement();
+            let has_replicas = |record: &VerifiedRecord| {
+                (peers.iter().filter(|peer| peer.has_record(record.id()))).count() >= 4
+            };
+            !has_problem()
+                && source.peer().store().get_index().count_range(outside_range) == 0
+                && records.iter().all(has_replicas)
+        };
         simulation
             .wait_until("the handoff ends", Duration::from_secs(180), is_handed_off)
             .await;
@@ -189,19 +203,27 @@ fn stalled_handoff_is_quiet_and_in_the_status() {
 #[test]
 fn holders_that_refused_a_record_confirm_no_absence_after_its_replicas_have_gone() {
     run_simulation(1, async |simulation| {
-        let full_peers = simulation
-            .add_configured_peers(3, |config| config.store.quota_bytes = 60_000)
-            .await;
-        let replicas = simulation.add_peers(4).await;
+        // With a fourth replica, the full peers would withdraw the record's address.
+        let full_peers = simulation.add_peers(3).await;
+        let replicas = simulation.add_peers(3).await;
+        for peer in &full_peers {
+            peer.configure(|config| config.store.quota_bytes = 20_000);
+        }
+        sleep(Duration::from_secs(10)).await;
+        join_all(full_peers.iter().map(SimulatedPeer::start)).await;
         sleep(Duration::from_mins(2)).await;
+        simulation.wait_until_complete().await;
         let records = simulation.create_records(1, 60_000);
-        replicas[0].save_records(&records).await;
+        append_records(&replicas, &records);
         // One at a time, so that no partition is suspected.
         for peer in &replicas {
             sleep(Duration::from_mins(6)).await;
             peer.kill();
         }
         sleep(Duration::from_mins(1)).await;
+        for peer in &full_peers {
+            assert_eq!(peer.count_missing_records(&records), 1);
+        }
         let add_peer = |_| simulation.add_peer(simulation.allocate_machine());
         let newcomers = join_all((0..3).map(add_peer)).await;
         sleep(Duration::from_mins(10)).await;

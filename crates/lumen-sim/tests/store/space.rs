@@ -116,6 +116,25 @@ fn store_shrinks_to_a_lowered_quota() {
 }
 
 #[test]
+fn own_records_are_stored_while_replicas_exceed_a_lowered_quota() {
+    let disk = SimulatedDisk::new(0);
+    let open_store = |quota_bytes| Store::open(disk.mount(), create_quota_options(quota_bytes));
+    let replicas = fill_store(&open_store(QUOTA_BYTES).unwrap(), 0, Origin::Replica);
+    let own_counts = Vec::from_iter((1..8).map(|start_count| {
+        let store = open_store(QUOTA_BYTES / 4).unwrap();
+        assert_eq!(fill_store(&store, 100_000, Origin::Replica), []);
+        fill_store(&store, start_count * 10_000, Origin::Own).len()
+    }));
+    assert!(own_counts[0] >= 70 && own_counts[6] == 0, "{own_counts:?}");
+
+    // Even after repeated starts, the own records alone fit the quota.
+    let store = open_store(QUOTA_BYTES / 4).unwrap();
+    store.delete_records(&collect_ids(&replicas)).unwrap();
+    finish_maintenance(&store, &disk, || {});
+    assert!(disk.get_used_bytes() < QUOTA_BYTES / 4);
+}
+
+#[test]
 fn lowered_quota_holds_from_open_through_the_compaction_of_a_large_file() {
     let disk = SimulatedDisk::new(0);
     let mut records = create_records(0..1400, 295);

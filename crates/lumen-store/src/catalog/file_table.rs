@@ -30,6 +30,12 @@ pub(crate) struct FileState {
     pub unreadable_gaps: Option<UnreadableGaps>,
 }
 
+impl FileState {
+    pub fn sum_tombstone_bytes(&self) -> u64 {
+        self.tombstone_bytes.values().sum()
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FileTable {
     files: BTreeMap<u32, FileState>,

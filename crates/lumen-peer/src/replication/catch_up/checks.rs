@@ -37,6 +37,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The concurrent rounds that do not fit a short stream. Without a complete source, every holder
 /// would otherwise offer the same missing records at once.
 const MAX_LARGE_ROUND_COUNT: usize = 4;
+/// How long a full store runs no check after it has declined a record.
+const FULL_STORE_RETRY_DELAY: Duration = Duration::from_secs(90);
 
 /// What consecutive passes share.
 #[derive(Default)]
@@ -89,6 +91,7 @@ impl Checks {
         // Every round would only find the same records that do not fit.
         if replication.store.get_bulk_room_bytes() < MAX_RECORD_BYTES as u64
             && get_incomplete_ranges(&slice.get_slice()).is_empty()
+            && slice.has_room_shortage(FULL_STORE_RETRY_DELAY)
         {
             return Err(StoreError::Full);
         }

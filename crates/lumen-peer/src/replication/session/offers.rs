@@ -132,6 +132,7 @@ fn decline_records(
     if replication.store.has_disk_failed() {
         room_bytes = 0;
     }
+    let initial_room_bytes = room_bytes;
     let mut declined = Bitmap::default();
     let mut addresses = Vec::new();
     for (index, (id, byte_count)) in offer.iter().enumerate() {
@@ -150,7 +151,11 @@ fn decline_records(
         }
     }
     if !addresses.is_empty() {
-        replication.slice.report_unstored_records(addresses);
+        (replication.slice).report_unstored_records(addresses.iter().copied());
+        addresses.retain(|address| accepted_range.contains(*address));
+        replication
+            .slice
+            .report_room_shortage(&addresses, initial_room_bytes);
     }
     declined
 }
@@ -281,6 +286,14 @@ pub(super) async fn answer_offers(
             } else {
                 SyncError::RangeWithdrawn
             });
+        }
+        // Work units are disjoint, so the room that the others have reserved is also needed.
+        let addresses = Vec::from_iter(declined.select_items(&offer).map(|(id, _)| id.address()));
+        if session.purpose == Purpose::CatchUp
+            && addresses.iter().any(|it| accepted_range.contains(*it))
+        {
+            let room_bytes = replication.store.get_bulk_room_bytes();
+            (replication.slice).report_room_shortage(&addresses, room_bytes);
         }
         // A handoff has no digest that would reveal a record that another session failed to fetch.
         if session.purpose != Purpose::Handoff && deferred_ids.len() < MAX_CLAIM_COUNT {
