@@ -27,6 +27,7 @@ mod ticket;
 mod traffic_meter;
 mod transfer_progress;
 mod transport;
+mod write_backoff;
 
 pub use address::{Introducer, PeerAddress, Reachability};
 pub use batch::{
@@ -52,6 +53,7 @@ pub use transfer_progress::{TransferProgress, TransferTotals};
 pub use transport::{
     ByteStream, Connection, Datagram, DatagramSocket, StreamWriter, Traffic, Transport,
 };
+pub use write_backoff::{BackoffNotice, WriteBackoffs};
 
 #[cfg(feature = "sockets")]
 mod socket_transport;

@@ -14,8 +14,9 @@ use crate::exchange::{Delivery, Exchanges};
 use crate::network_state::NetworkState;
 use crate::rate_limit::RateLimits;
 use crate::{
-    Executor, Load, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service, Stream,
-    TrafficMeter, TransferProgress, Transport, decode_message, encode_message,
+    BackoffNotice, Executor, Load, MAX_FRAME_BYTES, NetError, NetworkSecret, PeerAddress, Service,
+    Stream, TrafficMeter, TransferProgress, Transport, WriteBackoffs, decode_message,
+    encode_message,
 };
 
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,6 +58,7 @@ impl Network {
             executor,
             secret,
             quotas: Arc::default(),
+            write_backoffs: WriteBackoffs::default(),
             pool: Mutex::default(),
             load,
             incoming_sender: Mutex::new(Some(incoming_sender)),
@@ -301,6 +303,16 @@ impl Network {
     /// The load controller, which paces all work that this peer starts.
     pub fn load(&self) -> &Arc<Load> {
         &self.state.load
+    }
+
+    /// The receivers whose download limits this peer's writes must respect.
+    pub fn write_backoffs(&self) -> &WriteBackoffs {
+        &self.state.write_backoffs
+    }
+
+    /// Counts a write of `byte_count` that is arriving on a stream. The caller delivers the notice.
+    pub fn count_incoming_write(&self, byte_count: usize) -> Option<BackoffNotice> {
+        self.state.rate_limits.count_incoming_write(byte_count)
     }
 
     /// Whether most responses are late. Then few dials run at once, further ones fail with

@@ -17,7 +17,7 @@ use crate::pooled_connection::{NetworkQuotas, PooledConnection, StreamLease, Str
 use crate::rate_limit::RateLimits;
 use crate::{
     Connection, Executor, FrameReceiver, Load, NetError, NetworkSecret, PeerAddress, Service,
-    Stream, TrafficMeter, Transport,
+    Stream, TrafficMeter, Transport, WriteBackoffs,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +31,7 @@ pub(crate) struct NetworkState {
     pub local_id: PeerId,
     pub quotas: Arc<NetworkQuotas>,
     pub rate_limits: RateLimits,
+    pub write_backoffs: WriteBackoffs,
     pub pool: Mutex<Pool>,
     pub exchanges: Arc<Exchanges>,
     pub load: Arc<Load>,

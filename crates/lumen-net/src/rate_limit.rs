@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use crate::{Load, NetworkOptions, Service, Traffic, TransferProgress, Transport};
+use crate::{BackoffNotice, Load, NetworkOptions, Service, Traffic, TransferProgress, Transport};
 
 /// Unused allowance accumulates for this long.
 const BURST_SECONDS: f64 = 0.1;
@@ -19,6 +19,14 @@ const GRANTS_PER_SECOND: f64 = 100.0;
 const MIN_GRANT_BYTES: f64 = 1024.0;
 const MAX_GRANT_BYTES: f64 = 65_536.0;
 const MIN_DELAY: Duration = Duration::from_millis(1);
+/// The fraction of a download limit that other peers' writes may take. Their packets add to it.
+const INCOMING_WRITE_SHARE: f64 = 0.5;
+/// Their senders back off once they are this far ahead of that share.
+const MAX_WRITE_BACKLOG: Duration = Duration::from_secs(2);
+/// They back off already at this backlog if the whole download is as far ahead of the limit.
+const MAX_WRITE_EXCESS: Duration = Duration::from_millis(250);
+/// Added to the backlog, because each sender tries the receiver again after its avoidance.
+const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 
 /// The fraction of the limit that `service` may use even while other traffic exhausts the limit.
 /// The sum leaves a quarter for transport overhead.
@@ -62,6 +70,18 @@ impl RateLimits {
             }),
         }
     }
+
+    /// Counts a write that another peer has sent, and returns the notice for it if one is due.
+    pub fn count_incoming_write(&self, byte_count: usize) -> Option<BackoffNotice> {
+        let mut accounts = self.download.limiter.as_ref()?.lock_accounts();
+        (accounts.incoming_writes).update_balance(Duration::ZERO, byte_count as u64);
+        let backlog = accounts.incoming_writes.get_repayment_time();
+        let excess = backlog.min(accounts.total.get_repayment_time());
+        (backlog > MAX_WRITE_BACKLOG || excess > MAX_WRITE_EXCESS).then(|| BackoffNotice {
+            delay_ms: excess.as_millis() as u32,
+            avoidance_ms: (MIN_AVOIDANCE + backlog).as_millis() as u32,
+        })
+    }
 }
 
 /// A token bucket whose balance, in bytes, can be negative.
@@ -92,6 +112,8 @@ impl Bucket {
 struct Accounts {
     total: Bucket,
     guaranteed: [Bucket; Service::ALL.len()],
+    /// Only of a download limit.
+    incoming_writes: Bucket,
     /// Payload that is paid for but not yet visible in the transport's counter.
     prepaid_bytes: u64,
     counter: u64,
@@ -119,6 +141,7 @@ impl RateLimiter {
                 total: Bucket::new(rate),
                 guaranteed: Service::ALL
                     .map(|service| Bucket::new(rate * get_guaranteed_share(service))),
+                incoming_writes: Bucket::new(rate * INCOMING_WRITE_SHARE),
                 prepaid_bytes: 0,
                 counter: read_counter(),
                 updated_at: Instant::now(),
@@ -128,9 +151,9 @@ impl RateLimiter {
         }
     }
 
-    /// Charges `byte_count`, or returns the delay before the next attempt.
-    fn try_charge(&self, service: Service, byte_count: u64) -> Result<(), Duration> {
-        let accounts = &mut *self.accounts.lock();
+    /// Returns the accounts with the time and the transport's bytes since the previous call applied.
+    fn lock_accounts(&self) -> MutexGuard<'_, Accounts> {
+        let mut accounts = self.accounts.lock();
         let (now, counter) = (Instant::now(), (self.read_counter)().max(accounts.counter));
         let elapsed = now - std::mem::replace(&mut accounts.updated_at, now);
         let transport_bytes = counter - std::mem::replace(&mut accounts.counter, counter);
@@ -142,7 +165,13 @@ impl RateLimiter {
         for bucket in &mut accounts.guaranteed {
             bucket.update_balance(elapsed, 0);
         }
+        accounts.incoming_writes.update_balance(elapsed, 0);
+        accounts
+    }
 
+    /// Charges `byte_count`, or returns the delay before the next attempt.
+    fn try_charge(&self, service: Service, byte_count: u64) -> Result<(), Duration> {
+        let accounts = &mut *self.lock_accounts();
         let guaranteed = &mut accounts.guaranteed[service as usize];
         if guaranteed.balance >= 0.0 {
             guaranteed.update_balance(Duration::ZERO, byte_count);
@@ -171,6 +200,14 @@ impl Throttle {
             account: (service != Service::Unknown).then(|| (direction.clone(), service)),
             progress: None,
         }
+    }
+
+    /// For a message that has arrived in datagrams. A wait would not slow the senders of writes, and
+    /// would delay the acknowledgements of own ones, so the transport's counter charges those.
+    pub fn for_received_datagrams(limits: &RateLimits, service: Service) -> Self {
+        let mut direction = limits.download.clone();
+        direction.limiter.take_if(|_| service == Service::Write);
+        Self::new(&direction, service)
     }
 
     /// The most bytes to transfer for one call of [`Self::charge_bytes`].

@@ -156,6 +156,12 @@ impl Exchanges {
                 self.record_round_trip(network, &remote_id, packet.clock_ms);
                 self.deliver_arrival(key, Arrival::Reply(reply), datagram.wire_bytes);
             }
+            Body::Backoff(notice) => {
+                // An older notice may be replayed.
+                if self.measure_round_trip(packet.clock_ms) <= MAX_ROUND_TRIP_TIME {
+                    network.write_backoffs.add_notice(remote_id, notice);
+                }
+            }
             Body::Stream(packet) => {
                 self.handle_stream_packet(network, (key, origin), packet, datagram.wire_bytes);
             }
@@ -168,8 +174,12 @@ impl Exchanges {
         }
     }
 
+    fn measure_round_trip(&self, echoed_ms: u32) -> Duration {
+        Duration::from_millis(self.clock.get_time_ms().wrapping_sub(echoed_ms).into())
+    }
+
     fn record_round_trip(&self, network: &NetworkState, remote_id: &PeerId, echoed_ms: u32) {
-        let time = Duration::from_millis(self.clock.get_time_ms().wrapping_sub(echoed_ms).into());
+        let time = self.measure_round_trip(echoed_ms);
         if time <= MAX_ROUND_TRIP_TIME
             && self
                 .senders

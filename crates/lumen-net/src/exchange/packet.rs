@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::router::AMPLIFICATION_FACTOR;
-use crate::{MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Service};
+use crate::{BackoffNotice, MAX_DATAGRAM_BYTES, MAX_PACKET_BYTES, Service};
 
 /// Leaves room for the fields of a [`Packet`], and for a few more.
 pub(super) const FRAGMENT_BYTES: usize = MAX_DATAGRAM_BYTES - 29;
@@ -50,6 +50,8 @@ pub(super) enum Body {
     },
     Reply(Reply),
     Stream(StreamPacket),
+    /// Answers a write, also a notification, besides any [`Reply`].
+    Backoff(BackoffNotice),
 }
 
 /// A packet of a short stream, in either direction.

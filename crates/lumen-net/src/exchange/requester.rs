@@ -195,7 +195,8 @@ impl<'a> Request<'a> {
             if *response_token.get_or_insert(token) == token
                 && let Some(message) = reassembly.insert_fragment(fragment, MAX_RESPONSE_FRAGMENTS)
             {
-                let mut throttle = Throttle::new(&self.network.rate_limits.download, self.service);
+                let mut throttle =
+                    Throttle::for_received_datagrams(&self.network.rate_limits, self.service);
                 throttle.progress = progress.cloned();
                 throttle.charge_bytes(message.len()).await;
                 return Ok(Some(postcard::from_bytes_exact(&message)?));

@@ -18,6 +18,7 @@ use super::packet::{
 };
 use super::{ExchangeKey, Exchanges, encode_packet};
 use crate::network_state::NetworkState;
+use crate::rate_limit::Throttle;
 use crate::{FrameReceiver, FrameSender, Route, Service, Stream, StreamWriter, TrafficMeter};
 
 /// How long an exchange is stored, so that a retransmission does not run its handler again.
@@ -274,6 +275,12 @@ impl Exchanges {
         });
         self.send_replies(key, origin, replies);
         let Some(message) = message else { return };
+        if service == Service::Write
+            && let Some(notice) = network.rate_limits.count_incoming_write(message.len())
+        {
+            let payload = encode_packet(key, origin.clock, Body::Backoff(notice));
+            (self.socket).send_reply(key.remote_id, origin.route, &payload);
+        }
         let Some(permit) = HandlerPermit::acquire(self, key) else {
             if expects_response {
                 self.finish_exchange(key, origin, Exchange::Replying(Reply::Closed));
@@ -294,7 +301,8 @@ impl Exchanges {
             FrameReceiver::new(Box::new(reader), false, None),
         );
         let meter = TrafficMeter::default();
-        let stream = Stream::new(key.remote_id, service, halves, meter, &network.rate_limits);
+        let mut stream = Stream::new(key.remote_id, service, halves, meter, &network.rate_limits);
+        stream.receiver.throttle = Throttle::for_received_datagrams(&network.rate_limits, service);
         network.queue_incoming_stream(stream);
     }
 

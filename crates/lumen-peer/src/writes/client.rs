@@ -15,6 +15,16 @@ use crate::services::Services;
 const SHORT_RESPONSE_BYTES: usize = 256;
 const MAX_RESPONSE_BYTES: usize = SHORT_RESPONSE_BYTES + MAX_REQUEST_RECORD_COUNT / 8;
 
+/// Whether `peer` has asked for only the writes whose quorum needs it.
+pub(super) fn is_avoided(services: &Services, peer: &PeerRecord) -> bool {
+    (services.network.write_backoffs()).is_avoided(&peer.peer_id())
+}
+
+async fn wait_for_backoff(services: &Services, peer: &PeerRecord) {
+    let backoffs = services.network.write_backoffs();
+    backoffs.wait_for_delay(&peer.peer_id()).await;
+}
+
 /// Sends `body` to `peer` alone, and returns its unverified acknowledgement.
 pub(super) async fn request_acknowledgement(
     services: &Services,
@@ -26,6 +36,7 @@ pub(super) async fn request_acknowledgement(
         needs_acknowledgement: true,
         body,
     });
+    wait_for_backoff(services, peer).await;
     let response = services.network.send_short_request(
         &peer.address,
         Service::Write,
@@ -35,9 +46,9 @@ pub(super) async fn request_acknowledgement(
     );
     match response.await? {
         Response::Acknowledged(acknowledgement) => Ok(acknowledgement),
-        Response::Accepted => Err(NetError::Protocol(
-            "a single-frame request was answered with Accepted".into(),
-        )),
+        response => Err(NetError::Protocol(format!(
+            "a single-frame request was answered with {response:?}"
+        ))),
     }
 }
 
@@ -52,6 +63,7 @@ pub(super) async fn request_all_acknowledgements(
         author_machine_id: services.config.machine_id.clone(),
         body,
     });
+    wait_for_backoff(services, coordinator).await;
     let response = services.network.send_short_request(
         &coordinator.address,
         Service::Write,
@@ -64,12 +76,16 @@ pub(super) async fn request_all_acknowledgements(
     Ok(acknowledgements)
 }
 
-/// Sends `body` to `peer` alone, without a response or a retransmission.
+/// Sends `body` to `peer` alone, without a response or a retransmission. An avoided peer gets
+/// nothing, and fetches the records by gossip.
 pub(super) async fn push_body(
     services: &Services,
     peer: &PeerRecord,
     body: Body,
 ) -> Result<(), NetError> {
+    if is_avoided(services, peer) {
+        return Ok(());
+    }
     let request = body.into_single_frame(Nonce::default(), |body| Targets::ReceiverOnly {
         needs_acknowledgement: false,
         body,
@@ -89,8 +105,9 @@ pub(super) async fn send_request(
     body: Body,
     mut handle_response: impl FnMut(Response),
 ) -> Result<(), NetError> {
-    // `Accepted`, the receiver's acknowledgement and one for each target.
-    let max_response_count = 2 + match &targets {
+    wait_for_backoff(services, peer).await;
+    // `Accepted`, `Backoff`, the receiver's acknowledgement and one for each target.
+    let max_response_count = 3 + match &targets {
         Targets::All { .. } => MAX_TARGET_COUNT,
         Targets::Delegated(peer_ids) => peer_ids.len(),
         Targets::ReceiverOnly { .. } | Targets::AllCollected { .. } => 0,
@@ -122,6 +139,9 @@ pub(super) async fn send_request(
         for _ in 0..max_response_count {
             match receiver.receive_message(MAX_RESPONSE_BYTES).await {
                 Err(NetError::Closed) => break,
+                Ok(Response::Backoff(notice)) => {
+                    (services.network.write_backoffs()).add_notice(peer.peer_id(), notice)
+                }
                 response => handle_response(response?),
             }
         }

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
-use super::client::{request_all_acknowledgements, send_request};
+use super::client::{is_avoided, request_all_acknowledgements, send_request};
 use super::eligibility::can_acknowledge;
 use super::late_coordinators::Timeliness;
 use super::message::{Response, Targets};
@@ -22,8 +22,14 @@ const MAX_COORDINATOR_COUNT: usize = 5;
 const MAX_REPLACED_COORDINATOR_COUNT: usize = 10;
 
 impl BatchSender {
-    /// Reorders the holders so that a failed or slow one delays few short batches.
+    /// Reorders the holders so that those beyond their download limits come last.
     pub(super) fn rank_coordinators(&mut self) {
+        self.rank_by_timeliness();
+        (self.ranked_holders).sort_by_cached_key(|peer| is_avoided(&self.writes, peer));
+    }
+
+    /// Reorders the holders so that a failed or slow one delays few short batches.
+    fn rank_by_timeliness(&mut self) {
         let writes = &*self.writes;
         // Under saturation any holder can be late.
         if !self.batch.is_short() || writes.network.is_saturated() {
@@ -112,6 +118,7 @@ impl BatchSender {
         let request = async move {
             let handle_response = |response| match response {
                 Response::Accepted => drop(accepted_sender.send(true)),
+                Response::Backoff(_) => {}
                 Response::Acknowledged(acknowledgement) => {
                     let awaits_quorum = is_single_frame && !has_quorum();
                     self.count_acknowledgement(acknowledgement, indices);

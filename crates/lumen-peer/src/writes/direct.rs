@@ -14,7 +14,7 @@ use lumen_net::NetError;
 use tokio::time::{Instant, sleep_until};
 
 use super::attempt::BatchSender;
-use super::client::{push_body, request_acknowledgement};
+use super::client::{is_avoided, push_body, request_acknowledgement};
 use super::eligibility::{can_acknowledge, select_covered_indices};
 use super::message::Body;
 use super::timing::{HEDGE_DELAY, SLOW_SAVE_LATENCY};
@@ -38,7 +38,10 @@ impl BatchSender {
         let writes = &*self.writes;
         let mut unasked = self.list_recipients().await;
         unasked.sort_by_cached_key(|recipient| {
-            !writes.network.has_direct_path(&recipient.holder.address)
+            (
+                is_avoided(writes, &recipient.holder),
+                !writes.network.has_direct_path(&recipient.holder.address),
+            )
         });
         let mut needs_push = writes.config.is_push_enabled;
         let mut selected = self.select_recipients(&mut unasked, &[], false);
@@ -115,13 +118,13 @@ impl BatchSender {
         is_quorum_enough: bool,
     ) -> Vec<Recipient> {
         let config = &self.writes.config;
-        let machine_count = if config.is_push_enabled && !is_quorum_enough {
-            TARGET_MACHINE_COUNT
-        } else {
-            QUORUM_MACHINE_COUNT
-        };
+        let needs_spares = config.is_push_enabled && !is_quorum_enough;
         let mut machines_by_record: Vec<BTreeSet<Arc<str>>> = self.tally.lock().list_machines();
         let mut add_holder = |holder: &PeerRecord| {
+            let machine_count = match needs_spares && !is_avoided(&self.writes, holder) {
+                true => TARGET_MACHINE_COUNT,
+                false => QUORUM_MACHINE_COUNT,
+            };
             let mut is_needed = false;
             for (id, machines) in self.batch.ids.iter().zip(&mut machines_by_record) {
                 is_needed |= machines.len() < machine_count

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Writes;
-use super::client::{push_body, request_acknowledgement, send_request};
+use super::client::{is_avoided, push_body, request_acknowledgement, send_request};
 use super::forwarding_plan::{Forward, ForwardingInput, Substitutes, plan_forwards};
 use super::message::{Acknowledgement, Batch, Body, MAX_TARGET_COUNT, Nonce, Response, Targets};
 use super::timing::ATTEMPT_TIMEOUT;
@@ -56,7 +56,9 @@ pub(super) fn select_forwards(
             (targets.iter()).filter(|peer| writes.network.has_datagram_path(&peer.address));
         connected.extend(reachable.map(|peer| peer.peer_id()));
     }
+    let avoided = targets.iter().filter(|peer| is_avoided(writes, peer));
     plan_forwards(ForwardingInput {
+        avoided: avoided.map(|peer| peer.peer_id()).collect(),
         own_record: &writes.membership.get_own_record(),
         ids: &batch.ids,
         targets,

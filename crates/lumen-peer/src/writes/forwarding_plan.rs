@@ -77,6 +77,8 @@ pub(super) struct ForwardingInput<'a> {
     pub targets: Vec<Arc<PeerRecord>>,
     /// The peers that the request reaches without a dial.
     pub connected: BTreeSet<PeerId>,
+    /// The peers that get the request only if its quorum needs them.
+    pub avoided: BTreeSet<PeerId>,
     /// `Some` at the coordinator, which must reach a quorum without delegation.
     pub author_machine_id: Option<&'a str>,
     pub is_push_enabled: bool,
@@ -88,12 +90,14 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
         ids,
         mut targets,
         connected,
+        avoided,
         author_machine_id,
         is_push_enabled,
     } = input;
     let own_position = own_record.position();
     targets.sort_by_cached_key(|peer| {
         (
+            avoided.contains(&peer.peer_id()),
             peer.allowance_bytes.is_some(),
             !connected.contains(&peer.peer_id()),
             // Without push, a fixed order would repeat a choice of holders that refuse.
@@ -123,7 +127,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
             continue;
         }
         let is_required = quorum.add_peer(peer);
-        if !is_required && !is_push_enabled {
+        if !is_required && (!is_push_enabled || avoided.contains(&peer.peer_id())) {
             continue;
         }
         let position = peer.position();
@@ -137,6 +141,7 @@ pub(super) fn plan_forwards(input: ForwardingInput<'_>) -> Vec<Forward> {
                 .filter(|(distance, forward)| {
                     let range = forward.peer.slice.range();
                     *distance < own_distance
+                        && !avoided.contains(&forward.peer.peer_id())
                         && indices
                             .iter()
                             .all(|&index| range.contains(ids[index].address()))
@@ -221,6 +226,7 @@ mod tests {
                 .iter()
                 .map(|&number| PeerId([number; 32]))
                 .collect(),
+            avoided: BTreeSet::new(),
             author_machine_id: Some("1"),
             is_push_enabled,
         })

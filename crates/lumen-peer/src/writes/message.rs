@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use lumen_core::{IdPrefix, PeerId, Record, SecretKey, Signature};
+use lumen_net::BackoffNotice;
 use lumen_net::encode_batch;
 use lumen_store::Replica;
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,8 @@ pub enum Response {
     Accepted,
     /// A holder has stored records of the request.
     Acknowledged(Acknowledgement),
+    /// Writes exceed the receiver's download limit. The request continues.
+    Backoff(BackoffNotice),
 }
 
 /// A replica's statement that records are on its disk and in a reconciled part of its slice.

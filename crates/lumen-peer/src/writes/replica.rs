@@ -58,7 +58,13 @@ async fn serve_request(writes: &Writes, mut stream: Stream) -> Result<(), NetErr
             body,
         } => (body.clone(), *needs_acknowledgement),
         Targets::AllCollected { body, .. } => (body.clone(), true),
-        _ => (receiver.receive_frame(max_frame_bytes).await?, true),
+        _ => {
+            if let Some(notice) = writes.network.count_incoming_write(header.content_bytes) {
+                // The body is of use also if its sender has stopped reading.
+                drop(sender.send_message(&Response::Backoff(notice)).await);
+            }
+            (receiver.receive_frame(max_frame_bytes).await?, true)
+        }
     };
     check_limit("the size of the body", frame.len(), max_frame_bytes)?;
     let received_at = Instant::now();

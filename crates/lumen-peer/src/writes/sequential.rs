@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
-use super::client::send_request;
+use super::client::{is_avoided, send_request};
 use super::eligibility::can_acknowledge;
 use super::message::{Response, Targets};
 use super::timing::{ATTEMPT_TIMEOUT, TARGET_SAVE_LATENCY};
@@ -21,6 +21,7 @@ impl BatchSender {
         let mut holders = self.ranked_holders.clone();
         // The first ones were the coordinators.
         (self.writes.environment).with_rng(|rng| holders.shuffle(rng));
+        holders.sort_by_cached_key(|holder| is_avoided(&self.writes, holder));
         let mut request_timeout = ATTEMPT_TIMEOUT;
         // A holder that was abandoned early may be needed after all.
         for holder in holders.iter().chain(&holders) {

@@ -1,5 +1,7 @@
 //! Writes around failed holders, coordinators and delegates.
 
+mod download_limits;
+
 use std::time::Duration;
 
 use futures::StreamExt;
