@@ -17,6 +17,8 @@ use crate::Service;
 
 /// A waiting task notices the end of a delay within this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Requests that arrive within about one round trip are one burst.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct WaitQueue {
@@ -31,6 +33,8 @@ pub struct Load {
     queues: [WaitQueue; Priority::ALL.len()],
     /// One reference per request that waits for admission.
     waiting_requests: Arc<()>,
+    /// When a request last arrived while no other was waiting.
+    waiting_since: Mutex<Instant>,
 }
 
 impl Default for Load {
@@ -39,6 +43,7 @@ impl Default for Load {
             controller: Mutex::new(LoadController::new(Instant::now())),
             queues: Default::default(),
             waiting_requests: Arc::default(),
+            waiting_since: Mutex::new(Instant::now()),
         }
     }
 }
@@ -78,7 +83,7 @@ impl Load {
         max_wait: Duration,
         count_backlog: impl Fn() -> usize,
     ) -> Result<Option<LoadPermit>, Duration> {
-        let waiting_count = Arc::strong_count(&self.waiting_requests) - 1;
+        let waiting_count = self.count_waiting_requests();
         let backlog_count = count_backlog();
         (self.lock_controller()).admit_request(waiting_count, backlog_count, record_count)?;
         let _waiting_request = self.waiting_requests.clone();
@@ -90,6 +95,20 @@ impl Load {
         let backlog_count = count_backlog();
         (self.lock_controller()).admit_request(0, backlog_count, record_count)?;
         Ok(permit)
+    }
+
+    /// The requests ahead of a new one. A burst shows no overload until it has waited.
+    fn count_waiting_requests(&self) -> usize {
+        let waiting_count = Arc::strong_count(&self.waiting_requests) - 1;
+        let is_shedding = self.lock_controller().is_shedding();
+        let mut waiting_since = self.waiting_since.lock();
+        if waiting_count == 0 {
+            *waiting_since = Instant::now();
+        }
+        match is_shedding || waiting_since.elapsed() >= MAX_BURST_DURATION {
+            true => waiting_count,
+            false => 0,
+        }
     }
 
     /// Reports how long this peer, as a holder, took to verify and store `byte_count` bytes.
@@ -140,3 +159,6 @@ impl Drop for LoadPermit {
         (self.load.queues[self.priority as usize].work_finished).notify_one();
     }
 }
+
+#[cfg(test)]
+mod tests;

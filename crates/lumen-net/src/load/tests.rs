@@ -1,0 +1,39 @@
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::*;
+
+const MAX_WAIT: Duration = Duration::from_secs(6);
+
+/// An idle author whose round trips rose from 100 ms to `round_trip_time`, `seconds` ago.
+async fn create_delayed_load(round_trip_time: Duration, seconds: usize) -> Arc<Load> {
+    let load = Arc::<Load>::default();
+    let later_times = std::iter::repeat_n(round_trip_time, seconds);
+    for time in [Duration::from_millis(100)].into_iter().chain(later_times) {
+        (0..3).for_each(|number| load.add_round_trip(PeerId([number; 32]), time));
+        load.add_traffic(Service::Write, 100);
+        sleep(Duration::from_secs(1)).await;
+    }
+    load
+}
+
+#[tokio::test(start_paused = true)]
+async fn jitter_refuses_no_write_of_a_small_burst() {
+    let round_trip_time = Duration::from_millis(400);
+    let load = create_delayed_load(round_trip_time, 5).await;
+    let write_record = async |_| {
+        let admission = load.admit_request(1, MAX_WAIT, || 0).await;
+        sleep(round_trip_time).await;
+        usize::from(admission.is_err())
+    };
+    let refused_count: usize = join_all((0..16).map(write_record)).await.into_iter().sum();
+    assert_eq!(refused_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an idle author refuses a batch")]
+async fn known_issue_move_to_a_link_with_a_long_round_trip_counts_as_congestion() {
+    let load = create_delayed_load(Duration::from_millis(1100), 300).await;
+    let admission = load.admit_request(1000, MAX_WAIT, || 0).await;
+    assert!(admission.is_ok(), "an idle author refuses a batch");
+}
