@@ -14,6 +14,7 @@ use rand::RngExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::client::is_avoided;
 use super::message::{Acknowledgement, Batch, Nonce};
 use super::tally::{Receipt, Tally};
 use super::timing::{ATTEMPT_TIMEOUT, SEQUENTIAL_ATTEMPT_TIMEOUT};
@@ -119,6 +120,22 @@ pub(super) struct BatchSender {
 }
 
 impl BatchSender {
+    /// Moves the `holders` to the end that are beyond their download limits, or slow for this batch.
+    pub fn sort_by_download_speed(
+        &self,
+        mut holders: Vec<Arc<PeerRecord>>,
+    ) -> Vec<Arc<PeerRecord>> {
+        let (slow_receivers, is_short) = (self.writes.slow_receivers.lock(), self.batch.is_short());
+        holders.sort_by_cached_key(|holder| {
+            let slow_time = slow_receivers.get_slow_time(holder.peer_id());
+            (
+                is_avoided(&self.writes, holder),
+                slow_time.filter(|_| !is_short),
+            )
+        });
+        holders
+    }
+
     /// Only holders from the author's own look-up count, so a coordinator cannot invent replicas.
     pub fn count_acknowledgement(
         &self,

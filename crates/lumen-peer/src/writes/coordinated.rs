@@ -1,5 +1,7 @@
 //! Sends a batch through one holder, the coordinator, with hedging. The author uploads one copy.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use futures::FutureExt;
 use futures::future::{BoxFuture, abortable, join_all, join3};
 use lumen_net::NetError;
@@ -8,11 +10,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
-use super::client::{is_avoided, request_all_acknowledgements, send_request};
+use super::client::{request_all_acknowledgements, send_request};
 use super::eligibility::can_acknowledge;
 use super::late_coordinators::Timeliness;
 use super::message::{Response, Targets};
-use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME};
+use super::timing::{ATTEMPT_TIMEOUT, HEDGE_DELAY, ROUND_TRIP_TIME, SLOW_SAVE_LATENCY};
 use crate::holder_selection::{get_hedge_delay, get_saturation_margin, report_failure};
 
 /// The most coordinators that one record is sent to in one attempt, besides replaced ones.
@@ -22,10 +24,10 @@ const MAX_COORDINATOR_COUNT: usize = 5;
 const MAX_REPLACED_COORDINATOR_COUNT: usize = 10;
 
 impl BatchSender {
-    /// Reorders the holders so that those beyond their download limits come last.
+    /// Reorders the holders so that those that would receive the batch slowly come last.
     pub(super) fn rank_coordinators(&mut self) {
         self.rank_by_timeliness();
-        (self.ranked_holders).sort_by_cached_key(|peer| is_avoided(&self.writes, peer));
+        self.ranked_holders = self.sort_by_download_speed(self.ranked_holders.clone());
     }
 
     /// Reorders the holders so that a failed or slow one delays few short batches.
@@ -108,7 +110,15 @@ impl BatchSender {
         };
         let started_at = Instant::now();
         let mut request_end = is_accepted.clone();
+        let has_acknowledgement = &AtomicBool::new(false);
         let lateness_check = async {
+            if is_large {
+                let _ = timeout(SLOW_SAVE_LATENCY, request_end.wait_for(|_| false)).await;
+                if !has_acknowledgement.load(Ordering::Relaxed) {
+                    writes.slow_receivers.lock().add_peer(coordinator.peer_id());
+                }
+                return;
+            }
             let limit = writes.late_coordinators.lock().get_latency_limit();
             let _ = timeout(limit, request_end.wait_for(|_| false)).await;
             if is_single_frame && !has_quorum() {
@@ -120,6 +130,7 @@ impl BatchSender {
                 Response::Accepted => drop(accepted_sender.send(true)),
                 Response::Backoff(_) => {}
                 Response::Acknowledged(acknowledgement) => {
+                    has_acknowledgement.store(true, Ordering::Relaxed);
                     let awaits_quorum = is_single_frame && !has_quorum();
                     self.count_acknowledgement(acknowledgement, indices);
                     let has_reached_quorum = awaits_quorum && has_quorum();

@@ -27,6 +27,7 @@ mod replica;
 mod resubmission;
 mod sequential;
 mod signing_clock;
+mod slow_receivers;
 mod submission;
 mod tally;
 mod timing;
@@ -141,6 +142,7 @@ pub(crate) struct Writes {
     retry_needed: Notify,
     push_buffer: PushBuffer,
     allowances: Mutex<Allowances>,
+    slow_receivers: Mutex<slow_receivers::SlowReceivers>,
     /// Uncompressed records from other peers, until they are stored.
     incoming_budget: ByteBudget<{ 24 << 20 }, { 64 << 20 }>,
     /// Compressed records for other holders, until they are acknowledged.
@@ -173,6 +175,7 @@ impl Writes {
             retry_needed: Notify::new(),
             push_buffer: PushBuffer::default(),
             allowances: Mutex::default(),
+            slow_receivers: Mutex::default(),
             incoming_budget: ByteBudget::default(),
             forwarding_budget: ByteBudget::default(),
         }

@@ -7,10 +7,10 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
 use super::attempt::BatchSender;
-use super::client::{is_avoided, send_request};
+use super::client::send_request;
 use super::eligibility::can_acknowledge;
 use super::message::{Response, Targets};
-use super::timing::{ATTEMPT_TIMEOUT, TARGET_SAVE_LATENCY};
+use super::timing::{ATTEMPT_TIMEOUT, SLOW_SAVE_LATENCY, TARGET_SAVE_LATENCY};
 use crate::holder_selection::report_failure;
 use crate::membership::PeerRecord;
 
@@ -21,22 +21,27 @@ impl BatchSender {
         let mut holders = self.ranked_holders.clone();
         // The first ones were the coordinators.
         (self.writes.environment).with_rng(|rng| holders.shuffle(rng));
-        holders.sort_by_cached_key(|holder| is_avoided(&self.writes, holder));
+        let holders = self.sort_by_download_speed(holders);
         let mut request_timeout = ATTEMPT_TIMEOUT;
-        // A holder that was abandoned early may be needed after all.
-        for holder in holders.iter().chain(&holders) {
+        for (request_index, holder) in holders.iter().chain(&holders).enumerate() {
             let indices = self.select_needed_indices(holder);
             if indices.is_empty() {
                 continue;
             }
+            // A holder that was abandoned early may be needed after all.
+            if request_index >= holders.len() {
+                request_timeout = ATTEMPT_TIMEOUT;
+            }
             // A hedge would share the uplink. Only another holder's latency shows that one is slow.
             let started_at = Instant::now();
-            request_timeout = match timeout(request_timeout, self.send_to_holder(holder, &indices))
-                .await
-            {
-                Ok(true) => (TARGET_SAVE_LATENCY + 2 * started_at.elapsed()).min(ATTEMPT_TIMEOUT),
-                _ => ATTEMPT_TIMEOUT,
-            };
+            let result = timeout(request_timeout, self.send_to_holder(holder, &indices)).await;
+            let latency = started_at.elapsed();
+            if result.is_err() || latency > SLOW_SAVE_LATENCY {
+                self.writes.slow_receivers.lock().add_peer(holder.peer_id());
+            }
+            if result == Ok(true) {
+                request_timeout = ATTEMPT_TIMEOUT.min(TARGET_SAVE_LATENCY + 2 * latency);
+            }
         }
     }
 
