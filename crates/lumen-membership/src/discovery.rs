@@ -193,6 +193,9 @@ async fn search_range(
             for departure in search.departures {
                 state.partition.record_departure(departure, state.now);
             }
+            if !state.is_discovered && search.suspicion.is_some() {
+                state.partition.received_suspicion = search.suspicion;
+            }
         });
         return Some((answer.range, answer.entries));
     }

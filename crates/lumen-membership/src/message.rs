@@ -7,7 +7,7 @@ use lumen_core::{Address, AddressRange, PeerId, Timestamp};
 use lumen_net::PeerAddress;
 use serde::{Deserialize, Serialize};
 
-use super::partition::Departure;
+use super::partition::{Departure, Suspicion};
 use super::record::{Fingerprint, MachineHash, PeerRecord, SignedRecord};
 use super::routing::get_ring_distance;
 
@@ -144,6 +144,9 @@ pub(super) enum Reply {
         range: AddressRange,
         entries: Vec<Entry>,
         departures: Vec<Departure>,
+        /// The responder's suspicion, if it may be on the smaller side of a partition.
+        #[serde(default)]
+        suspicion: Option<Suspicion>,
     },
     Referral {
         responder: Entry,

@@ -33,6 +33,12 @@ pub(super) struct Suspicion {
 }
 
 impl Suspicion {
+    fn may_be_smaller_side(&self, reachable_machines: &BTreeSet<MachineHash>) -> bool {
+        let unreachable =
+            (self.missing_machines.keys()).filter(|it| !reachable_machines.contains(it));
+        2 * unreachable.count() >= self.original_machine_count && !self.has_merged
+    }
+
     fn is_resolved(&self) -> bool {
         !is_mass_loss(self.missing_machines.len(), self.original_machine_count)
     }
@@ -66,6 +72,8 @@ pub(super) struct PartitionDetector {
     suspicion: Option<(Suspicion, Instant)>,
     /// The missing machines on which a peer other than the lost one has appeared.
     reachable_machines: BTreeSet<MachineHash>,
+    /// The [`Self::get_lasting_suspicion`] of the peer whose view the running discovery has received.
+    pub received_suspicion: Option<Suspicion>,
 }
 
 impl PartitionDetector {
@@ -178,8 +186,7 @@ impl PartitionDetector {
         let unreachable_count = missing_machines.len() - self.reachable_machines.len();
         if !is_mass_loss(unreachable_count, suspicion.original_machine_count) {
             *expires_at = (*expires_at).min(now + SUSPICION_LIFETIME_AFTER_HEAL);
-        } else if 2 * unreachable_count >= suspicion.original_machine_count && !suspicion.has_merged
-        {
+        } else if suspicion.may_be_smaller_side(&self.reachable_machines) {
             // This may be the smaller side of a partition, however long that lasts.
             *expires_at = now + ASSUMPTION_LIFETIME;
         }
@@ -207,6 +214,34 @@ impl PartitionDetector {
             (suspicion.missing_machines).retain(|machine, _| !machines.contains(machine));
             suspicion.is_resolved()
         });
+    }
+
+    /// The suspicion, if no timeout ends it.
+    pub fn get_lasting_suspicion(&self) -> Option<&Suspicion> {
+        let (suspicion, _) = self.suspicion.as_ref()?;
+        (suspicion.may_be_smaller_side(&self.reachable_machines)).then_some(suspicion)
+    }
+
+    /// Counts the machines of `received_suspicion` as lost, apart from `online_machines` and those
+    /// outside `known_range`. The suspicion thus outlasts the peers that saw the loss.
+    pub fn adopt_suspicion(
+        &mut self,
+        online_machines: &MachinePositions,
+        known_range: AddressRange,
+        now: Instant,
+    ) {
+        if let Some(mut received) = self.received_suspicion.take()
+            && self.suspicion.is_none()
+        {
+            received.missing_machines.retain(|machine, position| {
+                known_range.contains(*position) && !online_machines.contains_key(machine)
+            });
+            self.record_losses(
+                received.missing_machines,
+                received.original_machine_count,
+                now,
+            );
+        }
     }
 
     /// The current suspicion and its remaining lifetime.

@@ -270,6 +270,13 @@ impl State {
             && self
                 .partition
                 .record_losses(missing, expected_count, self.now);
+        if downtime <= MAX_COMPARABLE_FILE_AGE {
+            // This peer has seen the loss too, and its operator may have dismissed it.
+            self.partition.received_suspicion = None;
+        }
+        let mut online_machines = self.list_machines(self.view.iter_online());
+        online_machines.insert(self.own.machine, self.own.position);
+        (self.partition).adopt_suspicion(&online_machines, self.view.known_range(), self.now);
         let absent = self
             .contacts
             .neighbors

@@ -102,3 +102,28 @@ fn simultaneous_shutdowns_are_no_partition() {
         }
     });
 }
+
+#[test]
+fn suspicion_of_the_smaller_side_outlasts_the_peers_that_saw_the_loss() {
+    run_simulation(1, async |simulation| {
+        let peers = create_network(&simulation, 11).await;
+        let (returning_peers, witnesses, writers) = (&peers[..2], &peers[2..4], &peers[4..]);
+        let network = simulation.network();
+        shut_down_peers(&returning_peers[..1]).await;
+        network.partition_machines(writers.iter().map(SimulatedPeer::machine), Direction::Both);
+        sleep(Duration::from_secs(60)).await;
+        let records = simulation.create_records(20, 10);
+        writers[0].save_records(&records).await;
+        shut_down_peers(&returning_peers[1..]).await;
+        sleep(Duration::from_mins(70)).await;
+        join_all(returning_peers.iter().map(SimulatedPeer::start)).await;
+        sleep(Duration::from_secs(60)).await;
+        shut_down_peers(witnesses).await;
+        assert_eq!(count_absent_records(&peers[0], &records).await, 0);
+
+        network.heal_partitions();
+        sleep(Duration::from_mins(10)).await;
+        let records = simulation.create_records(20, 10);
+        assert_eq!(count_absent_records(&peers[0], &records).await, 20);
+    });
+}
